@@ -1,0 +1,1 @@
+//! Client for leafsign with retries, failover and local verification.

@@ -1,0 +1,1 @@
+//! The replicated ledger that binds each leafsign leaf to one message.

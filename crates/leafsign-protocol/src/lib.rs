@@ -1,0 +1,1 @@
+//! Identifiers, messages and API types that leafsign nodes and clients share.

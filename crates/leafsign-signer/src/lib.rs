@@ -1,0 +1,1 @@
+//! The leafsign signer: HTTPS API, batching, tree jobs and signing.

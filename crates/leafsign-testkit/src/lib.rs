@@ -1,0 +1,1 @@
+//! Model, simulator and fault runner for leafsign.

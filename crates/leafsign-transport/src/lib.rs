@@ -1,0 +1,1 @@
+//! Mutual-TLS message links between leafsign nodes.

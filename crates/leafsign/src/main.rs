@@ -1,0 +1,3 @@
+//! The `leafsign` binary.
+
+fn main() {}
