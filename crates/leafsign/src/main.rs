@@ -1,3 +1,48 @@
-//! The `leafsign` binary.
+//! The `leafsign` binary: the nodes, the operator's commands and the users' commands.
 
-fn main() {}
+#![forbid(unsafe_code)]
+
+mod commands;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Highly available HSS/LMS signing that never reuses a leaf.
+#[derive(Parser)]
+#[command(name = "leafsign", version)]
+struct Cli {
+    #[command(flatten)]
+    options: GlobalOptions,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+/// Options that every command accepts.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// The client file; for `ledger` and `signer`, the node's configuration file
+    #[arg(long, global = true, env = "LEAFSIGN_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Print one JSON document instead of text
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+/// An invalid command line that clap cannot detect; the exit status is 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+fn main() -> ExitCode {
+    let Cli { options, command } = Cli::parse();
+    command.run(&options).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        if options.json {
+            println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+        }
+        ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
+    })
+}

@@ -1,0 +1,1 @@
+//! Tests that run the `leafsign` binary as real processes on loopback.
