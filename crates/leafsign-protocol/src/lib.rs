@@ -1,1 +1,43 @@
-//! Identifiers, messages and API types that leafsign nodes and clients share.
+//! Identifiers, messages and API types that leafsign nodes and clients share. No I/O.
+//!
+//! Node traffic is [`encode`]d with postcard, which is positional: any change to a type in
+//! [`signer`], [`operator`], [`admin`] or [`audit`] needs a new [`WIRE_VERSION`].
+
+#![forbid(unsafe_code)]
+
+pub mod admin;
+pub mod audit;
+pub mod http;
+mod ids;
+pub mod limits;
+pub mod operator;
+mod refusal;
+pub mod signer;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use ids::*;
+pub use refusal::{ErrorCode, Refusal};
+
+/// Version of all node-to-node messages; links negotiate it before the first frame.
+pub const WIRE_VERSION: u32 = 1;
+
+/// The built-in team of admin tokens.
+pub const ADMIN_TEAM: &str = "admin";
+
+/// A frame that is not a valid encoding of the expected message type.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct DecodeError(#[from] postcard::Error);
+
+/// Encodes `message` as one frame.
+pub fn encode<T: Serialize>(message: &T) -> Bytes {
+    postcard::to_stdvec(message).expect("every message type has a postcard encoding").into()
+}
+
+/// Decodes one frame.
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, DecodeError> {
+    Ok(postcard::from_bytes(frame)?)
+}

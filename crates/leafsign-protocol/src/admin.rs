@@ -1,0 +1,155 @@
+//! Key, team and token requests. The status types are also the JSON of the HTTP API.
+
+use leafsign_lms::KeyParams;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::TokenHash;
+use crate::audit::{AuditPage, AuditQuery};
+
+/// Every request other than signing. Reads go through the log too, so they are linearizable.
+///
+/// Any token may send `GetKey`, `ListKeys` and `SearchAudit`, and sees its own team's keys and
+/// records. The other requests need an admin token.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Answered with `Key` once the trees are built, which takes minutes for a height of 25.
+    /// The key can sign once [`KeyStatus::ready`] is set.
+    CreateKey(KeySpec),
+    GetKey { name: String },
+    ListKeys { after: Option<String>, limit: u32 },
+    SetKeyFrozen { name: String, is_frozen: bool },
+    CreateTeam(TeamSpec),
+    GetTeam { name: String },
+    ListTeams,
+    UpdateTeam { name: String, update: TeamUpdate },
+    /// Answered with `Teams`. Without a `name`, applies to every team but `admin`.
+    SetTeamSuspended { name: Option<String>, is_suspended: bool },
+    /// The signer generates the token; the ledger sees only its hash.
+    CreateToken { team: String, token_hash: TokenHash, expires_in_seconds: Option<u64> },
+    ListTokens { team: String },
+    /// Answered with the revoked `Token`.
+    RevokeToken { team: String, id: String },
+    SearchAudit(AuditQuery),
+}
+
+/// The result of an [`AdminRequest`].
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Key(Box<KeyStatus>),
+    Keys(KeyPage),
+    Team(TeamStatus),
+    Teams(Vec<TeamStatus>),
+    Token(TokenStatus),
+    Tokens(Vec<TokenStatus>),
+    Audit(AuditPage),
+}
+
+/// The fixed properties of a new key.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct KeySpec {
+    pub name: String,
+    pub params: KeyParams,
+    pub max_rate: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyState {
+    Active,
+    Frozen,
+    Exhausted,
+}
+
+/// A key and its leaf counters: `capacity = spent + skipped + leased + remaining`.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KeyStatus {
+    pub name: String,
+    /// Levels, top first, such as `h15w8/h15w8`.
+    pub params: String,
+    pub hash: String,
+    pub state: KeyState,
+    /// Leaves per second.
+    pub max_rate: u64,
+    /// Leaves that the key can spend at once after an idle period.
+    pub burst: u64,
+    pub capacity: u64,
+    pub spent: u64,
+    pub skipped: u64,
+    pub leased: u64,
+    pub remaining: u64,
+    /// The part of `skipped` that restores passed over.
+    pub skipped_by_restore: u64,
+    /// The part of `skipped` in subtrees whose summary was wrong.
+    pub skipped_by_faulty_tree: u64,
+    /// The RFC 8554 HSS public key in hexadecimal.
+    pub public_key: String,
+    /// Whether no request would have to wait for a tree.
+    pub ready: bool,
+    /// Unspent leaves in trees that are already built.
+    pub built_leaves: u64,
+    /// Leaves spent per hour, averaged over the last minutes.
+    pub recent_leaves_per_hour: u64,
+    /// Unix time in milliseconds at which the recent rate exhausts the key.
+    pub exhaustion_forecast_ms: Option<u64>,
+    /// Whether a finished backup holds this key.
+    pub backed_up: bool,
+    /// Leaves that a restore from a backup of one hour ago would skip.
+    pub hour_old_restore_cost: u64,
+    /// Unix time in milliseconds.
+    pub created_at_ms: u64,
+}
+
+/// Keys in name order.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KeyPage {
+    pub keys: Vec<KeyStatus>,
+    /// The `after` parameter for the next page; null on the last page.
+    pub next: Option<String>,
+}
+
+/// A new team.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TeamSpec {
+    pub name: String,
+    /// Names of the keys that the team may sign with.
+    #[serde(default)]
+    pub keys: Vec<String>,
+    /// New leaves per second, across the cluster.
+    pub rate_limit: Option<u64>,
+    /// Leaves that the team may spend in total.
+    pub leaf_quota: Option<u64>,
+}
+
+/// Changes to a team; absent fields stay as they are.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TeamUpdate {
+    pub grant_keys: Vec<String>,
+    pub revoke_keys: Vec<String>,
+    pub rate_limit: Option<u64>,
+    pub leaf_quota: Option<u64>,
+    pub remove_rate_limit: bool,
+    pub remove_leaf_quota: bool,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TeamStatus {
+    pub name: String,
+    /// Granted keys; empty for `admin`, which may use every key.
+    pub keys: Vec<String>,
+    pub suspended: bool,
+    pub rate_limit: Option<u64>,
+    pub leaf_quota: Option<u64>,
+    pub spent: u64,
+}
+
+/// A token without its secret. Times are Unix milliseconds.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenStatus {
+    pub id: String,
+    pub team: String,
+    pub created_at_ms: u64,
+    pub expires_at_ms: Option<u64>,
+}

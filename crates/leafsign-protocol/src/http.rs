@@ -1,0 +1,111 @@
+//! JSON bodies of the HTTP API that the ledger never sees.
+//!
+//! | route | body | reply |
+//! |---|---|---|
+//! | `POST /v1/keys` | [`CreateKeyBody`] | 201 `KeyStatus` |
+//! | `GET /v1/keys?after=&limit=` | | `KeyPage` |
+//! | `GET /v1/keys/{key}` | | `KeyStatus` |
+//! | `GET /v1/keys/{key}/public-key?format=` | | bytes |
+//! | `POST /v1/keys/{key}/freeze`, `/unfreeze` | | `KeyStatus` |
+//! | `POST /v1/keys/{key}/sign?format=` | the message | bytes, or [`SignatureBody`] |
+//! | `POST /v1/keys/{key}/sign-batch?format=` | [`SignBatchBody`] | [`SignBatchReply`] |
+//! | `POST /v1/teams` | `TeamSpec` | 201 `TeamStatus` |
+//! | `GET /v1/teams` | | [`TeamList`] |
+//! | `GET`, `PATCH /v1/teams/{team}` | none, `TeamUpdate` | `TeamStatus` |
+//! | `POST /v1/teams/{team}/suspend`, `/resume` | | [`TeamList`] |
+//! | `POST /v1/suspend-teams`, `/v1/resume-teams` | | [`TeamList`] |
+//! | `POST /v1/teams/{team}/tokens` | none, or [`CreateTokenBody`] | 201 [`NewToken`] |
+//! | `GET /v1/teams/{team}/tokens` | | [`TokenList`] |
+//! | `DELETE /v1/teams/{team}/tokens/{id}` | | 204 |
+//! | `GET /v1/audit?` `AuditQuery` | | `AuditPage` |
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ErrorCode;
+use crate::admin::{TeamStatus, TokenStatus};
+
+/// `params` of a key that names none.
+pub const DEFAULT_PARAMS: &str = "h15w8/h15w8";
+
+/// An error, as `application/problem+json` (RFC 9457).
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub status: u16,
+    pub code: ErrorCode,
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateKeyBody {
+    pub name: String,
+    /// One or two levels, top first; `h15w8/h15w8` by default.
+    pub params: Option<String>,
+    /// `sha256` (the default), `sha256-192`, `shake256` or `shake256-192`.
+    pub hash: Option<String>,
+    /// Leaves per second; by default the capacity divided by 40,000, and at least 1.
+    pub max_rate: Option<u64>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SignatureBody {
+    /// Base64.
+    pub signature: String,
+    /// Index of the leaf within the whole key.
+    pub leaf_index: u64,
+    /// Whether an earlier request with this ID spent the leaf.
+    pub replayed: bool,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignBatchBody {
+    pub requests: Vec<SignBatchItem>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignBatchItem {
+    /// Derived from the message's SHA-256 if absent.
+    pub request_id: Option<String>,
+    /// Base64.
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SignBatchReply {
+    pub results: Vec<SignBatchResult>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum SignBatchResult {
+    Signed(SignatureBody),
+    Failed { error: Problem },
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TeamList {
+    pub teams: Vec<TeamStatus>,
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTokenBody {
+    /// The token never expires if this is absent.
+    pub expires_in_seconds: Option<u64>,
+}
+
+/// A token with its secret, which is shown only once.
+#[derive(Clone, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    pub id: String,
+    pub token: String,
+    pub expires_at_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenList {
+    pub tokens: Vec<TokenStatus>,
+}

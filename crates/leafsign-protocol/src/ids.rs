@@ -1,0 +1,129 @@
+//! Identifiers and counters.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+macro_rules! define_identifiers {
+    ($($(#[$attribute:meta])* pub struct $name:ident $fields:tt),* $(,)?) => {
+        $(define_identifiers!(@one $(#[$attribute])* $name $fields);)*
+    };
+    (@one $(#[$attribute:meta])* $name:ident ($($fields:tt)*)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+        pub struct $name($($fields)*);
+    };
+    (@one $(#[$attribute:meta])* $name:ident {$($fields:tt)*}) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+        pub struct $name {$($fields)*}
+    };
+}
+
+define_identifiers! {
+    /// Fixed position of a replica in the cluster, from 0.
+    pub struct Slot(pub u8),
+
+    /// Raft ID of one incarnation of a replica; never used again once given up.
+    pub struct ReplicaId { pub slot: Slot, pub nonce: u64 },
+
+    /// One cold start of the ledger. `number` is above the wall time in milliseconds.
+    pub struct Epoch { pub number: u64, pub nonce: u32 },
+
+    /// Raft term. Every term of a later epoch is above every term of an earlier one.
+    pub struct Term { pub epoch: Epoch, pub number: u64 },
+
+    /// Position of a log entry, ordered as Raft orders logs.
+    pub struct LogPosition { pub term: Term, pub leader: ReplicaId, pub index: u64 },
+
+    /// A committed log entry and the hash of the history up to it.
+    pub struct Mark { pub position: LogPosition, pub hash: [u8; 16] },
+
+    /// Random name of a signer process. A restart or a clock gap replaces it.
+    pub struct SessionId(pub u128),
+
+    /// Generation of a session and its leases; only grows.
+    pub struct FencingToken { pub epoch: Epoch, pub counter: u64 },
+
+    /// Random identifier of a key. Unlike the name, it is never given to another key after a restore.
+    pub struct KeyId(pub u64),
+
+    /// Index of a team in the ledger.
+    pub struct TeamId(pub u32),
+
+    /// A tree that signs messages: lower tree `tree_index`, or the only tree (0) of a one-level key.
+    pub struct TreeId { pub key_id: KeyId, pub tree_index: u32 },
+
+    /// SHA-256 of a bearer token. Tokens are only ever looked up by this hash.
+    pub struct TokenHash(pub [u8; 32]),
+
+    /// SHA-256 of a message.
+    pub struct MessageDigest(pub [u8; 32]),
+}
+
+impl Mark {
+    /// Returns the epoch of the marked entry.
+    pub fn epoch(&self) -> Epoch {
+        self.position.term.epoch
+    }
+}
+
+impl TokenHash {
+    /// Hashes the text of a bearer token.
+    pub fn from_token(token: &str) -> Self {
+        Self(Sha256::digest(token).into())
+    }
+
+    /// Returns the public ID of the token, by which admins list and revoke it.
+    pub fn to_token_id(&self) -> String {
+        hex::encode(&Sha256::digest(self.0)[..8])
+    }
+}
+
+/// Formats 32 random bytes as the text of a bearer token.
+pub fn format_token(random_bytes: &[u8; 32]) -> String {
+    format!("leafsign_{}", hex::encode(random_bytes))
+}
+
+impl MessageDigest {
+    /// Hashes a whole message.
+    pub fn from_message(message: &[u8]) -> Self {
+        Self(Sha256::digest(message).into())
+    }
+
+    /// Returns the request ID of a request that names none.
+    pub fn to_default_request_id(&self) -> String {
+        format!("sha256:{}", hex::encode(self.0))
+    }
+}
+
+impl fmt::Display for Slot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "ledger-{}", self.0)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{:016x}", self.slot, self.nonce)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:08x}", self.number, self.nonce)
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "epoch {} term {}", self.epoch, self.number)
+    }
+}
+
+impl fmt::Display for LogPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} index {}", self.term, self.index)
+    }
+}

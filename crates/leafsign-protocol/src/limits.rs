@@ -1,0 +1,42 @@
+//! Limits on user input, checked by signers and again by the ledger.
+
+use crate::Refusal;
+
+/// Most requests in one `sign-batch` call, and in one batch from a signer to the ledger.
+pub const MAX_BATCH_LEN: usize = 1000;
+/// Most characters in a request ID.
+pub const MAX_REQUEST_ID_LEN: usize = 255;
+/// Most characters in the name of a key or a team.
+pub const MAX_NAME_LEN: usize = 64;
+/// Highest `max_rate` of a key and highest rate limit of a team, in leaves per second.
+pub const MAX_RATE: u64 = 1_000_000_000;
+/// Most items in one page of keys or audit records.
+pub const MAX_PAGE_LEN: u32 = 1000;
+
+/// Checks the name of a key or a team; `kind` is "key" or "team".
+pub fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {
+    let is_valid = name.len() <= MAX_NAME_LEN
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    if is_valid {
+        return Ok(());
+    }
+    Err(Refusal::InvalidRequest(format!(
+        "{kind} name {:?} is invalid: use 1 to {MAX_NAME_LEN} ASCII letters, digits, '.', '_' or '-', \
+         starting with a letter or a digit",
+        name.chars().take(MAX_NAME_LEN + 1).collect::<String>()
+    )))
+}
+
+/// Checks a request ID.
+pub fn check_request_id(request_id: &str) -> Result<(), Refusal> {
+    if (1..=MAX_REQUEST_ID_LEN).contains(&request_id.len())
+        && request_id.bytes().all(|byte| byte.is_ascii_graphic())
+    {
+        return Ok(());
+    }
+    Err(Refusal::InvalidRequest(format!(
+        "request ID of {} bytes is invalid: use 1 to {MAX_REQUEST_ID_LEN} visible ASCII characters, without spaces",
+        request_id.len()
+    )))
+}

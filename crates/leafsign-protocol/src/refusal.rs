@@ -1,0 +1,90 @@
+//! Why a request was refused.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A definite refusal by the ledger: this copy of the request changed nothing.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("the bearer token is unknown, expired or revoked")]
+    Unauthenticated,
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0} does not exist")]
+    NotFound(String),
+    #[error("{0} already exists")]
+    AlreadyExists(String),
+    #[error("the key is frozen; an admin can run `leafsign key unfreeze`")]
+    KeyFrozen,
+    #[error("the key has no leaf left; roll over to a successor key")]
+    KeyExhausted,
+    #[error("this request ID is already bound to a different message")]
+    RequestIdConflict,
+    #[error("the key's max_rate of {max_rate} leaves per second is exceeded")]
+    KeyRateExceeded { max_rate: u64 },
+    #[error("the team's rate_limit of {rate_limit} leaves per second is exceeded")]
+    TeamRateExceeded { rate_limit: u64 },
+    #[error("the team's leaf_quota of {leaf_quota} leaves is spent")]
+    QuotaExceeded { leaf_quota: u64 },
+    /// The signer holds the request and submits it again.
+    #[error("the key's next tree is still being built")]
+    TreeNotReady,
+}
+
+/// The `code` of an HTTP error.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    AlreadyExists,
+    KeyFrozen,
+    KeyExhausted,
+    MessageTooLarge,
+    RequestIdConflict,
+    RateLimited,
+    QuotaExceeded,
+    Unavailable,
+    LedgerSealed,
+}
+
+impl Refusal {
+    /// Returns the code that clients see.
+    pub fn get_code(&self) -> ErrorCode {
+        match self {
+            Self::InvalidRequest(_) => ErrorCode::InvalidRequest,
+            Self::Unauthenticated => ErrorCode::Unauthenticated,
+            Self::Forbidden(_) => ErrorCode::Forbidden,
+            Self::NotFound(_) => ErrorCode::NotFound,
+            Self::AlreadyExists(_) => ErrorCode::AlreadyExists,
+            Self::KeyFrozen => ErrorCode::KeyFrozen,
+            Self::KeyExhausted => ErrorCode::KeyExhausted,
+            Self::RequestIdConflict => ErrorCode::RequestIdConflict,
+            Self::KeyRateExceeded { .. } | Self::TeamRateExceeded { .. } => ErrorCode::RateLimited,
+            Self::QuotaExceeded { .. } => ErrorCode::QuotaExceeded,
+            Self::TreeNotReady => ErrorCode::Unavailable,
+        }
+    }
+}
+
+impl ErrorCode {
+    /// Returns the HTTP status of this code.
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest => 400,
+            Self::Unauthenticated => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::AlreadyExists | Self::KeyFrozen => 409,
+            Self::KeyExhausted => 410,
+            Self::MessageTooLarge => 413,
+            Self::RequestIdConflict => 422,
+            Self::RateLimited | Self::QuotaExceeded => 429,
+            Self::Unavailable | Self::LedgerSealed => 503,
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Messages between a signer and the replicas. Any of them may be lost, duplicated or reordered.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use leafsign_lms::{KeyParams, TreeParams, TreeSecret};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::admin::{AdminReply, AdminRequest};
+use crate::{
+    Epoch, FencingToken, KeyId, Mark, MessageDigest, Refusal, SessionId, Slot, TeamId, Term,
+    TokenHash, TreeId,
+};
+
+/// A frame from a signer to a replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SignerMessage {
+    /// Sent to every replica about every 100 ms; answered with [`ReplicaMessage::Heartbeat`].
+    Heartbeat(SignerHeartbeat),
+    /// Sent to one ready replica; answered with [`ReplicaMessage::Applied`] or `Declined`.
+    Submit { sequence: u64, submission: Submission },
+    /// Answered with [`ReplicaMessage::Tree`], or not at all if the replica cannot confirm `claim`.
+    FetchTree { tree_id: TreeId, claim: TreeClaim },
+    /// The result of a [`TreeJob`]. Sent again while the leader does not list the job as obsolete.
+    SubmitTree { tree_id: TreeId, summary_nodes: Bytes },
+    /// The signer's own subtree differs from the summary; answered with `SubtreeVerdict`.
+    ReportSubtree { tree_id: TreeId, subtree_index: u32 },
+    /// Answers [`ReplicaMessage::RequestVouch`]. Before sending it, the signer discards
+    /// outstanding replies and raises `min_epoch` to `epoch`.
+    Vouch { epoch: Epoch, evidence: SignerEvidence },
+}
+
+/// What a signer knows about the ledger's history.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct SignerEvidence {
+    pub name: CompactString,
+    pub session_id: SessionId,
+    pub wall_time_ms: u64,
+    /// The highest committed mark that this signer has seen, also in earlier processes.
+    pub mark: Option<Mark>,
+    /// The latest restore that this signer has heard of, also in earlier processes.
+    pub last_restore: Option<Epoch>,
+    /// The latest wall time at which it raised its mark, also in earlier processes.
+    pub mark_time_ms: u64,
+    /// The signer ignores marks and results of lower epochs.
+    pub min_epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignerHeartbeat {
+    pub counter: u64,
+    pub evidence: SignerEvidence,
+    /// Trees that the signer is building, or has built and submitted.
+    pub jobs: Vec<TreeId>,
+    /// Further jobs that it would start now.
+    pub idle_builder_count: u16,
+}
+
+/// A command for the log, with the sender's mark. A history that lacks the mark seals itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub mark: Option<Mark>,
+    pub command: SignerCommand,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SignerCommand {
+    /// Idempotent while the session is open; the signer repeats it until `is_active`.
+    OpenSession {
+        session_id: SessionId,
+        name: CompactString,
+        /// Lower bound for the size of this session's leases; 0 lets demand decide.
+        min_lease_len: u64,
+    },
+    /// Sent after the process has returned its last signature.
+    CloseSession { session_id: SessionId },
+    Sign { session_id: SessionId, fencing_token: FencingToken, requests: Vec<SignRequest> },
+    /// Copies with the same random `operation_id` take effect once, and get the same reply.
+    Admin { operation_id: u128, token_hash: TokenHash, request: AdminRequest },
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct SignRequest {
+    pub token_hash: TokenHash,
+    pub key_name: CompactString,
+    pub request_id: CompactString,
+    pub message_digest: MessageDigest,
+}
+
+/// Why a signer may have a tree's seed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TreeClaim {
+    Lease(SessionId),
+    Binding { team_id: TeamId, request_id: CompactString },
+}
+
+/// A frame from a replica to a signer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaFrame {
+    /// The signer ignores the frame if this is behind its own clock by more than `max_clock_error`.
+    pub wall_time_ms: u64,
+    pub message: ReplicaMessage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicaMessage {
+    Heartbeat(HeartbeatReply),
+    /// The submission is committed at `mark`. The signer raises its own mark before it uses `outcome`.
+    Applied { sequence: u64, mark: Mark, outcome: Outcome },
+    /// This copy of the submission was not proposed, because the replica is not ready.
+    Declined { sequence: u64 },
+    Tree(TreeMaterial),
+    /// If the summary is correct, the signer leaves service. Otherwise the subtree is being
+    /// skipped, and its requests get new leaves when they are submitted again.
+    SubtreeVerdict { tree_id: TreeId, subtree_index: u32, is_summary_correct: bool },
+    RequestVouch { epoch: Epoch },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// The heartbeat's `counter`.
+    pub counter: u64,
+    pub readiness: Readiness,
+    /// The leader that this replica follows. When it changes, unanswered submissions may be lost.
+    pub leader: Option<(Term, Slot)>,
+    /// The replica's committed mark, only if its history contains or forgives the heartbeat's mark.
+    pub mark: Option<Mark>,
+    pub last_restore: Option<Epoch>,
+    /// A hint, since the replica may lag: whether the heartbeat's session is open.
+    pub is_session_open: bool,
+    /// From the leader only.
+    pub new_jobs: Vec<TreeJob>,
+    /// From the leader only: those of the heartbeat's `jobs` whose tree is no longer needed.
+    pub obsolete_jobs: Vec<TreeId>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum Readiness {
+    /// The replica votes, and has applied an entry recently.
+    Ready,
+    /// The replica is joining, catching up, shutting down or out of contact with a majority.
+    NotReady,
+    /// The ledger is sealed; the text gives the cause, the missing nodes and the next command.
+    Sealed(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    SessionOpen { session_id: SessionId, fencing_token: FencingToken, is_active: bool },
+    SessionClosed,
+    /// The session is closed or has another token; nothing was bound. Open it again.
+    StaleFencingToken,
+    /// The session, or the epoch, awaits an acknowledgement; nothing was bound. Submit again.
+    SessionPending,
+    Signed { results: Vec<SignResult>, leases: Vec<LeaseHint> },
+    Admin { operation_id: u128, result: Result<AdminReply, Refusal> },
+    Sealed(String),
+}
+
+/// The ledger's answer to one request. Match it by `request`, never by position or sequence alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignResult {
+    pub request: SignRequest,
+    pub result: Result<BoundLeaf, Refusal>,
+}
+
+/// A committed binding of the accompanying request's message to a leaf.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct BoundLeaf {
+    pub team_id: TeamId,
+    pub tree_id: TreeId,
+    /// Index of the leaf within the tree (`q` in RFC 8554).
+    pub leaf_index: u32,
+    pub is_replayed: bool,
+}
+
+/// Leaves that this session's next requests for a key will get, in order. It authorizes nothing:
+/// it lets the signer fetch trees and compute subtrees ahead of demand.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct LeaseHint {
+    pub tree_id: TreeId,
+    pub leaves: Range<u32>,
+}
+
+/// The secret of one tree in transit.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TreeSeed {
+    params: TreeParams,
+    identifier: [u8; 16],
+    seed: Zeroizing<[u8; 32]>,
+}
+
+/// A lower tree to build.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TreeJob {
+    pub tree_id: TreeId,
+    pub seed: TreeSeed,
+    /// Whether requests are waiting for this tree, or will within seconds.
+    pub is_urgent: bool,
+}
+
+/// All that is needed to sign with a certified tree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TreeMaterial {
+    pub tree_id: TreeId,
+    pub key_params: KeyParams,
+    /// The key's HSS public key.
+    pub public_key: Bytes,
+    pub seed: TreeSeed,
+    pub summary_nodes: Bytes,
+    /// The top tree's LMS signature of this tree's public key; `None` for a one-level key.
+    pub certificate: Option<Bytes>,
+}
+
+impl From<&TreeSecret> for TreeSeed {
+    fn from(secret: &TreeSecret) -> Self {
+        Self {
+            params: secret.params(),
+            identifier: secret.identifier().to_owned(),
+            seed: Zeroizing::new(*secret.seed()),
+        }
+    }
+}
+
+impl From<&TreeSeed> for TreeSecret {
+    fn from(seed: &TreeSeed) -> Self {
+        Self::new(seed.params, seed.identifier, &seed.seed)
+    }
+}
+
+impl fmt::Debug for TreeSeed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("TreeSeed").field("params", &self.params).finish_non_exhaustive()
+    }
+}
