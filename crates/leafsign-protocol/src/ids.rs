@@ -58,8 +58,19 @@ define_identifiers! {
     /// SHA-256 of a bearer token. Tokens are only ever looked up by this hash.
     pub struct TokenHash(pub [u8; 32]),
 
+    /// One accepted connection of a replica; not reused within its process.
+    pub struct ConnectionId(pub u64),
+
     /// SHA-256 of a message.
     pub struct MessageDigest(pub [u8; 32]),
+}
+
+/// The other end of a replica's link. The role comes from the peer's certificate.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub enum Address {
+    Replica(Slot),
+    Signer(ConnectionId),
+    Operator(ConnectionId),
 }
 
 impl Mark {
