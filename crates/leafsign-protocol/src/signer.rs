@@ -24,8 +24,9 @@ pub enum SignerMessage {
     Submit { sequence: u64, submission: Submission },
     /// Answered with [`ReplicaMessage::Tree`], or not at all if the replica cannot confirm `claim`.
     FetchTree { tree_id: TreeId, claim: TreeClaim },
-    /// The result of a [`TreeJob`]. Sent again while the leader does not list the job as obsolete.
-    SubmitTree { tree_id: TreeId, summary_nodes: Bytes },
+    /// The subtree roots of a [`TreeJob`], sent once to the replica that issued it. If they are
+    /// lost, the leader issues the job again.
+    SubmitJob { job_id: TreeJobId, subtree_roots: Bytes },
     /// The signer's own subtree differs from the summary; answered with `SubtreeVerdict`.
     ReportSubtree { tree_id: TreeId, subtree_index: u32 },
     /// Answers [`ReplicaMessage::RequestVouch`]. Before sending it, the signer discards
@@ -53,10 +54,10 @@ pub struct SignerEvidence {
 pub struct SignerHeartbeat {
     pub counter: u64,
     pub evidence: SignerEvidence,
-    /// Trees that the signer is building, or has built and submitted.
-    pub jobs: Vec<TreeId>,
-    /// Further jobs that it would start now.
-    pub idle_builder_count: u16,
+    /// Jobs that the signer has queued or started.
+    pub jobs: Vec<TreeJobId>,
+    /// Further leaves that it would queue now; the last job that it gets may exceed this.
+    pub job_capacity: u32,
 }
 
 /// A command for the log, with the sender's mark. A history that lacks the mark seals itself.
@@ -133,8 +134,6 @@ pub struct HeartbeatReply {
     pub is_session_open: bool,
     /// From the leader only.
     pub new_jobs: Vec<TreeJob>,
-    /// From the leader only: those of the heartbeat's `jobs` whose tree is no longer needed.
-    pub obsolete_jobs: Vec<TreeId>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -193,10 +192,18 @@ pub struct TreeSeed {
     seed: Zeroizing<[u8; 32]>,
 }
 
-/// A lower tree to build.
+/// One slice of a lower tree.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct TreeJobId {
+    pub tree_id: TreeId,
+    pub first_subtree: u32,
+}
+
+/// Subtrees whose roots a signer computes. Many signers share one tree, so it is built quickly.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TreeJob {
-    pub tree_id: TreeId,
+    pub job_id: TreeJobId,
+    pub subtree_count: u32,
     pub seed: TreeSeed,
     /// Whether requests are waiting for this tree, or will within seconds.
     pub is_urgent: bool,
