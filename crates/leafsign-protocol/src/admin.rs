@@ -16,20 +16,45 @@ pub enum AdminRequest {
     /// Answered with `Key` once the trees are built, which takes minutes for a height of 25.
     /// The key can sign once [`KeyStatus::ready`] is set.
     CreateKey(KeySpec),
-    GetKey { name: String },
-    ListKeys { after: Option<String>, limit: u32 },
-    SetKeyFrozen { name: String, is_frozen: bool },
+    GetKey {
+        name: String,
+    },
+    ListKeys {
+        after: Option<String>,
+        limit: u32,
+    },
+    SetKeyFrozen {
+        name: String,
+        is_frozen: bool,
+    },
     CreateTeam(TeamSpec),
-    GetTeam { name: String },
+    GetTeam {
+        name: String,
+    },
     ListTeams,
-    UpdateTeam { name: String, update: TeamUpdate },
+    UpdateTeam {
+        name: String,
+        update: TeamUpdate,
+    },
     /// Answered with `Teams`. Without a `name`, applies to every team but `admin`.
-    SetTeamSuspended { name: Option<String>, is_suspended: bool },
+    SetTeamSuspended {
+        name: Option<String>,
+        is_suspended: bool,
+    },
     /// The signer generates the token; the ledger sees only its hash.
-    CreateToken { team: String, token_hash: TokenHash, expires_in_seconds: Option<u64> },
-    ListTokens { team: String },
+    CreateToken {
+        team: String,
+        token_hash: TokenHash,
+        expires_in_seconds: Option<u64>,
+    },
+    ListTokens {
+        team: String,
+    },
     /// Answered with the revoked `Token`.
-    RevokeToken { team: String, id: String },
+    RevokeToken {
+        team: String,
+        id: String,
+    },
     SearchAudit(AuditQuery),
 }
 

@@ -22,7 +22,7 @@ pub struct AuditQuery {
     pub until_ms: Option<u64>,
     /// `next_cursor` of the previous page.
     pub cursor: Option<u64>,
-    /// Most records in the page; 1,000 by default and at most.
+    /// Most records in the page; 1,000 by default and 20,000 at most.
     pub limit: Option<u32>,
 }
 
@@ -74,7 +74,8 @@ impl AuditHead {
     pub fn append_record(&mut self, record: &AuditRecord) {
         let mut input = Vec::with_capacity(256);
         input.extend_from_slice(&self.hash);
-        let input = postcard::to_extend(record, input).expect("audit records have a postcard encoding");
+        let input =
+            postcard::to_extend(record, input).expect("audit records have a postcard encoding");
         self.hash = Sha256::digest(input).into();
         self.record_count += 1;
     }

@@ -10,8 +10,12 @@ pub const MAX_REQUEST_ID_LEN: usize = 255;
 pub const MAX_NAME_LEN: usize = 64;
 /// Highest `max_rate` of a key and highest rate limit of a team, in leaves per second.
 pub const MAX_RATE: u64 = 1_000_000_000;
-/// Most items in one page of keys or audit records.
+/// Most keys in one page.
 pub const MAX_PAGE_LEN: u32 = 1000;
+/// Audit records in a page that names no `limit`.
+pub const DEFAULT_AUDIT_PAGE_LEN: u32 = 1000;
+/// Most audit records in one page.
+pub const MAX_AUDIT_PAGE_LEN: u32 = 20_000;
 
 /// Checks the name of a key or a team; `kind` is "key" or "team".
 pub fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {

@@ -46,7 +46,7 @@ pub enum OperatorRequest {
     /// Refused unless the replica's history contains `checkpoint`.
     ReadArchive { checkpoint: Mark, offset: u64, end: u64 },
     /// Notes that a backup up to `checkpoint` is durable; answered with `Done`.
-    RecordBackup { checkpoint: Mark },
+    RecordBackup { checkpoint: Mark, wall_time_ms: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

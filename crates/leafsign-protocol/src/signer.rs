@@ -77,10 +77,20 @@ pub enum SignerCommand {
         min_lease_len: u64,
     },
     /// Sent after the process has returned its last signature.
-    CloseSession { session_id: SessionId },
-    Sign { session_id: SessionId, fencing_token: FencingToken, requests: Vec<SignRequest> },
+    CloseSession {
+        session_id: SessionId,
+    },
+    Sign {
+        session_id: SessionId,
+        fencing_token: FencingToken,
+        requests: Vec<SignRequest>,
+    },
     /// Copies with the same random `operation_id` take effect once, and get the same reply.
-    Admin { operation_id: u128, token_hash: TokenHash, request: AdminRequest },
+    Admin {
+        operation_id: u128,
+        token_hash: TokenHash,
+        request: AdminRequest,
+    },
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -110,14 +120,26 @@ pub struct ReplicaFrame {
 pub enum ReplicaMessage {
     Heartbeat(HeartbeatReply),
     /// The submission is committed at `mark`. The signer raises its own mark before it uses `outcome`.
-    Applied { sequence: u64, mark: Mark, outcome: Outcome },
+    Applied {
+        sequence: u64,
+        mark: Mark,
+        outcome: Outcome,
+    },
     /// This copy of the submission was not proposed, because the replica is not ready.
-    Declined { sequence: u64 },
+    Declined {
+        sequence: u64,
+    },
     Tree(TreeMaterial),
     /// If the summary is correct, the signer leaves service. Otherwise the subtree is being
     /// skipped, and its requests get new leaves when they are submitted again.
-    SubtreeVerdict { tree_id: TreeId, subtree_index: u32, is_summary_correct: bool },
-    RequestVouch { epoch: Epoch },
+    SubtreeVerdict {
+        tree_id: TreeId,
+        subtree_index: u32,
+        is_summary_correct: bool,
+    },
+    RequestVouch {
+        epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,14 +170,24 @@ pub enum Readiness {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
-    SessionOpen { session_id: SessionId, fencing_token: FencingToken, is_active: bool },
+    SessionOpen {
+        session_id: SessionId,
+        fencing_token: FencingToken,
+        is_active: bool,
+    },
     SessionClosed,
     /// The session is closed or has another token; nothing was bound. Open it again.
     StaleFencingToken,
     /// The session, or the epoch, awaits an acknowledgement; nothing was bound. Submit again.
     SessionPending,
-    Signed { results: Vec<SignResult>, leases: Vec<LeaseHint> },
-    Admin { operation_id: u128, result: Result<AdminReply, Refusal> },
+    Signed {
+        results: Vec<SignResult>,
+        leases: Vec<LeaseHint>,
+    },
+    Admin {
+        operation_id: u128,
+        result: Result<AdminReply, Refusal>,
+    },
     Sealed(String),
 }
 
