@@ -1,1 +1,26 @@
-//! Mutual-TLS message links between leafsign nodes.
+//! Mutual-TLS message links between leafsign nodes, and the other operating-system services that
+//! every node needs: clocks, signals, configuration files and a metrics port.
+//!
+//! A link is a fire-and-forget pipe of frames. Frames arrive in order within one connection, and
+//! are lost while it is down or its queue is full. The peer's role comes from its certificate.
+
+#![forbid(unsafe_code)]
+
+pub mod authority;
+pub mod config;
+mod connection;
+mod credentials;
+mod identity;
+mod link;
+mod listener;
+mod metrics;
+mod server;
+mod system;
+
+pub use connection::{MAX_CLIENT_FRAME_LEN, MAX_REPLICA_FRAME_LEN};
+pub use credentials::{Credentials, CredentialsError, TlsFiles};
+pub use identity::{CertificateInfo, ROLE_DOMAIN, Role};
+pub use link::Link;
+pub use metrics::serve_metrics;
+pub use server::Server;
+pub use system::{SystemClock, prepare_node_process, wait_for_termination};

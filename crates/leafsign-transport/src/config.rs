@@ -1,0 +1,112 @@
+//! Reading TOML configuration files.
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::Link;
+use crate::credentials::RELOAD_INTERVAL;
+
+/// A mistake in a configuration file. It never quotes a whole line, which may hold a secret.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {message}", path.display())]
+pub struct ConfigError {
+    pub path: PathBuf,
+    pub message: String,
+}
+
+impl ConfigError {
+    /// Reports an invalid `field`; `problem` says what is wrong and how to fix it.
+    pub fn for_field(path: &Path, field: &str, problem: impl std::fmt::Display) -> Self {
+        Self { path: path.to_owned(), message: format!("field `{field}`: {problem}") }
+    }
+}
+
+/// Reads a UTF-8 text file, without its byte order mark.
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    let fail = |message| ConfigError { path: path.to_owned(), message };
+    let bytes = std::fs::read(path).map_err(|error| fail(format!("cannot read it: {error}")))?;
+    let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
+    let mut text = text.ok_or_else(|| fail("it is not UTF-8 text; save it as UTF-8".into()))?;
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
+}
+
+/// Reads and parses a TOML file. An error names the file, the line and the field.
+pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = read_text(path)?;
+    let fail = |error: &toml::de::Error, field: Option<String>| {
+        let offset = error.span().filter(|span| span.end > 0).map(|span| span.start);
+        let line = offset.map(|offset| text.bytes().take(offset).filter(|&b| b == b'\n').count());
+        let line = line.map(|index| format!("line {}: ", index + 1)).unwrap_or_default();
+        let field = field.map(|field| format!("field `{field}`: ")).unwrap_or_default();
+        ConfigError { path: path.to_owned(), message: format!("{line}{field}{}", error.message()) }
+    };
+    let deserializer = toml::Deserializer::parse(&text).map_err(|error| fail(&error, None))?;
+    serde_path_to_error::deserialize(deserializer).map_err(|error| {
+        let field = error.path().iter().next().map(|_| error.path().to_string());
+        fail(error.inner(), field)
+    })
+}
+
+/// Makes `path`, which was read from `config_path`, relative to that file's directory.
+pub fn resolve_path(config_path: &Path, path: &mut PathBuf) {
+    *path = config_path.parent().unwrap_or(Path::new("")).join(&*path);
+}
+
+/// Checks that `addresses`, the `ledgers` field of `config_path`, lists 3 or 5 `host:port` pairs.
+pub fn check_ledger_addresses(config_path: &Path, addresses: &[String]) -> Result<(), ConfigError> {
+    let fail = |problem| Err(ConfigError::for_field(config_path, "ledgers", problem));
+    if ![3, 5].contains(&addresses.len()) {
+        return fail(format!("it has {} addresses; list 3 or 5, in slot order", addresses.len()));
+    }
+    for (index, address) in addresses.iter().enumerate() {
+        let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok()
+        });
+        if !is_valid {
+            return fail(format!("{address:?} is not an address; write \"host:port\""));
+        }
+        if addresses[..index].contains(address) {
+            return fail(format!("{address:?} appears twice; give each replica its own address"));
+        }
+    }
+    Ok(())
+}
+
+/// Keeps `links` pointed at the `ledgers` field of `config_path`, so that a replica can move to
+/// another machine without a restart of the other nodes.
+pub async fn follow_ledger_addresses(config_path: &Path, links: &[Link]) -> Infallible {
+    #[derive(Deserialize)]
+    struct AddressFields {
+        ledgers: Vec<String>,
+    }
+    let mut has_warned = false;
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let path = config_path.to_owned();
+        let load = move || {
+            let AddressFields { ledgers } = load_toml(&path)?;
+            check_ledger_addresses(&path, &ledgers).map(|()| ledgers)
+        };
+        match tokio::task::spawn_blocking(load).await {
+            Ok(Ok(addresses)) => {
+                has_warned = false;
+                for link in links {
+                    if let Some(address) = addresses.get(usize::from(link.get_slot().0)) {
+                        link.set_address(address);
+                    }
+                }
+            }
+            Ok(Err(error)) if !has_warned => {
+                has_warned = true;
+                tracing::warn!(%error, "keeping the previous ledger addresses");
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! A node's certificate, key and trust, reloaded when their files change.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use leafsign_protocol::WIRE_VERSION;
+use parking_lot::RwLock;
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::config::{read_text, resolve_path};
+use crate::{CertificateInfo, Role};
+
+pub(crate) const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The `[tls]` table of a configuration file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The authority's certificate, optionally followed by its revocation list.
+    pub ca_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// A file of [`TlsFiles`] that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("`tls.{field}` ({}): {problem}", path.display())]
+pub struct CredentialsError {
+    field: &'static str,
+    path: PathBuf,
+    problem: String,
+}
+
+/// The contents of [`TlsFiles`]. Changed files take effect within a second, once they are valid.
+pub struct Credentials {
+    snapshot: RwLock<Arc<Snapshot>>,
+}
+
+/// One consistent version of the files.
+pub(crate) struct Snapshot {
+    pub client_config: Arc<ClientConfig>,
+    pub server_config: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    certified_key: Arc<CertifiedKey>,
+    info: CertificateInfo,
+}
+
+#[derive(PartialEq)]
+struct FileContents {
+    ca: String,
+    certificate: String,
+    key: Zeroizing<String>,
+}
+
+impl TlsFiles {
+    /// Makes the paths relative to the directory of `config_path`.
+    pub fn resolve_paths(&mut self, config_path: &Path) {
+        for path in [&mut self.ca_file, &mut self.certificate_file, &mut self.key_file] {
+            resolve_path(config_path, path);
+        }
+    }
+
+    fn fail_ca(&self, problem: impl ToString) -> CredentialsError {
+        CredentialsError::new("ca_file", &self.ca_file, problem)
+    }
+
+    fn fail_certificate(&self, problem: impl ToString) -> CredentialsError {
+        CredentialsError::new("certificate_file", &self.certificate_file, problem)
+    }
+
+    fn fail_key(&self, problem: impl ToString) -> CredentialsError {
+        CredentialsError::new("key_file", &self.key_file, problem)
+    }
+
+    fn read_contents(&self) -> Result<FileContents, CredentialsError> {
+        Ok(FileContents {
+            ca: read_text(&self.ca_file).map_err(|error| self.fail_ca(error.message))?,
+            certificate: read_text(&self.certificate_file)
+                .map_err(|error| self.fail_certificate(error.message))?,
+            key: read_text(&self.key_file).map_err(|error| self.fail_key(error.message))?.into(),
+        })
+    }
+}
+
+impl CredentialsError {
+    fn new(field: &'static str, path: &Path, problem: impl ToString) -> Self {
+        Self { field, path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+impl Credentials {
+    /// Loads `files`, and watches them until the result is dropped.
+    pub fn load(files: &TlsFiles) -> Result<Arc<Self>, CredentialsError> {
+        let contents = files.read_contents()?;
+        let snapshot = Snapshot::parse(files, &contents)?;
+        snapshot.verify_own_certificate(files)?;
+        let credentials = Arc::new(Self { snapshot: RwLock::new(Arc::new(snapshot)) });
+        let (watched, files) = (Arc::downgrade(&credentials), files.clone());
+        std::thread::spawn(move || watch_files(&watched, &files, contents));
+        Ok(credentials)
+    }
+
+    /// Returns the time at which the current certificate expires.
+    pub fn get_expiry(&self) -> SystemTime {
+        self.get_snapshot().info.expiry
+    }
+
+    /// Returns the role that peers see.
+    pub fn get_role(&self) -> Role {
+        self.get_snapshot().info.role
+    }
+
+    /// Returns a configuration for a public HTTPS port (HTTP/2 and HTTP/1.1, no client
+    /// certificates) that always presents the current certificate.
+    pub fn create_https_config(self: &Arc<Self>) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()
+            .expect("aws-lc-rs supports the default TLS versions")
+            .with_no_client_auth()
+            .with_cert_resolver(self.clone());
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Arc::new(config)
+    }
+
+    pub(crate) fn get_snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.read().clone()
+    }
+
+    /// Returns once the files have changed so that they reject `peer`, an accepted certificate.
+    pub(crate) async fn wait_for_revocation(&self, peer: &CertificateDer<'_>) -> rustls::Error {
+        let mut checked = Weak::new();
+        loop {
+            let snapshot = self.get_snapshot();
+            if !checked.ptr_eq(&Arc::downgrade(&snapshot))
+                && let Err(error) = snapshot.verify_certificate(peer)
+            {
+                return error;
+            }
+            checked = Arc::downgrade(&snapshot);
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+        }
+    }
+}
+
+impl ResolvesServerCert for Credentials {
+    fn resolve(&self, _client_hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.snapshot.read().certified_key.clone())
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Credentials").field(&self.get_snapshot().info).finish()
+    }
+}
+
+impl Snapshot {
+    fn parse(files: &TlsFiles, contents: &FileContents) -> Result<Self, CredentialsError> {
+        let provider = create_provider();
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(contents.ca.as_bytes()) {
+            let certificate = certificate.map_err(|error| files.fail_ca(error))?;
+            roots.add(certificate).map_err(|error| files.fail_ca(error))?;
+        }
+        let roots = Arc::new(roots);
+        let revocation_lists = CertificateRevocationListDer::pem_slice_iter(contents.ca.as_bytes())
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| files.fail_ca(error))?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(revocation_lists.clone())
+            .build()
+            .map_err(|error| files.fail_ca(error))?;
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(revocation_lists)
+            .build()
+            .map_err(|error| files.fail_ca(error))?;
+
+        let certificate = CertificateDer::from_pem_slice(contents.certificate.as_bytes())
+            .map_err(|error| files.fail_certificate(format!("no PEM certificate: {error}")))?;
+        let info =
+            CertificateInfo::parse(&certificate).map_err(|error| files.fail_certificate(error))?;
+        // The PEM error is left out, since it can quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(contents.key.as_bytes())
+            .map_err(|_| files.fail_key("no PEM private key"))?;
+        let certified_key = CertifiedKey::from_der(vec![certificate], key, &provider)
+            .map(Arc::new)
+            .map_err(|error| files.fail_key(format!("not the certificate's key: {error}")))?;
+        let resolver = Arc::new(SingleCertAndKey::from(certified_key.clone()));
+
+        // Resumption is off, so that every connection verifies its peer against the current files.
+        let mut server_config = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("aws-lc-rs supports TLS 1.3")
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(resolver.clone());
+        server_config.send_tls13_tickets = 0;
+        server_config.alpn_protocols = vec![get_protocol_name()];
+        let mut client_config = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .expect("aws-lc-rs supports TLS 1.3")
+            .with_webpki_verifier(server_verifier)
+            .with_client_cert_resolver(resolver);
+        client_config.resumption = Resumption::disabled();
+        client_config.alpn_protocols = vec![get_protocol_name()];
+        let (client_config, server_config) = (client_config.into(), server_config.into());
+        Ok(Self { client_config, server_config, verifier, certified_key, info })
+    }
+
+    /// Every role's certificate is valid for client authentication, so one verifier checks all.
+    fn verify_certificate(&self, certificate: &CertificateDer<'_>) -> Result<(), rustls::Error> {
+        self.verifier.verify_client_cert(certificate, &[], UnixTime::now()).map(|_| ())
+    }
+
+    fn verify_own_certificate(&self, files: &TlsFiles) -> Result<(), CredentialsError> {
+        self.verify_certificate(&self.certified_key.cert[0]).map_err(|error| {
+            files.fail_certificate(format!(
+                "`tls.ca_file` rejects it ({error}); check this machine's clock, or install a \
+                 current certificate from `leafsign cluster init --renew`"
+            ))
+        })
+    }
+}
+
+/// Returns the ALPN protocol name, which carries the wire version.
+pub(crate) fn get_protocol_name() -> Vec<u8> {
+    format!("leafsign/{WIRE_VERSION}").into_bytes()
+}
+
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
+fn watch_files(credentials: &Weak<Credentials>, files: &TlsFiles, mut loaded: FileContents) {
+    let mut last_error = String::new();
+    loop {
+        std::thread::sleep(RELOAD_INTERVAL);
+        let Some(credentials) = credentials.upgrade() else { return };
+        let result = files.read_contents().and_then(|contents| {
+            if contents == loaded {
+                return Ok(());
+            }
+            let snapshot = Snapshot::parse(files, &contents)?;
+            snapshot.verify_own_certificate(files)?;
+            if snapshot.info.role != credentials.get_role() {
+                return Err(files.fail_certificate(format!("it is for {}", snapshot.info.role)));
+            }
+            *credentials.snapshot.write() = Arc::new(snapshot);
+            loaded = contents;
+            tracing::info!("reloaded the TLS files");
+            Ok(())
+        });
+        let error = result.err().map(|error| error.to_string()).unwrap_or_default();
+        if !error.is_empty() && error != last_error {
+            tracing::warn!(error, "keeping the previous TLS files");
+        }
+        last_error = error;
+    }
+}

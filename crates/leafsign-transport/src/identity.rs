@@ -1,0 +1,99 @@
+//! What a certificate says about its holder.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use leafsign_protocol::Slot;
+use rustls::pki_types::CertificateDer;
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+
+/// Domain of the subject alternative name that carries a role. RFC 6761 reserves `.invalid`, so
+/// no host has such a name.
+pub const ROLE_DOMAIN: &str = "leafsign.invalid";
+
+/// What the holder of a certificate may do.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Role {
+    Replica(Slot),
+    Signer,
+    Operator,
+}
+
+/// The fields of a node's certificate that leafsign uses. Parsing verifies nothing.
+#[derive(Clone, Debug)]
+pub struct CertificateInfo {
+    pub role: Role,
+    /// The subject's common name.
+    pub name: String,
+    /// The DNS names and IP addresses at which clients may reach the holder.
+    pub hosts: Vec<String>,
+    pub serial_number: Vec<u8>,
+    pub expiry: SystemTime,
+}
+
+impl Role {
+    /// Returns the subject alternative name that grants this role.
+    pub(crate) fn to_dns_name(self) -> String {
+        format!("{self}.{ROLE_DOMAIN}")
+    }
+
+    fn from_dns_name(dns_name: &str) -> Option<Self> {
+        match dns_name.strip_suffix(ROLE_DOMAIN)?.strip_suffix('.')? {
+            "signer" => Some(Self::Signer),
+            "operator" => Some(Self::Operator),
+            label => Some(Self::Replica(Slot(label.strip_prefix("ledger-")?.parse().ok()?))),
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(slot) => slot.fmt(formatter),
+            Self::Signer => formatter.write_str("signer"),
+            Self::Operator => formatter.write_str("operator"),
+        }
+    }
+}
+
+impl CertificateInfo {
+    /// Parses `certificate`, which must name exactly one role.
+    pub fn parse(certificate: &CertificateDer<'_>) -> Result<Self, String> {
+        let (_, parsed) = X509Certificate::from_der(certificate)
+            .map_err(|error| format!("the certificate is malformed: {error}"))?;
+        let extension = parsed.subject_alternative_name().ok().flatten();
+        let (mut roles, mut hosts) = (Vec::new(), Vec::new());
+        for name in extension.iter().flat_map(|extension| &extension.value.general_names) {
+            match name {
+                GeneralName::DNSName(dns_name) => match Role::from_dns_name(dns_name) {
+                    Some(role) => roles.push(role),
+                    None => hosts.push(dns_name.to_string()),
+                },
+                GeneralName::IPAddress(octets) => hosts.extend(format_ip_address(octets)),
+                _ => {}
+            }
+        }
+        let [role] = roles[..] else {
+            return Err(format!(
+                "the certificate has {} names under {ROLE_DOMAIN}, expected 1; \
+                 use a certificate from `leafsign cluster init`",
+                roles.len()
+            ));
+        };
+        let name = parsed.subject().iter_common_name().find_map(|name| name.as_str().ok());
+        let expiry_seconds = parsed.validity().not_after.timestamp().max(0).unsigned_abs();
+        Ok(Self {
+            role,
+            name: name.unwrap_or_default().to_owned(),
+            hosts,
+            serial_number: parsed.raw_serial().to_vec(),
+            expiry: SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_seconds),
+        })
+    }
+}
+
+fn format_ip_address(octets: &[u8]) -> Option<String> {
+    let v4 = <[u8; 4]>::try_from(octets).map(std::net::IpAddr::from);
+    let address = v4.or_else(|_| <[u8; 16]>::try_from(octets).map(std::net::IpAddr::from));
+    Some(address.ok()?.to_string())
+}

@@ -1,0 +1,57 @@
+//! Clocks, signals and process limits.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The operating system's clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemClock;
+
+impl SystemClock {
+    /// Returns the Unix time in milliseconds, or 0 before 1970.
+    pub fn get_wall_time_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    /// Returns the time since boot. Unlike `Instant`, it includes suspension.
+    pub fn get_monotonic_time(&self) -> Duration {
+        #[cfg(target_os = "linux")]
+        let time = clock_gettime(ClockId::Boottime);
+        // On macOS, CLOCK_MONOTONIC advances during sleep.
+        #[cfg(not(target_os = "linux"))]
+        let time = clock_gettime(ClockId::Monotonic);
+        time.try_into().expect("the time since boot is not negative")
+    }
+}
+
+/// Installs handlers for SIGTERM and SIGINT at once; the result completes on the first of them.
+///
+/// # Panics
+/// Outside a tokio runtime.
+pub fn wait_for_termination() -> impl Future<Output = ()> + Send + 'static {
+    let mut terminate = signal(SignalKind::terminate()).expect("SIGTERM can have a handler");
+    let mut interrupt = signal(SignalKind::interrupt()).expect("SIGINT can have a handler");
+    async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
+
+/// Prepares a process that holds seeds: disables core dumps, makes new files private, and raises
+/// the open file limit to its maximum.
+pub fn prepare_node_process() -> io::Result<()> {
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    // The kernel ignores RLIMIT_CORE when `core_pattern` is a pipe, but not this flag.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // macOS reports no maximum, and refuses a limit above OPEN_MAX.
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum })?)
+}

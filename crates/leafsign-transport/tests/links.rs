@@ -1,0 +1,221 @@
+//! Links and servers over loopback.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leafsign_protocol::{Address, Slot};
+use leafsign_transport::authority::{Authority, CertifiedPem};
+use leafsign_transport::{CertificateInfo, Credentials, Link, Role, Server, TlsFiles};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const DAY: Duration = Duration::from_secs(86_400);
+const REPLICA_0: Role = Role::Replica(Slot(0));
+
+struct TestAuthority {
+    directory: tempfile::TempDir,
+    pem: CertifiedPem,
+    authority: Authority,
+}
+
+impl TestAuthority {
+    fn new() -> Self {
+        let pem = Authority::generate_pem().unwrap();
+        let authority = Authority::from_pem(&pem).unwrap();
+        let fixture = Self { directory: tempfile::tempdir().unwrap(), pem, authority };
+        fixture.revoke_certificates(&[]);
+        fixture
+    }
+
+    fn issue_files(&self, role: Role, validity: Duration) -> TlsFiles {
+        let pem = self.authority.issue_certificate(role, "node", &[], validity).unwrap();
+        let path = self.directory.path();
+        let files = TlsFiles {
+            ca_file: path.join("ca.pem"),
+            certificate_file: path.join(format!("{role}.pem")),
+            key_file: path.join(format!("{role}.key")),
+        };
+        std::fs::write(&files.certificate_file, &pem.certificate).unwrap();
+        std::fs::write(&files.key_file, &pem.key).unwrap();
+        files
+    }
+
+    fn load_credentials(&self, role: Role) -> Arc<Credentials> {
+        Credentials::load(&self.issue_files(role, DAY)).unwrap()
+    }
+
+    fn revoke_certificates(&self, roles: &[Role]) {
+        let read_serial_number = |role| {
+            let path = self.directory.path().join(format!("{role}.pem"));
+            let certificate = CertificateDer::from_pem_file(path).unwrap();
+            CertificateInfo::parse(&certificate).unwrap().serial_number
+        };
+        let serial_numbers: Vec<_> = roles.iter().map(read_serial_number).collect();
+        let list = self.authority.issue_revocation_list(&serial_numbers).unwrap();
+        let contents = format!("{}{list}", self.pem.certificate);
+        std::fs::write(self.directory.path().join("ca.pem"), contents).unwrap();
+    }
+}
+
+fn start_server(
+    credentials: Arc<Credentials>,
+) -> (Server, mpsc::UnboundedReceiver<(Address, Bytes)>) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let on_frame = move |from, frame| drop(sender.send((from, frame)));
+    (Server::bind("127.0.0.1:0", credentials, on_frame).unwrap(), receiver)
+}
+
+fn start_link(
+    address: SocketAddr,
+    credentials: Arc<Credentials>,
+) -> (Link, mpsc::UnboundedReceiver<Bytes>) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let on_frame = move |frame| drop(sender.send(frame));
+    (Link::connect(address.to_string(), Slot(0), credentials, on_frame), receiver)
+}
+
+async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let polling = async {
+        while !condition() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(TIMEOUT, polling).await.expect("the condition stayed false");
+}
+
+async fn wait_for_error(link: &Link, expected: &str) {
+    wait_until(|| link.get_last_error().is_some_and(|error| error.contains(expected))).await;
+}
+
+#[tokio::test]
+async fn takes_the_role_from_the_certificate() {
+    let authority = TestAuthority::new();
+    let (server, mut frames) = start_server(authority.load_credentials(REPLICA_0));
+    for role in [Role::Replica(Slot(2)), Role::Signer, Role::Operator] {
+        let (link, mut replies) =
+            start_link(server.get_local_address(), authority.load_credentials(role));
+        wait_until(|| link.is_connected()).await;
+        link.send(Bytes::from("request"));
+        let (from, frame) = timeout(TIMEOUT, frames.recv()).await.unwrap().unwrap();
+        let actual_role = match from {
+            Address::Replica(slot) => Role::Replica(slot),
+            Address::Signer(_) => Role::Signer,
+            Address::Operator(_) => Role::Operator,
+        };
+        assert_eq!((actual_role, frame), (role, Bytes::from("request")));
+        server.send(from, Bytes::from("reply"));
+        assert_eq!(timeout(TIMEOUT, replies.recv()).await.unwrap().unwrap(), "reply");
+    }
+}
+
+#[tokio::test]
+async fn delivers_frames_of_every_size_in_order() {
+    let authority = TestAuthority::new();
+    let (server, mut frames) = start_server(authority.load_credentials(REPLICA_0));
+    let credentials = authority.load_credentials(Role::Replica(Slot(1)));
+    let (link, _) = start_link(server.get_local_address(), credentials);
+    wait_until(|| link.is_connected()).await;
+    let sent = [0, 1, 16_380, 16_384, 3, 1 << 20, 5, leafsign_transport::MAX_REPLICA_FRAME_LEN]
+        .map(|len| (0..len).map(|index| (index % 251) as u8).collect::<Bytes>());
+    sent.iter().for_each(|frame| link.send(frame.clone()));
+    for expected in sent {
+        let (_, frame) = timeout(TIMEOUT, frames.recv()).await.unwrap().unwrap();
+        assert!(frame == expected, "the frame of {} bytes differs", expected.len());
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_server_with_another_slot_or_role() {
+    let authority = TestAuthority::new();
+    for role in [Role::Replica(Slot(1)), Role::Signer] {
+        let (server, _) = start_server(authority.load_credentials(role));
+        let credentials = authority.load_credentials(Role::Operator);
+        let (link, _) = start_link(server.get_local_address(), credentials);
+        wait_for_error(&link, "not valid for name \"ledger-0.leafsign.invalid\"").await;
+        assert!(!link.is_connected());
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_client_of_another_cluster() {
+    let (authority, other) = (TestAuthority::new(), TestAuthority::new());
+    let (server, mut frames) = start_server(authority.load_credentials(REPLICA_0));
+    // The client trusts both authorities, so only the server can refuse.
+    let files = other.issue_files(Role::Operator, DAY);
+    let roots = format!("{}{}", other.pem.certificate, authority.pem.certificate);
+    std::fs::write(&files.ca_file, roots).unwrap();
+    let (link, _) = start_link(server.get_local_address(), Credentials::load(&files).unwrap());
+    wait_until(|| {
+        link.send(Bytes::from("request"));
+        link.get_last_error().is_some()
+    })
+    .await;
+    assert!(frames.try_recv().is_err());
+    assert_eq!(server.get_connection_count(), 0);
+}
+
+#[tokio::test]
+async fn disconnects_a_revoked_peer() {
+    let authority = TestAuthority::new();
+    let (server, _) = start_server(authority.load_credentials(REPLICA_0));
+    let (link, _) =
+        start_link(server.get_local_address(), authority.load_credentials(Role::Signer));
+    wait_until(|| server.get_connection_count() == 1).await;
+    authority.revoke_certificates(&[Role::Signer]);
+    wait_for_error(&link, "CertificateRevoked").await;
+    assert_eq!(server.get_connection_count(), 0);
+}
+
+#[tokio::test]
+async fn reloads_a_renewed_certificate() {
+    let authority = TestAuthority::new();
+    let credentials = authority.load_credentials(Role::Signer);
+    let expiry = credentials.get_expiry();
+    authority.issue_files(Role::Signer, 10 * DAY);
+    wait_until(|| credentials.get_expiry() >= expiry + 9 * DAY).await;
+}
+
+#[test]
+fn refuses_to_issue_a_role_as_a_host_name() {
+    let hosts = ["Ledger-0.LEAFSIGN.invalid".to_owned()];
+    let result = TestAuthority::new().authority.issue_certificate(Role::Signer, "s", &hosts, DAY);
+    assert!(result.err().unwrap().to_string().contains("reserved domain"));
+}
+
+#[tokio::test]
+async fn replaces_a_connection_that_goes_silent() {
+    let authority = TestAuthority::new();
+    let (server, mut frames) = start_server(authority.load_credentials(REPLICA_0));
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (proxy_address, target) = (proxy.local_addr().unwrap(), server.get_local_address());
+    let (partition, receiver) = watch::channel(());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = proxy.accept().await {
+            let mut receiver = receiver.clone();
+            receiver.mark_unchanged();
+            tokio::spawn(async move {
+                let mut upstream = TcpStream::connect(target).await.unwrap();
+                tokio::select! {
+                    _ = tokio::io::copy_bidirectional(&mut client, &mut upstream) => {}
+                    // Both sockets stay open, as after a power loss.
+                    _ = receiver.changed() => std::future::pending().await,
+                }
+            });
+        }
+    });
+    let (link, _) = start_link(proxy_address, authority.load_credentials(Role::Signer));
+    wait_until(|| server.get_connection_count() == 1).await;
+    partition.send(()).unwrap();
+    wait_for_error(&link, "sent nothing").await;
+    wait_until(|| {
+        link.send(Bytes::from("request"));
+        frames.try_recv().is_ok()
+    })
+    .await;
+}
