@@ -1,1 +1,100 @@
-//! Client for leafsign with retries, failover and local verification.
+//! Client for the leafsign HTTP API, with retries, failover and local verification.
+//!
+//! ```no_run
+//! # async fn sign_manifest() -> Result<(), leafsign_client::Error> {
+//! use leafsign_client::{Client, ClientConfig};
+//!
+//! let client = Client::new(ClientConfig::load("client.toml")?)?;
+//! let signature = client.sign("firmware", Some("build-1742"), b"manifest".to_vec()).await?;
+//! println!("leaf {}: {} bytes", signature.leaf_index, signature.bytes.len());
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Every call needs a tokio runtime. Every attempt of a call carries the same request ID, so
+//! retries spend no further leaf.
+
+#![forbid(unsafe_code)]
+
+mod admin;
+mod config;
+mod connection;
+mod endpoints;
+mod error;
+mod message;
+mod retry;
+mod signing;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::HeaderValue;
+use leafsign_protocol::TokenHash;
+use parking_lot::Mutex;
+
+pub use config::{ClientConfig, TOKEN_VARIABLE};
+pub use error::Error;
+pub use message::{Message, MessageFile};
+pub use retry::{Attempt, AttemptOutcome};
+pub use signing::{BatchRequest, Signature, UnverifiedReply};
+
+use endpoints::EndpointPool;
+
+/// A handle to one cluster. Clones share connections, endpoint health and public keys.
+#[derive(Clone)]
+pub struct Client {
+    pool: Arc<EndpointPool>,
+    public_keys: Arc<Mutex<HashMap<String, bytes::Bytes>>>,
+    authorization: HeaderValue,
+    token_hash: TokenHash,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Checks `config` and reads its `ca_file`. Connections are opened on first use.
+    pub fn new(config: ClientConfig) -> Result<Self, Error> {
+        config.check_fields().map_err(Error::Config)?;
+        let (authorization, token_hash) = parse_token(&config.token)?;
+        Ok(Self {
+            pool: Arc::new(EndpointPool::new(&config)?),
+            public_keys: Arc::default(),
+            authorization,
+            token_hash,
+            timeout: Duration::from_millis(config.timeout_ms),
+        })
+    }
+
+    /// Returns a client that presents `token` and shares everything else with this one.
+    pub fn with_token(&self, token: &str) -> Result<Self, Error> {
+        let (authorization, token_hash) = parse_token(token)?;
+        Ok(Self { authorization, token_hash, ..self.clone() })
+    }
+
+    /// Returns a client whose calls stop retrying after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Connects to every endpoint ahead of a load, and returns how many of them are ready.
+    pub async fn probe_endpoints(&self) -> usize {
+        self.pool.probe_all().await
+    }
+}
+
+fn parse_token(token: &str) -> Result<(HeaderValue, TokenHash), Error> {
+    let token = token.trim();
+    if token.is_empty() {
+        return Err(Error::Config(format!(
+            "no token: set `token` in the client file, or {TOKEN_VARIABLE}"
+        )));
+    }
+    if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(Error::Config(
+            "the token contains a space or a character that is not visible ASCII".into(),
+        ));
+    }
+    let header = HeaderValue::try_from(format!("Bearer {token}"))
+        .expect("visible ASCII is a valid header value");
+    Ok((header, TokenHash::from_token(token)))
+}

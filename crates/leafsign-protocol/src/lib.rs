@@ -7,6 +7,7 @@
 
 pub mod admin;
 pub mod audit;
+pub mod formats;
 pub mod http;
 mod ids;
 pub mod limits;

@@ -1,0 +1,229 @@
+//! Keys, teams, tokens and the audit log.
+//!
+//! A create or a revoke whose reply was lost is refused when it is retried. Those calls therefore
+//! look at the state first, and treat the refusal as success if they caused it themselves.
+
+use std::time::{Duration, Instant};
+
+use http::{HeaderValue, Method, header};
+use leafsign_protocol::admin::{KeyPage, KeyStatus, TeamSpec, TeamStatus, TeamUpdate, TokenStatus};
+use leafsign_protocol::audit::{AuditPage, AuditQuery};
+use leafsign_protocol::http::{
+    CreateKeyBody, CreateTokenBody, DEFAULT_PARAMS, NewToken, TeamList, TokenList,
+};
+use leafsign_protocol::limits::check_name;
+use leafsign_protocol::{ErrorCode, Refusal};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::connection::Request;
+use crate::retry::Exchange;
+use crate::{Client, Error};
+
+/// Time beyond a small request for a change or a page of results.
+const ADMIN_TIME: Duration = Duration::from_secs(2);
+/// Time for building a key's first trees: 2^25 leaves on a small cluster.
+const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
+const KEY_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Client {
+    /// Creates a key and returns once it can sign.
+    pub async fn create_key(&self, body: &CreateKeyBody) -> Result<KeyStatus, Error> {
+        let was_absent = is_absent(self.get_key(&body.name).await)?;
+        let request = create_json_request(Method::POST, "/v1/keys".into(), body);
+        let exchange = self.send_with_retries(request, KEY_CREATION_TIME).await;
+        if was_absent && is_refused_retry(&exchange, ErrorCode::AlreadyExists) {
+            let status = self.wait_for_key(&body.name).await?;
+            if status.params.eq_ignore_ascii_case(body.params.as_deref().unwrap_or(DEFAULT_PARAMS))
+                && status.hash.eq_ignore_ascii_case(body.hash.as_deref().unwrap_or("sha256"))
+                && body.max_rate.is_none_or(|max_rate| max_rate == status.max_rate)
+            {
+                return Ok(status);
+            }
+        }
+        parse_reply(exchange)
+    }
+
+    pub async fn get_key(&self, key: &str) -> Result<KeyStatus, Error> {
+        self.get_json(format_path("key", key, "")?, Duration::ZERO).await
+    }
+
+    /// Returns every key that the token may use, in name order.
+    pub async fn list_keys(&self) -> Result<Vec<KeyStatus>, Error> {
+        let (mut keys, mut after) = (Vec::new(), None::<String>);
+        loop {
+            let page: KeyPage =
+                self.get_json(append_query("/v1/keys", &[("after", after)]), ADMIN_TIME).await?;
+            keys.extend(page.keys);
+            after = page.next;
+            if after.is_none() {
+                return Ok(keys);
+            }
+        }
+    }
+
+    /// Stops or resumes new signatures with `key` on every signer.
+    pub async fn set_key_frozen(&self, key: &str, is_frozen: bool) -> Result<KeyStatus, Error> {
+        let path = format_path("key", key, if is_frozen { "/freeze" } else { "/unfreeze" })?;
+        self.send_change(Request::new(Method::POST, path)).await
+    }
+
+    pub async fn create_team(&self, spec: &TeamSpec) -> Result<TeamStatus, Error> {
+        let was_absent = is_absent(self.get_team(&spec.name).await)?;
+        let request = create_json_request(Method::POST, "/v1/teams".into(), spec);
+        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
+        if was_absent && is_refused_retry(&exchange, ErrorCode::AlreadyExists) {
+            let status = self.get_team(&spec.name).await?;
+            if (status.rate_limit, status.leaf_quota) == (spec.rate_limit, spec.leaf_quota)
+                && status.keys.iter().all(|key| spec.keys.contains(key))
+                && spec.keys.iter().all(|key| status.keys.contains(key))
+            {
+                return Ok(status);
+            }
+        }
+        parse_reply(exchange)
+    }
+
+    pub async fn get_team(&self, team: &str) -> Result<TeamStatus, Error> {
+        self.get_json(format_path("team", team, "")?, Duration::ZERO).await
+    }
+
+    pub async fn list_teams(&self) -> Result<Vec<TeamStatus>, Error> {
+        Ok(self.get_json::<TeamList>("/v1/teams".into(), ADMIN_TIME).await?.teams)
+    }
+
+    pub async fn update_team(&self, team: &str, update: &TeamUpdate) -> Result<TeamStatus, Error> {
+        self.send_change(create_json_request(Method::PATCH, format_path("team", team, "")?, update))
+            .await
+    }
+
+    /// Suspends or resumes `team`, or with `None` every team but `admin`.
+    pub async fn set_team_suspended(
+        &self,
+        team: Option<&str>,
+        is_suspended: bool,
+    ) -> Result<Vec<TeamStatus>, Error> {
+        let action = if is_suspended { "/suspend" } else { "/resume" };
+        let path = match team {
+            Some(team) => format_path("team", team, action)?,
+            None => format!("/v1{action}-teams"),
+        };
+        Ok(self.send_change::<TeamList>(Request::new(Method::POST, path)).await?.teams)
+    }
+
+    /// Creates a token. A lost reply leaves an additional token whose secret nobody holds.
+    pub async fn create_token(
+        &self,
+        team: &str,
+        expires_in_seconds: Option<u64>,
+    ) -> Result<NewToken, Error> {
+        let path = format_path("team", team, "/tokens")?;
+        self.send_change(create_json_request(
+            Method::POST,
+            path,
+            &CreateTokenBody { expires_in_seconds },
+        ))
+        .await
+    }
+
+    pub async fn list_tokens(&self, team: &str) -> Result<Vec<TokenStatus>, Error> {
+        Ok(self
+            .get_json::<TokenList>(format_path("team", team, "/tokens")?, ADMIN_TIME)
+            .await?
+            .tokens)
+    }
+
+    pub async fn revoke_token(&self, team: &str, id: &str) -> Result<(), Error> {
+        if id.is_empty() || id.len() > 64 || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            // The value is not quoted: it may be the token itself, passed by mistake.
+            let detail =
+                "the token ID is invalid: use the hexadecimal ID from `leafsign token list`";
+            return Err(Refusal::InvalidRequest(detail.into()).into());
+        }
+        let id = id.to_ascii_lowercase();
+        let was_present = self.list_tokens(team).await?.iter().any(|token| token.id == id);
+        let request =
+            Request::new(Method::DELETE, format_path("team", team, &format!("/tokens/{id}"))?);
+        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
+        let is_own_token = id == self.token_hash.to_token_id();
+        let retry_code =
+            if is_own_token { ErrorCode::Unauthenticated } else { ErrorCode::NotFound };
+        if was_present && is_refused_retry(&exchange, retry_code) {
+            return Ok(());
+        }
+        exchange.result.map(drop)
+    }
+
+    /// Returns one page of audit records.
+    pub async fn search_audit(&self, query: &AuditQuery) -> Result<AuditPage, Error> {
+        self.get_json(append_query("/v1/audit", query), ADMIN_TIME).await
+    }
+
+    /// Returns the OpenAPI document.
+    pub async fn get_openapi_document(&self) -> Result<serde_json::Value, Error> {
+        self.get_json("/openapi.json".into(), ADMIN_TIME).await
+    }
+
+    async fn wait_for_key(&self, key: &str) -> Result<KeyStatus, Error> {
+        let deadline = Instant::now() + KEY_CREATION_TIME;
+        loop {
+            let result = self.get_key(key).await;
+            let is_building = match &result {
+                Ok(status) => !status.ready && status.spent == 0,
+                Err(error) => error.get_code() == Some(ErrorCode::NotFound),
+            };
+            if !is_building || Instant::now() >= deadline {
+                return result;
+            }
+            tokio::time::sleep(KEY_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn get_json<T: DeserializeOwned>(
+        &self,
+        path: String,
+        extra_time: Duration,
+    ) -> Result<T, Error> {
+        parse_reply(self.send_with_retries(Request::new(Method::GET, path), extra_time).await)
+    }
+
+    async fn send_change<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        parse_reply(self.send_with_retries(request, ADMIN_TIME).await)
+    }
+}
+
+/// Returns `/v1/{kind}s/{name}{suffix}`; `kind` is "key" or "team".
+pub(crate) fn format_path(kind: &str, name: &str, suffix: &str) -> Result<String, Error> {
+    check_name(kind, name)?;
+    Ok(format!("/v1/{kind}s/{name}{suffix}"))
+}
+
+pub(crate) fn create_json_request(method: Method, path: String, body: &impl Serialize) -> Request {
+    let mut request = Request::new(method, path);
+    request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    request.body = serde_json::to_vec(body).expect("request bodies have a JSON encoding").into();
+    request
+}
+
+pub(crate) fn parse_reply<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {
+    serde_json::from_slice(&exchange.result?)
+        .map_err(|error| Error::InvalidReply(error.to_string()))
+}
+
+fn append_query(path: &str, query: &impl Serialize) -> String {
+    format!("{path}?{}", serde_urlencoded::to_string(query).expect("queries are flat"))
+}
+
+fn is_absent<T>(result: Result<T, Error>) -> Result<bool, Error> {
+    match result {
+        Ok(_) => Ok(false),
+        Err(Error::Refused(problem)) => Ok(problem.code == ErrorCode::NotFound),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns whether the call was refused with `code` after an attempt that may have taken effect.
+fn is_refused_retry(exchange: &Exchange, code: ErrorCode) -> bool {
+    matches!(&exchange.result, Err(Error::Refused(problem)) if problem.code == code)
+        && exchange.has_ambiguous_attempt()
+}

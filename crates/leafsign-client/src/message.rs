@@ -1,0 +1,187 @@
+//! Messages in memory and in files.
+
+use std::fs::{File, Metadata};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Either, Full, StreamBody};
+use hyper::body::Frame;
+use leafsign_lms::{HssVerifier, VerifyError};
+
+use crate::Error;
+
+const CHUNK_LEN: u64 = 256 * 1024;
+
+/// The bytes to sign.
+#[derive(Clone, Debug)]
+pub enum Message {
+    Bytes(Bytes),
+    /// Streamed in fixed memory.
+    File(Arc<MessageFile>),
+}
+
+/// An open regular file. Reading it fails once it has been modified.
+#[derive(Debug)]
+pub struct MessageFile {
+    path: PathBuf,
+    file: File,
+    metadata: Metadata,
+    first_error: OnceLock<Error>,
+    max_read_offset: AtomicU64,
+}
+
+pub(crate) type RequestBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, Error>>;
+
+impl MessageFile {
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self, Error> {
+        let path = path.into();
+        let open_file = || {
+            // Checked before opening, which would block on a named pipe.
+            if !path.metadata()?.is_file() {
+                return Err(std::io::Error::other("not a regular file"));
+            }
+            let file = File::open(&path)?;
+            Ok((file.metadata()?, file))
+        };
+        match open_file() {
+            Ok((metadata, file)) => Ok(Self {
+                path,
+                file,
+                metadata,
+                first_error: OnceLock::new(),
+                max_read_offset: 0.into(),
+            }),
+            Err(error) => Err(Error::File { path, cause: error.to_string() }),
+        }
+    }
+
+    /// Returns the length in bytes at the time of opening.
+    pub fn get_len(&self) -> u64 {
+        self.metadata.len()
+    }
+
+    /// Returns how far any upload or hash of the file has come, in bytes.
+    pub fn get_read_len(&self) -> u64 {
+        self.max_read_offset.load(Relaxed)
+    }
+
+    /// Passes the whole content to `consume`, in order. Blocks.
+    pub fn read_chunks(&self, mut consume: impl FnMut(&[u8])) -> Result<(), Error> {
+        for offset in (0..self.get_len().max(1)).step_by(CHUNK_LEN as usize) {
+            consume(&self.read_chunk(offset)?);
+        }
+        Ok(())
+    }
+
+    /// Withholds the last chunk of a modified file, so that no signer gets a mix of two versions.
+    fn read_chunk(&self, offset: u64) -> Result<Bytes, Error> {
+        let mut chunk = vec![0; CHUNK_LEN.min(self.get_len() - offset) as usize];
+        let result = self.file.read_exact_at(&mut chunk, offset);
+        let end_offset = offset + chunk.len() as u64;
+        self.max_read_offset.fetch_max(end_offset, Relaxed);
+        let is_last = end_offset == self.get_len();
+        let result =
+            if is_last || result.is_err() { self.check_unmodified().and(result) } else { result };
+        result.map(|()| chunk.into()).map_err(|error| {
+            self.first_error
+                .get_or_init(|| Error::File { path: self.path.clone(), cause: error.to_string() })
+                .clone()
+        })
+    }
+
+    fn check_unmodified(&self) -> std::io::Result<()> {
+        let get_version =
+            |metadata: &Metadata| (metadata.len(), metadata.mtime(), metadata.mtime_nsec());
+        let has_more_bytes = self.file.read_at(&mut [0], self.get_len())? > 0;
+        if has_more_bytes || get_version(&self.file.metadata()?) != get_version(&self.metadata) {
+            return Err(std::io::Error::other("the file changed while it was being read"));
+        }
+        Ok(())
+    }
+}
+
+impl Message {
+    /// Returns the length in bytes.
+    pub fn get_len(&self) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes.len() as u64,
+            Self::File(file) => file.get_len(),
+        }
+    }
+
+    /// Passes the whole message to `consume`, in order. Blocks on a file.
+    pub fn read_chunks(&self, mut consume: impl FnMut(&[u8])) -> Result<(), Error> {
+        match self {
+            Self::Bytes(bytes) => consume(bytes),
+            Self::File(file) => file.read_chunks(consume)?,
+        }
+        Ok(())
+    }
+
+    /// Verifies an HSS `signature` of this message. The outer error is from reading the file.
+    pub fn verify_signature(
+        &self,
+        public_key: &[u8],
+        signature: &[u8],
+    ) -> Result<Result<(), VerifyError>, Error> {
+        let mut verifier = match HssVerifier::new(public_key, signature) {
+            Ok(verifier) => verifier,
+            Err(error) => return Ok(Err(error)),
+        };
+        self.read_chunks(|chunk| verifier.update(chunk))?;
+        Ok(verifier.finish())
+    }
+
+    /// Returns the error that aborted an upload, if the cause was local.
+    pub(crate) fn get_read_error(&self) -> Option<&Error> {
+        match self {
+            Self::Bytes(_) => None,
+            Self::File(file) => file.first_error.get(),
+        }
+    }
+
+    pub(crate) fn create_body(&self) -> RequestBody {
+        let file = match self {
+            Self::Bytes(bytes) => return Either::Left(Full::new(bytes.clone())),
+            Self::File(file) => file.clone(),
+        };
+        let frames = futures_util::stream::try_unfold((file, 0), |(file, offset)| async move {
+            if offset >= file.get_len() {
+                return Ok(None);
+            }
+            let reader = file.clone();
+            let chunk = crate::signing::run_blocking(move || reader.read_chunk(offset)).await?;
+            Ok(Some((Frame::data(chunk), (file, offset + CHUNK_LEN))))
+        });
+        Either::Right(StreamBody::new(frames).boxed_unsync())
+    }
+}
+
+impl From<Bytes> for Message {
+    fn from(bytes: Bytes) -> Self {
+        Self::Bytes(bytes)
+    }
+}
+
+impl From<Vec<u8>> for Message {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self::Bytes(bytes.into())
+    }
+}
+
+impl From<&[u8]> for Message {
+    fn from(bytes: &[u8]) -> Self {
+        Self::Bytes(Bytes::copy_from_slice(bytes))
+    }
+}
+
+impl From<MessageFile> for Message {
+    fn from(file: MessageFile) -> Self {
+        Self::File(Arc::new(file))
+    }
+}

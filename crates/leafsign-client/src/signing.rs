@@ -1,0 +1,269 @@
+//! Signing, and verification of what the signers return.
+
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use bytes::Bytes;
+use http::{HeaderName, HeaderValue, Method, header};
+use leafsign_lms::{VerifyJob, verify_hss_batch};
+use leafsign_protocol::Refusal;
+use leafsign_protocol::http::{
+    SignBatchBody, SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody,
+};
+use leafsign_protocol::limits::{MAX_BATCH_LEN, check_request_id};
+
+use crate::admin::{create_json_request, format_path, parse_reply};
+use crate::connection::Request;
+use crate::retry::Exchange;
+use crate::{Attempt, Client, Error, Message};
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+/// An upload slower than this many bytes per second is duplicated on another signer.
+const MIN_UPLOAD_RATE: f64 = 1e6;
+/// Time that an attempt gets for each request of a batch.
+const TIME_PER_BATCH_REQUEST: Duration = Duration::from_millis(5);
+const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// An HSS signature.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Signature {
+    pub bytes: Bytes,
+    /// Index of the leaf within the whole key.
+    pub leaf_index: u64,
+    /// Whether an earlier request, or an earlier attempt of this one, spent the leaf.
+    pub replayed: bool,
+}
+
+/// One message of a batch.
+#[derive(Clone, Debug)]
+pub struct BatchRequest {
+    /// Derived from the message's SHA-256 if `None`.
+    pub request_id: Option<String>,
+    pub message: Bytes,
+}
+
+/// A reply that has not been verified, with every attempt that the call made.
+#[derive(Debug)]
+pub struct UnverifiedReply<T> {
+    pub result: Result<T, Error>,
+    pub attempts: Vec<Attempt>,
+}
+
+impl Client {
+    /// Signs `message` and verifies the signature against the key's pinned or fetched public key.
+    /// Without a `request_id`, the ID derives from the message, so a repeated call spends no leaf.
+    pub async fn sign(
+        &self,
+        key: &str,
+        request_id: Option<&str>,
+        message: impl Into<Message>,
+    ) -> Result<Signature, Error> {
+        let message = message.into();
+        let mut request = create_sign_request(key, request_id, message.clone())?;
+        request.headers.insert(header::ACCEPT, HeaderValue::from_static("application/json"));
+        let get_signature = async {
+            decode_signature(parse_reply(self.send_upload(request, Duration::ZERO).await)?)
+        };
+        let (signature, public_key) = tokio::try_join!(get_signature, self.get_public_key(key))?;
+        let bytes = signature.bytes.clone();
+        let verdict = run_blocking(move || message.verify_signature(&public_key, &bytes)).await?;
+        verdict
+            .map(|()| signature)
+            .map_err(|cause| Error::InvalidSignature { key: key.into(), cause })
+    }
+
+    /// Signs up to 1,000 messages and verifies each signature. Requests that were rate limited or
+    /// had no definite outcome are sent again, until the timeout passes without any progress.
+    pub async fn sign_batch(
+        &self,
+        key: &str,
+        requests: &[BatchRequest],
+    ) -> Result<Vec<Result<Signature, Error>>, Error> {
+        let (results, public_key) =
+            tokio::try_join!(self.complete_batch(key, requests), self.get_public_key(key))?;
+        let messages: Vec<Bytes> = requests.iter().map(|request| request.message.clone()).collect();
+        let key = key.to_owned();
+        Ok(run_blocking(move || verify_results(&key, &public_key, &messages, results)).await)
+    }
+
+    /// Returns the raw HSS signature without verifying it; for load generators.
+    pub async fn sign_unverified(
+        &self,
+        key: &str,
+        request_id: Option<&str>,
+        message: impl Into<Message>,
+    ) -> UnverifiedReply<Bytes> {
+        match create_sign_request(key, request_id, message.into()) {
+            Ok(request) => {
+                let Exchange { result, attempts } = self.send_upload(request, Duration::ZERO).await;
+                UnverifiedReply { result, attempts }
+            }
+            Err(error) => UnverifiedReply { result: Err(error), attempts: Vec::new() },
+        }
+    }
+
+    /// Sends one batch, and neither verifies nor retries its individual results.
+    pub async fn sign_batch_unverified(
+        &self,
+        key: &str,
+        requests: &[BatchRequest],
+    ) -> UnverifiedReply<Vec<Result<Signature, Error>>> {
+        let request = match create_batch_request(key, requests) {
+            Ok(request) => request,
+            Err(error) => return UnverifiedReply { result: Err(error), attempts: Vec::new() },
+        };
+        let exchange =
+            self.send_upload(request, TIME_PER_BATCH_REQUEST * requests.len() as u32).await;
+        let attempts = exchange.attempts.clone();
+        UnverifiedReply {
+            result: parse_reply(exchange).and_then(|reply| decode_batch(reply, requests.len())),
+            attempts,
+        }
+    }
+
+    /// Returns the raw HSS public key: the pinned one, or else the cluster's, fetched once.
+    pub async fn get_public_key(&self, key: &str) -> Result<Bytes, Error> {
+        if let Some(public_key) = self.public_keys.lock().get(key) {
+            return Ok(public_key.clone());
+        }
+        let request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
+        let public_key = self.send_with_retries(request, Duration::ZERO).await.result?;
+        Ok(self.public_keys.lock().entry(key.into()).or_insert(public_key).clone())
+    }
+
+    /// Makes this client and its clones verify signatures of `key` against this raw HSS public key.
+    pub fn pin_public_key(&self, key: &str, public_key: impl Into<Bytes>) {
+        self.public_keys.lock().insert(key.into(), public_key.into());
+    }
+
+    async fn send_upload(&self, request: Request, extra_time: Duration) -> Exchange {
+        let upload_time = Duration::from_secs_f64(request.body.get_len() as f64 / MIN_UPLOAD_RATE);
+        self.send_with_retries(request, extra_time + upload_time).await
+    }
+
+    async fn complete_batch(
+        &self,
+        key: &str,
+        requests: &[BatchRequest],
+    ) -> Result<Vec<Result<Signature, Error>>, Error> {
+        let mut results = self.sign_batch_unverified(key, requests).await.result?;
+        let mut progress_at = tokio::time::Instant::now();
+        loop {
+            let indexes: Vec<usize> =
+                (0..results.len()).filter(|&index| is_retryable(&results[index])).collect();
+            if indexes.is_empty() || progress_at.elapsed() + BATCH_RETRY_DELAY > self.timeout {
+                return Ok(results);
+            }
+            tokio::time::sleep(BATCH_RETRY_DELAY).await;
+            let retries: Vec<BatchRequest> =
+                indexes.iter().map(|&index| requests[index].clone()).collect();
+            let reply = self.sign_batch_unverified(key, &retries).await;
+            let retry_results =
+                reply.result.unwrap_or_else(|error| vec![Err(error); retries.len()]);
+            for (index, result) in indexes.into_iter().zip(retry_results) {
+                if result.is_ok() {
+                    progress_at = tokio::time::Instant::now();
+                }
+                results[index] = result;
+            }
+        }
+    }
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(job).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn create_sign_request(
+    key: &str,
+    request_id: Option<&str>,
+    message: Message,
+) -> Result<Request, Error> {
+    let mut request = Request::new(Method::POST, format_path("key", key, "/sign")?);
+    if let Some(request_id) = request_id {
+        check_request_id(request_id)?;
+        request.headers.insert(
+            IDEMPOTENCY_KEY,
+            request_id.try_into().expect("the request ID is visible ASCII"),
+        );
+    }
+    if matches!(message, Message::File(_)) {
+        // Lets the signer refuse an oversized message before the upload.
+        request.headers.insert(header::CONTENT_LENGTH, message.get_len().into());
+    }
+    request.body = message;
+    Ok(request)
+}
+
+fn create_batch_request(key: &str, requests: &[BatchRequest]) -> Result<Request, Error> {
+    if requests.len() > MAX_BATCH_LEN {
+        let detail =
+            format!("the batch has {} requests; the limit is {MAX_BATCH_LEN}", requests.len());
+        return Err(Refusal::InvalidRequest(detail).into());
+    }
+    let items = requests.iter().map(|request| SignBatchItem {
+        request_id: request.request_id.clone(),
+        message: BASE64.encode(&request.message),
+    });
+    let body = SignBatchBody { requests: items.collect() };
+    Ok(create_json_request(Method::POST, format_path("key", key, "/sign-batch")?, &body))
+}
+
+fn decode_signature(body: SignatureBody) -> Result<Signature, Error> {
+    let bytes = BASE64
+        .decode(body.signature)
+        .map_err(|error| Error::InvalidReply(format!("signature: {error}")))?;
+    Ok(Signature { bytes: bytes.into(), leaf_index: body.leaf_index, replayed: body.replayed })
+}
+
+fn decode_batch(
+    reply: SignBatchReply,
+    request_count: usize,
+) -> Result<Vec<Result<Signature, Error>>, Error> {
+    if reply.results.len() != request_count {
+        return Err(Error::InvalidReply(format!(
+            "{} results for {request_count} requests",
+            reply.results.len()
+        )));
+    }
+    let decode_result = |result| match result {
+        SignBatchResult::Signed(body) => decode_signature(body),
+        SignBatchResult::Failed { error } => Err(Error::Refused(error)),
+    };
+    Ok(reply.results.into_iter().map(decode_result).collect())
+}
+
+fn verify_results(
+    key: &str,
+    public_key: &[u8],
+    messages: &[Bytes],
+    mut results: Vec<Result<Signature, Error>>,
+) -> Vec<Result<Signature, Error>> {
+    let jobs: Vec<VerifyJob<'_>> = (results.iter().zip(messages))
+        .filter_map(|(result, message)| {
+            Some(VerifyJob {
+                public_key,
+                message: message[..].into(),
+                signature: &result.as_ref().ok()?.bytes,
+            })
+        })
+        .collect();
+    let verdicts = verify_hss_batch(&jobs);
+    for (result, verdict) in results.iter_mut().filter(|result| result.is_ok()).zip(verdicts) {
+        if let Err(cause) = verdict {
+            *result = Err(Error::InvalidSignature { key: key.into(), cause });
+        }
+    }
+    results
+}
+
+fn is_retryable(result: &Result<Signature, Error>) -> bool {
+    use leafsign_protocol::ErrorCode::{LedgerSealed, RateLimited, Unavailable};
+    matches!(result, Err(Error::Refused(problem)) if matches!(problem.code, RateLimited | Unavailable | LedgerSealed))
+}
