@@ -1,0 +1,92 @@
+//! What the signer knows about the ledger's history, and the part of it that survives a restart.
+
+use leafsign_protocol::{Epoch, Mark};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// Names the format of the saved state; the last byte is its version.
+const FORMAT_TAG: &[u8; 16] = b"leafsign-signer\x01";
+const CHECKSUM_LEN: usize = 32;
+
+/// The evidence that a signer keeps on disk. It holds no secret, and losing it is safe: it only
+/// lets `leafsign recover` detect more false assertions.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct SavedState {
+    /// The highest committed mark seen.
+    pub mark: Option<Mark>,
+    /// The latest wall time at which `mark` was raised.
+    pub mark_time_ms: u64,
+    /// The epoch of the latest restore heard of.
+    pub last_restore: Option<Epoch>,
+}
+
+/// Why bytes are not a [`SavedState`].
+#[derive(Debug, Eq, PartialEq, thiserror::Error)]
+pub enum SavedStateError {
+    #[error("the checksum does not match the contents")]
+    Checksum,
+    #[error("the contents are not in format version 1")]
+    Format,
+}
+
+impl SavedState {
+    /// Returns the format tag, the fields and the SHA-256 of both.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = [FORMAT_TAG, &leafsign_protocol::encode(self)[..]].concat();
+        bytes.extend_from_slice(&Sha256::digest(&bytes));
+        bytes
+    }
+
+    /// Reverses [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, SavedStateError> {
+        let (contents, _) = bytes
+            .split_last_chunk::<CHECKSUM_LEN>()
+            .filter(|(contents, checksum)| Sha256::digest(contents)[..] == checksum[..])
+            .ok_or(SavedStateError::Checksum)?;
+        let fields = contents.strip_prefix(FORMAT_TAG).ok_or(SavedStateError::Format)?;
+        leafsign_protocol::decode(fields).map_err(|_| SavedStateError::Format)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Evidence {
+    pub saved: SavedState,
+    /// The latest epoch vouched for. Marks and results of lower epochs are ignored.
+    pub min_epoch: Epoch,
+}
+
+/// Proof that the signer's mark is at or past the entry of a reply; a `Binding` requires one.
+pub(super) struct MarkRaised(());
+
+impl Evidence {
+    /// Raises the mark to `mark`, which a replica returned for a message that carried `sent_mark`.
+    /// Returns `None` if the reply must be ignored.
+    ///
+    /// Within an epoch, committed entries form one chain. A later epoch has been checked only
+    /// against `sent_mark`, so adopting its mark over a newer own mark would erase the evidence of
+    /// a rollback.
+    pub fn raise_mark(
+        &mut self,
+        wall_time_ms: u64,
+        mark: Mark,
+        sent_mark: Option<Mark>,
+    ) -> Option<MarkRaised> {
+        let own_mark = self.saved.mark;
+        let is_continuation = own_mark.is_none_or(|own| {
+            own.epoch() == mark.epoch() || (own.epoch() < mark.epoch() && sent_mark == own_mark)
+        });
+        if mark.epoch() < self.min_epoch || !is_continuation {
+            return None;
+        }
+        if own_mark.is_none_or(|own| own.position < mark.position) {
+            self.saved.mark = Some(mark);
+            self.saved.mark_time_ms = self.saved.mark_time_ms.max(wall_time_ms);
+        }
+        Some(MarkRaised(()))
+    }
+
+    /// Whether a cold start that proposes `epoch` can still be current.
+    pub fn can_vouch_for(&self, epoch: Epoch) -> bool {
+        epoch >= self.min_epoch && self.saved.mark.is_none_or(|mark| mark.epoch() < epoch)
+    }
+}

@@ -1,0 +1,76 @@
+//! Frames from replicas.
+
+use leafsign_protocol::signer::{
+    HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, SignerMessage,
+};
+use leafsign_protocol::{Epoch, Slot};
+
+use super::{Context, Core, Service};
+use crate::jobs::SubtreeId;
+
+impl Core {
+    pub(super) fn handle_frame(
+        &mut self,
+        slot: Slot,
+        frame: ReplicaFrame,
+        context: &mut Context<'_>,
+    ) {
+        // A ledger whose clock is behind may have been resumed from a memory snapshot.
+        let lag_ms = context.time.wall_ms.saturating_sub(frame.wall_time_ms);
+        if u128::from(lag_ms) > self.config.max_clock_error.as_millis() {
+            self.replicas.warn_of_clock_lag(slot, lag_ms, context);
+            return;
+        }
+        match frame.message {
+            ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat_reply(slot, reply, context),
+            ReplicaMessage::Applied { sequence, mark, outcome } => {
+                self.handle_applied(slot, sequence, mark, outcome, context);
+            }
+            ReplicaMessage::Declined { sequence } => {
+                if self.submissions.handle_declined(slot, sequence) && self.replicas.is_ready(slot)
+                {
+                    self.set_readiness(context.time.monotonic, slot, Readiness::NotReady);
+                }
+            }
+            ReplicaMessage::Tree(material) => self.trees.handle_material(material, context),
+            ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_summary_correct } => {
+                let subtree_id = SubtreeId { tree_id, subtree_index };
+                self.handle_verdict(subtree_id, is_summary_correct, context);
+            }
+            ReplicaMessage::RequestVouch { epoch } => self.vouch(slot, epoch, context),
+        }
+    }
+
+    fn handle_heartbeat_reply(
+        &mut self,
+        slot: Slot,
+        reply: HeartbeatReply,
+        context: &mut Context<'_>,
+    ) {
+        let now = context.time.monotonic;
+        let Some(heartbeat) = self.replicas.record_reply(now, slot, reply.counter) else { return };
+        if let Some(mark) = reply.mark {
+            self.evidence.raise_mark(context.time.wall_ms, mark, heartbeat.mark);
+        }
+        self.evidence.saved.last_restore = self.evidence.saved.last_restore.max(reply.last_restore);
+        self.set_readiness(now, slot, reply.readiness);
+        if self.replicas.get_home() == Some(slot) {
+            self.session.handle_hint(now, reply.is_session_open);
+        }
+        if self.service == Service::Serving {
+            self.tree_jobs.accept_jobs(now, slot, reply.new_jobs);
+        }
+    }
+
+    /// Vouches that no signature returned under this session is beyond the signer's mark. That
+    /// stays true only if no reply of an earlier epoch is used afterwards.
+    fn vouch(&mut self, slot: Slot, epoch: Epoch, context: &mut Context<'_>) {
+        if !self.evidence.can_vouch_for(epoch) {
+            return;
+        }
+        self.discard_outstanding_replies();
+        self.evidence.min_epoch = epoch;
+        let evidence = self.get_evidence(context.time);
+        context.send(slot, SignerMessage::Vouch { epoch, evidence });
+    }
+}

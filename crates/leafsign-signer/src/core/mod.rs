@@ -1,0 +1,481 @@
+//! Every protocol decision of a signer, as a deterministic step function.
+//!
+//! [`Core`] has no I/O, clock or random generator. A driver feeds it [`Input`]s, performs the
+//! [`Action`]s that it appends, and delivers [`Input::Timeout`] at [`Core::get_next_deadline`].
+//! A clone of a `Core` is a memory snapshot of the signer.
+//!
+//! A sign request passes through `admission`, `submissions` (to the ledger and back), `binding`
+//! and `signing`, which waits for `trees` and emits [`Action::Sign`].
+
+mod admission;
+mod binding;
+mod cache;
+mod evidence;
+mod frames;
+mod replicas;
+mod session;
+mod signing;
+mod submissions;
+mod tree_jobs;
+mod trees;
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
+use leafsign_protocol::http::Problem;
+use leafsign_protocol::signer::{
+    Readiness, ReplicaFrame, SignRequest, SignerEvidence, SignerHeartbeat, SignerMessage,
+};
+use leafsign_protocol::{Epoch, ErrorCode, SessionId, Slot, TokenHash};
+
+pub use admission::{Client, FairBudget};
+pub use binding::Binding;
+pub use evidence::{SavedState, SavedStateError};
+
+use crate::jobs::{Job, JobOutput, SignJob, SignReceipt};
+use admission::Admission;
+use evidence::Evidence;
+use replicas::Replicas;
+use session::Session;
+use signing::SigningQueue;
+use submissions::Submissions;
+use tree_jobs::TreeJobs;
+use trees::Trees;
+
+/// Period of heartbeats, and the resolution of every timeout above it.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a request waits for the ledger, and how long the signer waits for a ready replica
+/// before it refuses requests at once.
+pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The state of one signer process.
+#[derive(Clone)]
+pub struct Core {
+    config: CoreConfig,
+    service: Service,
+    previous_time: Time,
+    next_heartbeat_at: Duration,
+    /// When a home replica last existed, or the process or session began.
+    last_home_at: Duration,
+    replicas: Replicas,
+    evidence: Evidence,
+    session: Session,
+    admission: Admission,
+    submissions: Submissions,
+    signing: SigningQueue,
+    trees: Trees,
+    tree_jobs: TreeJobs,
+}
+
+/// The fixed settings of a [`Core`].
+#[derive(Clone, Debug)]
+pub struct CoreConfig {
+    pub name: CompactString,
+    pub replica_count: u8,
+    /// Threads that run jobs; it sizes the windows of jobs that are handed out at once.
+    pub thread_count: usize,
+    /// A longer gap in either clock ends the session.
+    pub max_pause: Duration,
+    /// Frames from a replica whose clock is further behind are ignored.
+    pub max_clock_error: Duration,
+    /// Lower bound for the size of leases; 0 lets demand decide.
+    pub min_lease_len: u64,
+    /// Least time between two batches to the ledger while an earlier one is unanswered.
+    pub batch_interval: Duration,
+    /// Most unfinished requests; one team may hold half of them.
+    pub queue_capacity: u64,
+    /// Bytes of cached tree summaries.
+    pub tree_cache_len: usize,
+    /// Bytes of cached subtrees that have only their Merkle nodes.
+    pub subtree_cache_len: usize,
+    /// Bytes of cached subtrees that also have chain checkpoints.
+    pub checkpoint_cache_len: usize,
+}
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Time {
+    pub wall_ms: u64,
+    pub monotonic: Duration,
+}
+
+/// What the driver lends to one step.
+pub struct Context<'a> {
+    pub time: Time,
+    /// Returns fresh randomness from the operating system, never from state in this process.
+    pub generate_random: &'a mut dyn FnMut() -> u128,
+    /// The step appends the driver's work here.
+    pub actions: &'a mut Vec<Action>,
+}
+
+/// The driver's name for one request of a client. Each gets exactly one [`Action::Sign`],
+/// [`Action::Reply`] or [`Action::Refuse`].
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct CallId(pub u64);
+
+/// An event for [`Core::handle_input`].
+#[derive(Clone)]
+pub enum Input {
+    /// Requests that arrived together on the client connection `connection_id`.
+    Sign {
+        connection_id: u64,
+        calls: Vec<(CallId, SignRequest)>,
+    },
+    Admin {
+        connection_id: u64,
+        call_id: CallId,
+        token_hash: TokenHash,
+        request: AdminRequest,
+    },
+    Frame {
+        slot: Slot,
+        frame: ReplicaFrame,
+    },
+    /// The output of an [`Action::Run`].
+    JobFinished(JobOutput),
+    /// The receipts of [`Action::Sign`] jobs whose callers have been answered.
+    SignJobsFinished(Vec<SignReceipt>),
+    /// The time has reached [`Core::get_next_deadline`]. An early one is harmless.
+    Timeout,
+    /// Refuse new requests, finish the others, then close the session; see [`Core::is_closed`].
+    Shutdown,
+}
+
+/// Work for the driver.
+#[derive(Clone)]
+pub enum Action {
+    Send {
+        slot: Slot,
+        message: SignerMessage,
+    },
+    /// Compute the signature with [`crate::jobs::sign_messages`], answer the caller, and return
+    /// the job's receipt.
+    Sign(SignJob),
+    Reply {
+        call_id: CallId,
+        reply: AdminReply,
+    },
+    Refuse {
+        call_id: CallId,
+        problem: Problem,
+    },
+    /// Call [`Job::run`] and return its output.
+    Run {
+        job: Job,
+        priority: Priority,
+    },
+    /// Something that an operator should know.
+    Warn(String),
+}
+
+/// How soon a job must run.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Priority {
+    /// A request is waiting for it.
+    Demand,
+    /// A request will need it within a fraction of a second; run it on idle cores.
+    Prefetch,
+    /// A tree is needed soon; run it on idle cores, but guarantee it a share of busy ones.
+    UrgentBuild,
+    /// Run it on idle cores only.
+    Build,
+}
+
+/// Figures for metrics.
+#[derive(Clone, Debug, Default)]
+pub struct CoreMetrics {
+    pub is_ready: bool,
+    pub is_ledger_sealed: bool,
+    pub home: Option<Slot>,
+    pub ready_replica_count: usize,
+    /// Requests admitted and not finished.
+    pub queue_depth: usize,
+    /// Bytes in the tree and subtree caches.
+    pub cache_len: usize,
+    pub submitted_batch_count: u64,
+    pub resent_submission_count: u64,
+    pub demanded_subtree_count: u64,
+    pub prefetched_subtree_count: u64,
+    pub built_leaf_count: u64,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+enum Service {
+    Serving,
+    ShuttingDown,
+    /// The ledger confirmed that this signer computed a wrong subtree.
+    Faulty(String),
+}
+
+impl CoreConfig {
+    /// Returns the defaults for a signer with `thread_count` threads.
+    pub fn new(name: &str, replica_count: u8, thread_count: usize) -> Self {
+        const MEBIBYTE: usize = 1 << 20;
+        Self {
+            name: name.into(),
+            replica_count,
+            thread_count,
+            max_pause: Duration::from_secs(10),
+            max_clock_error: Duration::from_secs(10),
+            min_lease_len: 0,
+            batch_interval: Duration::from_millis(1),
+            queue_capacity: 4096 * thread_count.clamp(2, 8) as u64,
+            tree_cache_len: 128 * MEBIBYTE,
+            subtree_cache_len: 16 * MEBIBYTE,
+            checkpoint_cache_len: 32 * MEBIBYTE * thread_count.min(16),
+        }
+    }
+}
+
+impl Core {
+    /// Starts a signer process. `session_id` must be fresh randomness.
+    pub fn new(config: CoreConfig, saved: SavedState, session_id: SessionId, time: Time) -> Self {
+        // Counters start at a random value, so replies to an earlier process match nothing.
+        let first_counter = u64::from(session_id.0 as u32);
+        Self {
+            service: Service::Serving,
+            previous_time: time,
+            next_heartbeat_at: time.monotonic,
+            last_home_at: time.monotonic,
+            replicas: Replicas::new(config.replica_count, first_counter),
+            evidence: Evidence { saved, min_epoch: Epoch::default() },
+            session: Session::new(session_id),
+            admission: Admission::new(config.queue_capacity),
+            submissions: Submissions::new(first_counter),
+            signing: SigningQueue::default(),
+            trees: Trees::new(&config),
+            tree_jobs: TreeJobs::new(config.thread_count),
+            config,
+        }
+    }
+
+    /// Applies `input` and appends the driver's work to `context.actions`.
+    pub fn handle_input(&mut self, input: Input, context: &mut Context<'_>) {
+        self.check_clocks(context);
+        match input {
+            Input::Sign { connection_id, calls } => {
+                self.admit_sign_calls(connection_id, calls, context);
+            }
+            Input::Admin { connection_id, call_id, token_hash, request } => {
+                self.admit_admin_call(connection_id, call_id, token_hash, request, context);
+            }
+            Input::Frame { slot, frame } => self.handle_frame(slot, frame, context),
+            Input::JobFinished(output) => self.handle_job_output(output, context),
+            Input::SignJobsFinished(receipts) => self.finish_sign_jobs(receipts, context),
+            Input::Timeout => {}
+            Input::Shutdown => self.leave_service(Service::ShuttingDown),
+        }
+        if context.time.monotonic >= self.next_heartbeat_at {
+            self.check_timeouts(context);
+            self.send_heartbeats(context);
+        }
+        if self.service == Service::ShuttingDown && self.admission.get_admitted_count() == 0 {
+            self.session.begin_closing(context.time.monotonic);
+        }
+        self.send_submissions(context);
+        self.dispatch_bound_requests(context);
+        self.trees.issue_prefetches(self.session.id, &self.replicas, context);
+        self.tree_jobs.issue_slices(context);
+    }
+
+    /// Returns the monotonic time at which the next [`Input::Timeout`] is due.
+    pub fn get_next_deadline(&self) -> Duration {
+        self.get_submission_deadline()
+            .map_or(self.next_heartbeat_at, |deadline| deadline.min(self.next_heartbeat_at))
+    }
+
+    /// Returns the evidence that the driver writes to disk about once a second and at shutdown.
+    pub fn get_saved_state(&self) -> SavedState {
+        self.evidence.saved
+    }
+
+    pub fn get_session_id(&self) -> SessionId {
+        self.session.id
+    }
+
+    /// Whether the ledger has confirmed the end of the session after [`Input::Shutdown`].
+    pub fn is_closed(&self) -> bool {
+        self.session.is_closed()
+    }
+
+    /// Returns the client of a token that the ledger accepted within the last minute.
+    pub fn find_client(&self, token_hash: &TokenHash) -> Option<Client> {
+        self.admission.find_client(token_hash)
+    }
+
+    /// Returns why a sign request would not be submitted at once.
+    pub fn check_ready(&self) -> Result<(), Problem> {
+        self.check_accepting()?;
+        if self.replicas.get_home().is_none() {
+            return Err(report_unavailable("no ledger replica is ready"));
+        }
+        if self.session.get_fencing_token().is_none() {
+            return Err(report_unavailable("the signer's session with the ledger is not active"));
+        }
+        Ok(())
+    }
+
+    /// Returns the refusal that every new request gets now.
+    pub fn check_accepting(&self) -> Result<(), Problem> {
+        match &self.service {
+            Service::Serving => self.check_ledger(),
+            Service::ShuttingDown => Err(report_unavailable("this signer is shutting down")),
+            Service::Faulty(reason) => Err(report_unavailable(reason)),
+        }
+    }
+
+    pub fn get_metrics(&self) -> CoreMetrics {
+        let replicas = &self.replicas;
+        CoreMetrics {
+            is_ready: self.check_ready().is_ok(),
+            is_ledger_sealed: replicas.get_seal_reason().is_some(),
+            home: replicas.get_home(),
+            ready_replica_count: replicas.list_slots().filter(|&s| replicas.is_ready(s)).count(),
+            queue_depth: self.admission.get_admitted_count(),
+            cache_len: self.trees.get_cache_len(),
+            submitted_batch_count: self.submissions.batch_count,
+            resent_submission_count: self.submissions.resend_count,
+            demanded_subtree_count: self.trees.demand_count,
+            prefetched_subtree_count: self.trees.prefetch_count,
+            built_leaf_count: self.tree_jobs.built_leaf_count,
+        }
+    }
+
+    fn check_ledger(&self) -> Result<(), Problem> {
+        if let Some(reason) = self.replicas.get_seal_reason() {
+            return Err(create_problem(ErrorCode::LedgerSealed, reason));
+        }
+        let outage = self.previous_time.monotonic.saturating_sub(self.last_home_at);
+        if self.replicas.get_home().is_none() && outage >= LEDGER_TIMEOUT {
+            return Err(report_unavailable(format!(
+                "this signer has had no contact with a ledger majority for {} s",
+                outage.as_secs()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Ends the session after a gap in either clock. A pause cannot be told from the resumption of
+    /// a memory snapshot, whose original may since have returned signatures under this session, so
+    /// this process must never vouch for that session, nor close it.
+    fn check_clocks(&mut self, context: &mut Context<'_>) {
+        let time = context.time;
+        let previous = std::mem::replace(&mut self.previous_time, time);
+        let gap = Duration::from_millis(time.wall_ms.abs_diff(previous.wall_ms))
+            .max(time.monotonic.abs_diff(previous.monotonic));
+        if gap <= self.config.max_pause {
+            return;
+        }
+        context.actions.push(Action::Warn(format!(
+            "the clocks show a gap of {} ms, above max_pause_ms {}; opening a new session",
+            gap.as_millis(),
+            self.config.max_pause.as_millis()
+        )));
+        self.session = Session::new(SessionId((context.generate_random)()));
+        self.discard_outstanding_replies();
+        for slot in self.replicas.list_slots() {
+            self.replicas.set_readiness(slot, Readiness::NotReady);
+        }
+        self.last_home_at = time.monotonic;
+        self.next_heartbeat_at = time.monotonic;
+    }
+
+    fn discard_outstanding_replies(&mut self) {
+        self.replicas.discard_outstanding_replies();
+        self.submissions.discard_outstanding_replies();
+    }
+
+    fn leave_service(&mut self, service: Service) {
+        if self.service != Service::ShuttingDown {
+            self.service = service;
+        }
+        self.tree_jobs.abandon_jobs();
+    }
+
+    fn check_timeouts(&mut self, context: &mut Context<'_>) {
+        let now = context.time.monotonic;
+        for slot in self.replicas.list_slots() {
+            if self.replicas.is_silent(now, slot) {
+                self.set_readiness(now, slot, Readiness::NotReady);
+            }
+        }
+        self.admission.expire_tokens(now);
+        self.expire_submissions(context);
+        self.expire_bound_requests(context);
+        self.trees.check_timeouts(&self.replicas, context);
+        self.tree_jobs.check_progress(context);
+    }
+
+    fn set_readiness(&mut self, now: Duration, slot: Slot, readiness: Readiness) {
+        let was_ready = self.replicas.is_ready(slot);
+        if was_ready {
+            self.last_home_at = now;
+        }
+        if was_ready && readiness != Readiness::Ready {
+            self.submissions.abandon_replica(slot);
+        }
+        self.replicas.set_readiness(slot, readiness);
+    }
+
+    fn send_heartbeats(&mut self, context: &mut Context<'_>) {
+        let now = context.time.monotonic;
+        self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
+        let is_serving = self.service == Service::Serving;
+        let heartbeat = SignerHeartbeat {
+            counter: self.replicas.record_heartbeat(now, self.evidence.saved.mark),
+            evidence: self.get_evidence(context.time),
+            jobs: self.tree_jobs.list_job_ids(),
+            job_capacity: if is_serving { self.tree_jobs.get_capacity() } else { 0 },
+        };
+        for slot in self.replicas.list_slots() {
+            context.send(slot, SignerMessage::Heartbeat(heartbeat.clone()));
+        }
+    }
+
+    fn get_evidence(&self, time: Time) -> SignerEvidence {
+        let SavedState { mark, mark_time_ms, last_restore } = self.evidence.saved;
+        SignerEvidence {
+            name: self.config.name.clone(),
+            session_id: self.session.id,
+            wall_time_ms: time.wall_ms,
+            mark,
+            last_restore,
+            mark_time_ms,
+            min_epoch: self.evidence.min_epoch,
+        }
+    }
+
+    /// Ends an admitted call with `problem`.
+    fn refuse(&mut self, call: Call, problem: Problem, context: &mut Context<'_>) {
+        self.admission.release(call.client);
+        context.actions.push(Action::Refuse { call_id: call.id, problem });
+    }
+}
+
+/// An admitted call, which holds one unit of its client's budget until it ends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Call {
+    pub id: CallId,
+    client: Client,
+}
+
+impl Context<'_> {
+    fn send(&mut self, slot: Slot, message: SignerMessage) {
+        self.actions.push(Action::Send { slot, message });
+    }
+
+    fn run(&mut self, job: Job, priority: Priority) {
+        self.actions.push(Action::Run { job, priority });
+    }
+}
+
+/// Returns the HTTP problem with `code` and `detail`.
+pub(crate) fn create_problem(code: ErrorCode, detail: impl Into<String>) -> Problem {
+    Problem { status: code.get_http_status(), code, detail: detail.into() }
+}
+
+pub(crate) fn report_unavailable(cause: impl AsRef<str>) -> Problem {
+    let detail = format!("{}; retry the same request, on any signer", cause.as_ref());
+    create_problem(ErrorCode::Unavailable, detail)
+}

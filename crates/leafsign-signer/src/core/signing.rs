@@ -1,0 +1,228 @@
+//! Bound requests on their way to a signature: a fair queue, then the wait for tree and subtree.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_lms::Subtree;
+use leafsign_protocol::signer::TreeClaim;
+use leafsign_protocol::{TeamId, TreeId};
+
+use super::submissions::PendingRequest;
+use super::{Action, Binding, Client, Context, Core, LEDGER_TIMEOUT, Service, report_unavailable};
+use crate::jobs::{JobOutput, Output, SignJob, SignReceipt, SubtreeId, Tree};
+
+/// Signatures per thread that are handed out at once: enough for full batches, and about 10 ms of
+/// work, which is all that a flooding team can put in front of another team's request.
+const WINDOW_LEN_PER_THREAD: usize = 128;
+/// The share of the window that the computation of one subtree takes.
+const SUBTREE_WEIGHT: usize = 16;
+/// A team whose oldest bound request has queued for this long gets no more single requests
+/// admitted: their callers would time out, and the work would be lost.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Default)]
+pub(super) struct SigningQueue {
+    queues: BTreeMap<TeamId, VecDeque<BoundRequest>>,
+    /// The team that was served last; teams take turns.
+    last_team: TeamId,
+    awaiting_tree: BTreeMap<TreeId, Vec<BoundRequest>>,
+    awaiting_subtree: BTreeMap<SubtreeId, Vec<BoundRequest>>,
+    awaiting_verdict: BTreeMap<SubtreeId, Vec<BoundRequest>>,
+    /// Requests in `awaiting_subtree`, and sign jobs without a receipt.
+    window_len: usize,
+}
+
+#[derive(Clone)]
+struct BoundRequest {
+    pending: PendingRequest,
+    binding: Binding,
+    bound_at: Duration,
+}
+
+impl SigningQueue {
+    pub fn is_congested(&self, now: Duration, client: Client) -> bool {
+        let Client::Team(team_id) = client else { return false };
+        let oldest = self.queues.get(&team_id).and_then(VecDeque::front);
+        oldest.is_some_and(|oldest| now >= oldest.bound_at + MAX_QUEUE_DELAY)
+    }
+
+    fn push_request(&mut self, bound: BoundRequest) {
+        self.queues.entry(bound.binding.get_leaf().team_id).or_default().push_back(bound);
+    }
+
+    fn pop_request(&mut self) -> Option<BoundRequest> {
+        let mut later_teams =
+            self.queues.range((Bound::Excluded(self.last_team), Bound::Unbounded));
+        self.last_team = *later_teams.next().or(self.queues.first_key_value())?.0;
+        let queue = self.queues.get_mut(&self.last_team)?;
+        let bound = queue.pop_front();
+        if queue.is_empty() {
+            self.queues.remove(&self.last_team);
+        }
+        bound
+    }
+}
+
+impl Core {
+    pub(super) fn accept_binding(
+        &mut self,
+        mut pending: PendingRequest,
+        binding: Binding,
+        context: &mut Context<'_>,
+    ) {
+        self.trees.count_request(binding.get_leaf().tree_id.key_id);
+        pending.may_be_bound = true;
+        self.signing.push_request(BoundRequest {
+            pending,
+            binding,
+            bound_at: context.time.monotonic,
+        });
+    }
+
+    pub(super) fn dispatch_bound_requests(&mut self, context: &mut Context<'_>) {
+        let max_window_len = WINDOW_LEN_PER_THREAD * self.config.thread_count;
+        while self.signing.window_len + SUBTREE_WEIGHT * self.signing.awaiting_subtree.len()
+            < max_window_len
+            && let Some(bound) = self.signing.pop_request()
+        {
+            self.dispatch_request(bound, context);
+        }
+    }
+
+    fn dispatch_request(&mut self, bound: BoundRequest, context: &mut Context<'_>) {
+        let leaf = bound.binding.get_leaf();
+        let Some(tree) = self.trees.find_tree(leaf.tree_id) else {
+            let request_id = bound.pending.request.request_id.clone();
+            let claim = TreeClaim::Binding { team_id: leaf.team_id, request_id };
+            self.trees.fetch_tree(leaf.tree_id, claim, &self.replicas, context);
+            return self.signing.awaiting_tree.entry(leaf.tree_id).or_default().push(bound);
+        };
+        let subtree_id = tree.locate_leaf(leaf.leaf_index);
+        if self.trees.is_disputed(subtree_id) {
+            return self.signing.awaiting_verdict.entry(subtree_id).or_default().push(bound);
+        }
+        self.signing.window_len += 1;
+        match self.trees.find_subtree(subtree_id) {
+            Some(subtree) => self.start_sign_job(bound, tree, subtree, context),
+            None => {
+                // The neighbors of a replayed leaf are spent, so checkpoints would serve nothing.
+                self.trees.demand_subtree(tree, subtree_id, !leaf.is_replayed, context);
+                self.signing.awaiting_subtree.entry(subtree_id).or_default().push(bound);
+            }
+        }
+    }
+
+    fn start_sign_job(
+        &mut self,
+        bound: BoundRequest,
+        tree: Arc<Tree>,
+        subtree: Arc<Subtree>,
+        context: &mut Context<'_>,
+    ) {
+        let leaf_index = bound.binding.get_leaf().leaf_index;
+        let subtree_id = tree.locate_leaf(leaf_index);
+        if tree.locate_leaf(leaf_index + 1) != subtree_id {
+            self.trees.drop_checkpoints(subtree_id);
+        }
+        let job = SignJob { call: bound.pending.call, binding: bound.binding, tree, subtree };
+        context.actions.push(Action::Sign(job));
+    }
+
+    pub(super) fn finish_sign_jobs(
+        &mut self,
+        receipts: Vec<SignReceipt>,
+        context: &mut Context<'_>,
+    ) {
+        for receipt in receipts {
+            self.signing.window_len -= 1;
+            self.admission.release(receipt.call.client);
+            if let Some(error) = receipt.error {
+                // The cached values may be what is damaged.
+                self.trees.forget_subtree_and_tree(receipt.subtree_id);
+                let subtree_id = receipt.subtree_id;
+                context.actions.push(Action::Warn(format!("{subtree_id}: {error}")));
+            }
+        }
+    }
+
+    pub(super) fn handle_job_output(&mut self, output: JobOutput, context: &mut Context<'_>) {
+        match output.0 {
+            Output::Tree(tree) => {
+                let waiters = self.signing.awaiting_tree.remove(&tree.id).unwrap_or_default();
+                waiters.into_iter().for_each(|bound| self.signing.push_request(bound));
+                self.trees.insert_tree(tree);
+            }
+            Output::InvalidTree { tree_id, error } => {
+                context.actions.push(Action::Warn(format!("{tree_id:?} is unusable: {error}")));
+                self.trees.handle_invalid_material(tree_id);
+            }
+            Output::Subtree { tree, subtree, is_prefetch } => {
+                self.handle_subtree(&tree, subtree, is_prefetch, context);
+            }
+            Output::Slice(slice) => self.tree_jobs.handle_slice(slice, context),
+        }
+    }
+
+    fn handle_subtree(
+        &mut self,
+        tree: &Arc<Tree>,
+        subtree: Arc<Subtree>,
+        is_prefetch: bool,
+        context: &mut Context<'_>,
+    ) {
+        let subtree_id = SubtreeId { tree_id: tree.id, subtree_index: subtree.index() };
+        let waiters = self.signing.awaiting_subtree.remove(&subtree_id).unwrap_or_default();
+        self.trees.finish_computation(subtree_id, is_prefetch);
+        if !tree.summary.matches(&subtree) {
+            self.signing.window_len -= waiters.len();
+            self.signing.awaiting_verdict.entry(subtree_id).or_default().extend(waiters);
+            return self.trees.dispute_subtree(subtree_id, &self.replicas, context);
+        }
+        self.trees.insert_subtree(subtree_id, subtree.clone());
+        for bound in waiters {
+            self.start_sign_job(bound, tree.clone(), subtree.clone(), context);
+        }
+    }
+
+    pub(super) fn handle_verdict(
+        &mut self,
+        subtree_id: SubtreeId,
+        is_summary_correct: bool,
+        context: &mut Context<'_>,
+    ) {
+        if !self.trees.end_dispute(subtree_id) {
+            return;
+        }
+        let waiters = self.signing.awaiting_verdict.remove(&subtree_id).unwrap_or_default();
+        if !is_summary_correct {
+            return waiters.into_iter().for_each(|bound| self.submissions.hold(bound.pending));
+        }
+        let reason = format!(
+            "this signer is out of service: it computed {subtree_id} wrongly, so its hardware is \
+             suspect and must be checked before a restart"
+        );
+        for bound in waiters {
+            self.refuse(bound.pending.call, report_unavailable(&reason), context);
+        }
+        context.actions.push(Action::Warn(reason.clone()));
+        self.leave_service(Service::Faulty(reason));
+    }
+
+    /// Refuses the bound requests whose tree or verdict has not come in time.
+    pub(super) fn expire_bound_requests(&mut self, context: &mut Context<'_>) {
+        let now = context.time.monotonic;
+        let mut expired = Vec::new();
+        let mut retain_current = |waiters: &mut Vec<BoundRequest>| {
+            expired.extend(waiters.extract_if(.., |bound| now >= bound.bound_at + LEDGER_TIMEOUT));
+            !waiters.is_empty()
+        };
+        self.signing.awaiting_tree.retain(|_, waiters| retain_current(waiters));
+        self.signing.awaiting_verdict.retain(|_, waiters| retain_current(waiters));
+        for bound in expired {
+            let problem = report_unavailable("the ledger did not supply the leaf's tree in time");
+            self.refuse(bound.pending.call, problem, context);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The ledger's answers to submissions.
+
+use leafsign_protocol::admin::AdminReply;
+use leafsign_protocol::signer::{Outcome, Readiness, SignResult};
+use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash};
+
+use super::{InFlight, Payload, PendingRequest};
+use crate::core::evidence::MarkRaised;
+use crate::core::{Action, Binding, Call, Context, Core, create_problem, report_unavailable};
+
+impl Core {
+    pub(in crate::core) fn handle_applied(
+        &mut self,
+        slot: Slot,
+        sequence: u64,
+        mark: Mark,
+        outcome: Outcome,
+        context: &mut Context<'_>,
+    ) {
+        let now = context.time.monotonic;
+        let Some(entry) = self.submissions.in_flight.remove(&sequence) else { return };
+        if let Outcome::Sealed(reason) = outcome {
+            for call in entry.payload.list_calls() {
+                self.refuse(call, create_problem(ErrorCode::LedgerSealed, &reason), context);
+            }
+            return self.set_readiness(now, slot, Readiness::Sealed(reason));
+        }
+        // The mark rises before any binding exists, so a vouch covers every signature.
+        let mark_raised = entry
+            .sent_mark
+            .and_then(|sent_mark| self.evidence.raise_mark(context.time.wall_ms, mark, sent_mark));
+        let Some(mark_raised) = mark_raised else { return self.submissions.insert_entry(entry) };
+
+        let has_other_copies = entry.copy_count > 1;
+        match (entry.payload, outcome) {
+            (Payload::Sign { mut requests, fencing_token }, outcome) => {
+                requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
+                match outcome {
+                    Outcome::Signed { results, leases } => {
+                        self.handle_sign_results(requests, &results, &mark_raised, context);
+                        return self.trees.handle_lease_hints(now, leases);
+                    }
+                    Outcome::StaleFencingToken => self.session.reopen(now, fencing_token),
+                    Outcome::SessionPending => self.session.await_activation(now, fencing_token),
+                    _ => requests.iter_mut().for_each(|pending| pending.may_be_bound = true),
+                }
+                self.submissions.waiting.extend(requests);
+            }
+            (
+                Payload::Admin { call, operation_id, token_hash, .. },
+                Outcome::Admin { operation_id: answered_id, result },
+            ) if answered_id == operation_id => {
+                self.handle_admin_result(call, token_hash, result, context);
+            }
+            (
+                Payload::Session(_),
+                Outcome::SessionOpen { session_id, fencing_token, is_active },
+            ) if session_id == self.session.id => {
+                self.session.handle_opened(now, fencing_token, is_active);
+            }
+            (Payload::Session(_), Outcome::SessionClosed) => self.session.handle_closed(),
+            (Payload::Session(_), _) => {}
+            // The epoch does not serve yet, or this answers a clone's submission. Send it again
+            // at the next heartbeat.
+            (payload, _) => {
+                let entry = InFlight { payload, resend_at: now, ..entry };
+                self.submissions.in_flight.insert(sequence, entry);
+            }
+        }
+    }
+
+    fn handle_sign_results(
+        &mut self,
+        requests: Vec<PendingRequest>,
+        results: &[SignResult],
+        mark_raised: &MarkRaised,
+        context: &mut Context<'_>,
+    ) {
+        let now = context.time.monotonic;
+        for (index, pending) in requests.into_iter().enumerate() {
+            let request = &pending.request;
+            // The position only says where to look first.
+            let mut candidates = results.get(index).into_iter().chain(results);
+            let Some(answer) =
+                candidates.find_map(|result| Binding::from_result(request, result, mark_raised))
+            else {
+                self.submissions
+                    .waiting
+                    .push_back(PendingRequest { may_be_bound: true, ..pending });
+                continue;
+            };
+            let ends_hold = match &answer {
+                Ok(binding) => pending.is_probe || !binding.get_leaf().is_replayed,
+                Err(refusal) => pending.is_probe && *refusal != Refusal::TreeNotReady,
+            };
+            if ends_hold {
+                self.submissions.release_held(now, &request.key_name);
+            }
+            match answer {
+                Ok(binding) => {
+                    let team_id = Some(binding.get_leaf().team_id);
+                    self.admission.remember_token(now, request.token_hash, team_id);
+                    self.accept_binding(pending, binding, context);
+                }
+                Err(Refusal::TreeNotReady) => self.submissions.hold(pending),
+                Err(refusal) => self.refuse_sign_request(&pending, &refusal, context),
+            }
+        }
+    }
+
+    /// A 4xx status promises that the request spent no leaf. If another copy may still bind, or has
+    /// bound, only a refusal that every copy gets keeps that promise.
+    fn refuse_sign_request(
+        &mut self,
+        pending: &PendingRequest,
+        refusal: &Refusal,
+        context: &mut Context<'_>,
+    ) {
+        self.record_token_status(pending.request.token_hash, Some(refusal), context);
+        let is_permanent = matches!(
+            refusal,
+            Refusal::InvalidRequest(_) | Refusal::RequestIdConflict | Refusal::KeyExhausted
+        );
+        let problem = if pending.may_be_bound && !is_permanent {
+            report_unavailable(format!(
+                "the outcome is unknown: the request was resent during a ledger failover, and one \
+                 copy was refused ({refusal})"
+            ))
+        } else {
+            create_problem(refusal.get_code(), refusal.to_string())
+        };
+        self.refuse(pending.call, problem, context);
+    }
+
+    fn handle_admin_result(
+        &mut self,
+        call: Call,
+        token_hash: TokenHash,
+        result: Result<AdminReply, Refusal>,
+        context: &mut Context<'_>,
+    ) {
+        self.record_token_status(token_hash, result.as_ref().err(), context);
+        match result {
+            Ok(reply) => {
+                self.admission.release(call.client);
+                context.actions.push(Action::Reply { call_id: call.id, reply });
+            }
+            Err(refusal) => {
+                self.refuse(call, create_problem(refusal.get_code(), refusal.to_string()), context);
+            }
+        }
+    }
+
+    fn record_token_status(
+        &mut self,
+        token_hash: TokenHash,
+        refusal: Option<&Refusal>,
+        context: &Context<'_>,
+    ) {
+        match refusal {
+            Some(Refusal::Unauthenticated) => self.admission.forget_token(&token_hash),
+            // The ledger may reject a malformed request before it looks at the token.
+            Some(Refusal::InvalidRequest(_)) => {}
+            _ => self.admission.remember_token(context.time.monotonic, token_hash, None),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Tree jobs from the leader, cut into slices of a few milliseconds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_lms::{TreeParams, TreeSecret};
+use leafsign_protocol::Slot;
+use leafsign_protocol::signer::{SignerMessage, TreeJob, TreeJobId};
+
+use super::{Context, Priority};
+use crate::jobs::{Job, Slice, SliceOutput, Task};
+
+/// Hash compressions in one slice: one subtree of 32 W8 leaves.
+const SLICE_HASH_COUNT: u32 = 32 * 34 * 256;
+/// Slices per thread and priority that are handed out at once.
+const WINDOW_LEN_PER_THREAD: usize = 4;
+/// Leaves per thread that the signer queues before it knows its own rate.
+const MIN_QUEUE_LEN_PER_THREAD: u32 = 2048;
+/// The leader waits for a job that it has issued, so one that found no idle time becomes urgent.
+const ESCALATION_AGE: Duration = Duration::from_secs(2);
+/// An urgent job whose last slices make no progress for this long has them run again on demand:
+/// a thread at idle priority can be preempted for seconds in the middle of a slice.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(super) struct TreeJobs {
+    /// In order of arrival.
+    jobs: Vec<ActiveJob>,
+    thread_count: usize,
+    /// Slices without an output, at `Priority::Build` and at `Priority::UrgentBuild`.
+    outstanding_counts: [usize; 2],
+    /// Leaves built in about the last second.
+    recent_leaf_count: u32,
+    pub built_leaf_count: u64,
+}
+
+#[derive(Clone)]
+struct ActiveJob {
+    id: TreeJobId,
+    issuer: Slot,
+    secret: Arc<TreeSecret>,
+    subtree_count: u32,
+    subtrees_per_slice: u32,
+    /// The subtree roots of each finished slice.
+    slice_roots: Vec<Option<Vec<u8>>>,
+    issued_slice_count: usize,
+    finished_subtree_count: u32,
+    urgent_at: Duration,
+    progressed_at: Duration,
+    is_reissued: bool,
+}
+
+impl TreeJobs {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            jobs: Vec::new(),
+            thread_count,
+            outstanding_counts: [0; 2],
+            recent_leaf_count: 0,
+            built_leaf_count: 0,
+        }
+    }
+
+    pub fn list_job_ids(&self) -> Vec<TreeJobId> {
+        self.jobs.iter().map(|job| job.id).collect()
+    }
+
+    /// Returns the further leaves that would make the queue about one second long.
+    pub fn get_capacity(&self) -> u32 {
+        let queued_len = self.jobs.iter().map(|job| {
+            (job.subtree_count - job.finished_subtree_count) * job.get_params().subtree_leaf_count()
+        });
+        let min_queue_len = MIN_QUEUE_LEN_PER_THREAD * self.thread_count as u32;
+        self.recent_leaf_count.max(min_queue_len).saturating_sub(queued_len.sum())
+    }
+
+    pub fn accept_jobs(&mut self, now: Duration, issuer: Slot, new_jobs: Vec<TreeJob>) {
+        for new_job in new_jobs {
+            let urgent_at = if new_job.is_urgent { now } else { now + ESCALATION_AGE };
+            if let Some(job) = self.jobs.iter_mut().find(|job| job.id == new_job.job_id) {
+                job.issuer = issuer;
+                job.urgent_at = job.urgent_at.min(urgent_at);
+                continue;
+            }
+            let secret = Arc::new(TreeSecret::from(&new_job.seed));
+            let params = secret.params();
+            let leaf_hash_count = (params.chain_count() as u32) << params.w();
+            let subtree_hash_count = leaf_hash_count * params.subtree_leaf_count();
+            let subtrees_per_slice = (SLICE_HASH_COUNT / subtree_hash_count).max(1);
+            self.jobs.push(ActiveJob {
+                id: new_job.job_id,
+                issuer,
+                secret,
+                subtree_count: new_job.subtree_count,
+                subtrees_per_slice,
+                slice_roots: vec![
+                    None;
+                    new_job.subtree_count.div_ceil(subtrees_per_slice) as usize
+                ],
+                issued_slice_count: 0,
+                finished_subtree_count: 0,
+                urgent_at,
+                progressed_at: now,
+                is_reissued: false,
+            });
+        }
+    }
+
+    /// Drops every job. The leader issues them again once a heartbeat no longer lists them.
+    pub fn abandon_jobs(&mut self) {
+        self.jobs.clear();
+    }
+
+    pub fn issue_slices(&mut self, context: &mut Context<'_>) {
+        let now = context.time.monotonic;
+        let window_len = WINDOW_LEN_PER_THREAD * self.thread_count;
+        for job in &mut self.jobs {
+            let is_urgent = now >= job.urgent_at;
+            let priority = if is_urgent { Priority::UrgentBuild } else { Priority::Build };
+            let outstanding_count = &mut self.outstanding_counts[usize::from(is_urgent)];
+            while job.issued_slice_count < job.slice_roots.len() && *outstanding_count < window_len
+            {
+                job.run_slice(job.issued_slice_count, priority, context);
+                job.issued_slice_count += 1;
+                job.progressed_at = now;
+                *outstanding_count += 1;
+            }
+        }
+    }
+
+    pub fn handle_slice(&mut self, output: SliceOutput, context: &mut Context<'_>) {
+        let SliceOutput { slice, roots } = output;
+        match slice.priority {
+            Priority::Build => self.outstanding_counts[0] -= 1,
+            Priority::UrgentBuild => self.outstanding_counts[1] -= 1,
+            Priority::Demand | Priority::Prefetch => {}
+        }
+        let Some(job_index) = self.jobs.iter().position(|job| job.id == slice.job_id) else {
+            return;
+        };
+        let job = &mut self.jobs[job_index];
+        if job.slice_roots[slice.index].replace(roots).is_some() {
+            return;
+        }
+        let subtree_count = slice.subtrees.len() as u32;
+        let leaf_count = subtree_count * job.get_params().subtree_leaf_count();
+        self.recent_leaf_count += leaf_count;
+        self.built_leaf_count += u64::from(leaf_count);
+        job.progressed_at = context.time.monotonic;
+        job.finished_subtree_count += subtree_count;
+        if job.finished_subtree_count == job.subtree_count {
+            let job = self.jobs.remove(job_index);
+            let subtree_roots = job.slice_roots.into_iter().flatten().flatten().collect();
+            context.send(job.issuer, SignerMessage::SubmitJob { job_id: job.id, subtree_roots });
+        }
+    }
+
+    /// Called once per heartbeat.
+    pub fn check_progress(&mut self, context: &mut Context<'_>) {
+        let now = context.time.monotonic;
+        self.recent_leaf_count -= self.recent_leaf_count.div_ceil(10);
+        for job in &mut self.jobs {
+            let is_straggling = job.issued_slice_count == job.slice_roots.len()
+                && now >= job.urgent_at
+                && now >= job.progressed_at + STRAGGLER_TIMEOUT;
+            if is_straggling && !std::mem::replace(&mut job.is_reissued, true) {
+                let missing = (0..job.slice_roots.len()).filter(|&i| job.slice_roots[i].is_none());
+                missing.for_each(|index| job.run_slice(index, Priority::Demand, context));
+            }
+        }
+    }
+}
+
+impl ActiveJob {
+    fn get_params(&self) -> TreeParams {
+        self.secret.params()
+    }
+
+    fn run_slice(&self, index: usize, priority: Priority, context: &mut Context<'_>) {
+        let start = index as u32 * self.subtrees_per_slice;
+        let end = (start + self.subtrees_per_slice).min(self.subtree_count);
+        let subtrees = self.id.first_subtree + start..self.id.first_subtree + end;
+        let slice = Slice { job_id: self.id, index, subtrees, priority };
+        context.run(Job(Task::BuildSlice { secret: self.secret.clone(), slice }), priority);
+    }
+}

@@ -1,0 +1,108 @@
+//! The hashing that [`crate::core`] asks for, as plain functions. Any thread may run them.
+
+mod sign;
+mod tree;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
+use leafsign_protocol::TreeId;
+use leafsign_protocol::signer::{TreeJobId, TreeMaterial};
+
+pub use sign::{SignJob, SignJobError, SignReceipt, Signature, sign_messages, sign_stream};
+pub(crate) use tree::{MaterialError, Tree};
+
+use crate::core::Priority;
+
+/// A few milliseconds of work on a tree.
+#[derive(Clone)]
+pub struct Job(pub(crate) Task);
+
+/// The result of a [`Job`], for [`crate::core::Input::JobFinished`].
+#[derive(Clone)]
+pub struct JobOutput(pub(crate) Output);
+
+impl Job {
+    pub fn run(self) -> JobOutput {
+        JobOutput(match self.0 {
+            Task::CheckTree(material) => match Tree::from_material(&material) {
+                Ok(tree) => Output::Tree(Arc::new(tree)),
+                Err(error) => Output::InvalidTree { tree_id: material.tree_id, error },
+            },
+            Task::ComputeSubtree { tree, subtree_index, keeps_checkpoints, is_prefetch } => {
+                let checkpoints = if keeps_checkpoints {
+                    Checkpoints::recommend_for(tree.secret.params())
+                } else {
+                    Checkpoints::None
+                };
+                let subtree = Arc::new(Subtree::compute(&tree.secret, subtree_index, checkpoints));
+                Output::Subtree { tree, subtree, is_prefetch }
+            }
+            Task::BuildSlice { secret, slice } => {
+                let roots = secret.compute_subtree_roots(slice.subtrees.clone());
+                Output::Slice(SliceOutput { slice, roots })
+            }
+        })
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Task {
+    CheckTree(Box<TreeMaterial>),
+    ComputeSubtree {
+        tree: Arc<Tree>,
+        subtree_index: u32,
+        keeps_checkpoints: bool,
+        is_prefetch: bool,
+    },
+    BuildSlice {
+        secret: Arc<TreeSecret>,
+        slice: Slice,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) enum Output {
+    Tree(Arc<Tree>),
+    InvalidTree {
+        tree_id: TreeId,
+        error: MaterialError,
+    },
+    /// Not yet compared with the summary.
+    Subtree {
+        tree: Arc<Tree>,
+        subtree: Arc<Subtree>,
+        is_prefetch: bool,
+    },
+    Slice(SliceOutput),
+}
+
+/// Part `index` of a tree job.
+#[derive(Clone)]
+pub(crate) struct Slice {
+    pub job_id: TreeJobId,
+    pub index: usize,
+    pub subtrees: Range<u32>,
+    pub priority: Priority,
+}
+
+#[derive(Clone)]
+pub(crate) struct SliceOutput {
+    pub slice: Slice,
+    pub roots: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(crate) struct SubtreeId {
+    pub tree_id: TreeId,
+    pub subtree_index: u32,
+}
+
+impl fmt::Display for SubtreeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { tree_id: TreeId { key_id, tree_index }, subtree_index } = self;
+        write!(formatter, "subtree {subtree_index} of tree {tree_index} of key {:016x}", key_id.0)
+    }
+}

@@ -1,0 +1,167 @@
+//! The only code of a signer that uses a one-time key. It needs a [`Binding`], checks the message
+//! against it, and verifies each signature from the message before it returns it.
+
+use std::io::{self, Read, Seek};
+use std::sync::Arc;
+
+use leafsign_lms::{
+    Message, MessageHasher, SignError, Subtree, VerifyJob, sign_batch, verify_batch,
+};
+use leafsign_protocol::MessageDigest;
+use sha2::{Digest, Sha256};
+
+use super::{SubtreeId, Tree};
+use crate::core::{Binding, Call, CallId};
+
+const READ_BUFFER_LEN: usize = 128 << 10;
+
+/// Signs each job's message, all in one pass over the hash lanes.
+pub fn sign_messages(jobs: &[(&SignJob, &[u8])]) -> Vec<Result<Signature, SignJobError>> {
+    let is_bound = |(job, message): &(&SignJob, &[u8])| {
+        MessageDigest::from_message(message) == job.binding.get_message_digest()
+    };
+    if !jobs.iter().all(is_bound) {
+        let sign_alone = |pair| match is_bound(pair) {
+            true => sign_messages(&[*pair]).swap_remove(0),
+            false => Err(SignJobError::WrongMessage),
+        };
+        return jobs.iter().map(sign_alone).collect();
+    }
+
+    let lms_jobs = jobs.iter().map(|(job, message)| job.to_lms_job(Message::Bytes(message)));
+    let signatures = sign_batch(&lms_jobs.collect::<Vec<_>>());
+    let verify_jobs = jobs.iter().zip(&signatures).map(|((job, message), signature)| {
+        job.to_verify_job(Message::Bytes(message), signature.as_deref().unwrap_or_default())
+    });
+    let verdicts = verify_batch(&verify_jobs.collect::<Vec<_>>());
+    (jobs.iter().zip(signatures).zip(verdicts))
+        .map(|(((job, _), signature), verdict)| {
+            let signature = signature?;
+            verdict.map_err(SignError::SelfVerification)?;
+            Ok(job.to_signature(&signature))
+        })
+        .collect()
+}
+
+/// Signs a message of any length in fixed memory. It reads `message` once to sign and once to verify.
+pub fn sign_stream(
+    job: &SignJob,
+    message: &mut (impl Read + Seek),
+) -> Result<Signature, SignJobError> {
+    // Both digests come from one read, so a changed file cannot get a leaf to sign other bytes.
+    let mut binding_hasher = Sha256::new();
+    let mut hasher = MessageHasher::new(&job.tree.secret, job.binding.get_leaf().leaf_index);
+    read_chunks(message, |chunk| {
+        binding_hasher.update(chunk);
+        hasher.update(chunk);
+    })?;
+    if MessageDigest(binding_hasher.finalize().into()) != job.binding.get_message_digest() {
+        return Err(SignJobError::WrongMessage);
+    }
+    let signature =
+        sign_batch(&[job.to_lms_job(Message::Digest(&hasher.finish()))]).swap_remove(0)?;
+
+    let mut hasher = MessageHasher::for_lms_signature(&job.tree.public_key, &signature)
+        .map_err(SignError::SelfVerification)?;
+    read_chunks(message, |chunk| hasher.update(chunk))?;
+    verify_batch(&[job.to_verify_job(Message::Digest(&hasher.finish()), &signature)])[0]
+        .map_err(SignError::SelfVerification)?;
+    Ok(job.to_signature(&signature))
+}
+
+/// A binding with everything that its signature needs, except the message.
+#[derive(Clone)]
+pub struct SignJob {
+    pub(crate) call: Call,
+    pub(crate) binding: Binding,
+    pub(crate) tree: Arc<Tree>,
+    pub(crate) subtree: Arc<Subtree>,
+}
+
+/// A verified signature.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Signature {
+    /// The RFC 8554 HSS signature.
+    pub bytes: Vec<u8>,
+    pub level_count: u32,
+    /// Index of the leaf within the whole key.
+    pub leaf_index: u64,
+    pub is_replayed: bool,
+}
+
+/// Why a job gave no signature. The leaf stays bound to its request, so a retry can succeed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SignJobError {
+    #[error("the message differs from the binding's message_digest")]
+    WrongMessage,
+    #[error("cannot read the spooled message: {0}")]
+    Read(io::ErrorKind),
+    #[error(transparent)]
+    Sign(#[from] SignError),
+}
+
+/// The end of a [`SignJob`], for [`crate::core::Input::SignJobsFinished`].
+#[derive(Clone, Debug)]
+pub struct SignReceipt {
+    pub(crate) call: Call,
+    pub(crate) subtree_id: SubtreeId,
+    pub(crate) error: Option<SignJobError>,
+}
+
+impl SignJob {
+    pub fn get_call_id(&self) -> CallId {
+        self.call.id
+    }
+
+    pub fn get_binding(&self) -> &Binding {
+        &self.binding
+    }
+
+    /// Ends the job. One whose caller is gone may end without having run.
+    pub fn into_receipt(self, error: Option<SignJobError>) -> SignReceipt {
+        let subtree_id = self.tree.locate_leaf(self.binding.get_leaf().leaf_index);
+        SignReceipt { call: self.call, subtree_id, error }
+    }
+
+    fn to_lms_job<'a>(&'a self, message: Message<'a>) -> leafsign_lms::SignJob<'a> {
+        let leaf = self.binding.get_leaf();
+        assert_eq!(leaf.tree_id, self.tree.id, "binding.tree_id differs from tree.id");
+        leafsign_lms::SignJob {
+            secret: &self.tree.secret,
+            summary: &self.tree.summary,
+            subtree: &self.subtree,
+            leaf_index: leaf.leaf_index,
+            message,
+        }
+    }
+
+    fn to_verify_job<'a>(&'a self, message: Message<'a>, signature: &'a [u8]) -> VerifyJob<'a> {
+        VerifyJob { public_key: &self.tree.public_key, message, signature }
+    }
+
+    fn to_signature(&self, lms_signature: &[u8]) -> Signature {
+        let leaf = self.binding.get_leaf();
+        let first_leaf = u64::from(leaf.tree_id.tree_index) << self.tree.secret.params().height();
+        Signature {
+            bytes: [&self.tree.hss_prefix, lms_signature].concat(),
+            level_count: self.tree.key_params.level_count(),
+            leaf_index: first_leaf + u64::from(leaf.leaf_index),
+            is_replayed: leaf.is_replayed,
+        }
+    }
+}
+
+fn read_chunks(
+    message: &mut (impl Read + Seek),
+    mut consume: impl FnMut(&[u8]),
+) -> Result<(), SignJobError> {
+    let convert_error = |error: io::Error| SignJobError::Read(error.kind());
+    message.rewind().map_err(convert_error)?;
+    let mut buffer = vec![0; READ_BUFFER_LEN];
+    loop {
+        match message.read(&mut buffer).map_err(convert_error)? {
+            0 => return Ok(()),
+            byte_count => consume(&buffer[..byte_count]),
+        }
+    }
+}
