@@ -1,1 +1,3 @@
 //! The replicated ledger that binds each leafsign leaf to one message.
+
+pub mod storage;

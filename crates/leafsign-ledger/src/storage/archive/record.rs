@@ -1,0 +1,100 @@
+//! The records of the archive.
+
+use bytes::{Buf, BufMut};
+use compact_str::CompactString;
+
+use super::FILE_NAME;
+use super::frame::{Frame, FrameError, append_frame};
+use crate::storage::{Result, StorageError};
+
+pub const MAX_BLOB_LEN: usize = 2 << 20;
+/// A limit of the format; the API's limit is lower.
+pub const MAX_REQUEST_ID_LEN: usize = 4096;
+/// Payload bytes of a binding before its request ID.
+pub const BINDING_FIELDS_LEN: usize = 60;
+
+const BINDING_TAG: u8 = 1;
+const BLOB_TAG: u8 = 2;
+
+/// A leaf that was bound to a message, under a request ID.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct BindingRecord {
+    pub team_id: u32,
+    pub key_id: u64,
+    pub leaf_index: u64,
+    pub wall_time_ms: u64,
+    pub message_digest: [u8; 32],
+    pub request_id: CompactString,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Record<'a> {
+    Binding(BindingRecord),
+    Blob { kind: u8, bytes: &'a [u8] },
+}
+
+/// Verifies the records in `bytes` and yields each with its position. Ends after the first error.
+pub fn parse_records(bytes: &[u8]) -> impl Iterator<Item = Result<(usize, Record<'_>)>> {
+    parse_records_at(bytes, 0).map(|item| item.map(|(range, record)| (range.start, record)))
+}
+
+/// Like [`parse_records`], with each record's range. Errors name positions relative to `base_offset`.
+pub fn parse_records_at(
+    bytes: &[u8],
+    base_offset: u64,
+) -> impl Iterator<Item = Result<(std::ops::Range<usize>, Record<'_>)>> {
+    let mut position = 0;
+    std::iter::from_fn(move || {
+        let start = std::mem::replace(&mut position, bytes.len());
+        (start < bytes.len()).then(|| {
+            let describe = |error| describe_damage(base_offset + start as u64, error);
+            let frame = Frame::decode(&bytes[start..]).map_err(describe)?;
+            let record = decode_record(&frame).ok_or(FrameError::Payload).map_err(describe)?;
+            position = start + frame.encoded_len();
+            Ok((start..position, record))
+        })
+    })
+}
+
+pub fn describe_damage(offset: u64, error: FrameError) -> StorageError {
+    StorageError::from_corruption(FILE_NAME, format!("the record at offset {offset} {error}"))
+}
+
+pub fn encode_binding(output: &mut Vec<u8>, binding: &BindingRecord) {
+    append_frame(output, BINDING_TAG, |output| {
+        output.extend_from_slice(&binding.team_id.to_le_bytes());
+        for field in [binding.key_id, binding.leaf_index, binding.wall_time_ms] {
+            output.extend_from_slice(&field.to_le_bytes());
+        }
+        output.extend_from_slice(&binding.message_digest);
+        output.extend_from_slice(binding.request_id.as_bytes());
+    });
+}
+
+pub fn encode_blob(output: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
+    append_frame(output, BLOB_TAG, |output| {
+        output.put_u8(kind);
+        output.put_slice(bytes);
+    });
+}
+
+fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
+    match frame.tag {
+        BINDING_TAG => {
+            let (mut fields, request_id) = frame.payload.split_at_checked(BINDING_FIELDS_LEN)?;
+            if request_id.len() > MAX_REQUEST_ID_LEN {
+                return None;
+            }
+            Some(Record::Binding(BindingRecord {
+                team_id: fields.get_u32_le(),
+                key_id: fields.get_u64_le(),
+                leaf_index: fields.get_u64_le(),
+                wall_time_ms: fields.get_u64_le(),
+                message_digest: fields.try_into().ok()?,
+                request_id: CompactString::from_utf8(request_id).ok()?,
+            }))
+        }
+        BLOB_TAG => frame.payload.split_first().map(|(&kind, bytes)| Record::Blob { kind, bytes }),
+        _ => None,
+    }
+}

@@ -1,0 +1,44 @@
+//! Storage errors.
+
+use std::io;
+
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// After an `Io` error from a write or a sync, drop the object that returned it and open it again.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("cannot {operation} {file}: {cause}")]
+    Io { operation: &'static str, file: String, cause: io::Error },
+    /// Data that was durable is damaged or missing.
+    #[error("{file} is corrupt: {detail}")]
+    Corrupt { file: String, detail: String },
+    #[error("{file} has format version {found}, but this build reads version {supported}")]
+    UnsupportedVersion { file: String, found: u32, supported: u32 },
+    /// An argument was rejected; nothing was changed.
+    #[error("invalid storage argument: {0}")]
+    InvalidArgument(String),
+}
+
+impl StorageError {
+    pub fn is_corruption(&self) -> bool {
+        matches!(self, Self::Corrupt { .. })
+    }
+
+    pub(super) fn from_io(operation: &'static str, file: impl ToString, cause: io::Error) -> Self {
+        Self::Io { operation, file: file.to_string(), cause }
+    }
+
+    pub(super) fn from_corruption(file: &str, detail: impl ToString) -> Self {
+        Self::Corrupt { file: file.to_owned(), detail: detail.to_string() }
+    }
+}
+
+/// Returns `InvalidArgument` with the formatted message unless `condition` holds.
+macro_rules! ensure_argument {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::storage::StorageError::InvalidArgument(format!($($message)+)));
+        }
+    };
+}
+pub(super) use ensure_argument;

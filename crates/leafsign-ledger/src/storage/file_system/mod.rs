@@ -1,0 +1,48 @@
+//! The interface between storage and the disk.
+
+#[cfg(any(test, feature = "simulation"))]
+mod memory;
+mod os;
+
+use std::sync::Arc;
+
+#[cfg(any(test, feature = "simulation"))]
+pub use memory::MemoryFileSystem;
+pub use os::OsFileSystem;
+
+use super::Result;
+
+/// One flat directory. Creations, renames and removals are durable after `sync_directory`.
+pub trait FileSystem: Send + Sync + 'static {
+    /// Returns the file names in ascending order.
+    fn list_files(&self) -> Result<Vec<String>>;
+    /// Opens `name` for reading and writing; returns `None` if it does not exist.
+    fn open_file(&self, name: &str) -> Result<Option<Arc<dyn File>>>;
+    /// Creates `name`, or truncates it to length 0 if it exists.
+    fn create_file(&self, name: &str) -> Result<Arc<dyn File>>;
+    /// Replaces `to` atomically.
+    fn rename_file(&self, from: &str, to: &str) -> Result<()>;
+    /// Removes `name` if it exists. Open handles stay usable.
+    fn remove_file(&self, name: &str) -> Result<()>;
+    fn sync_directory(&self) -> Result<()>;
+}
+
+/// An open file. Writes and length changes are durable after `sync`.
+pub trait File: Send + Sync + 'static {
+    fn get_len(&self) -> Result<u64>;
+    fn set_len(&self, len: u64) -> Result<()>;
+    /// Fills all of `output`, or fails.
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    fn sync(&self) -> Result<()>;
+
+    fn read_range(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        self.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn read_all(&self) -> Result<Vec<u8>> {
+        self.read_range(0, self.get_len()? as usize)
+    }
+}

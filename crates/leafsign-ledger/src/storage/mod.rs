@@ -1,0 +1,40 @@
+//! The files of a replica: the Raft log, the archive with its request ID index, and small documents.
+//!
+//! Every call blocks and uses only [`FileSystem`], so a simulator can run it inline.
+//! docs/storage.md describes the formats.
+
+mod archive;
+mod document;
+mod error;
+mod file_system;
+mod raft_log;
+mod sync_job;
+
+pub use archive::{
+    Archive, ArchiveReader, BindingRecord, MAX_BLOB_LEN, Record, UnindexedArchive, parse_records,
+};
+pub use document::{read_document, write_document};
+pub use error::{Result, StorageError};
+#[cfg(any(test, feature = "simulation"))]
+pub use file_system::MemoryFileSystem;
+pub use file_system::{File, FileSystem, OsFileSystem};
+pub use raft_log::{MAX_LOG_RECORD_LEN, RaftLog};
+pub use sync_job::SyncJob;
+
+/// Settings of [`RaftLog`] and [`Archive`]. All may change between runs.
+#[derive(Clone, Debug)]
+pub struct StorageOptions {
+    /// Length in bytes from which the Raft log starts a new segment file.
+    pub log_segment_len: u64,
+    /// Threads that load the request ID index. Above 1, the archive also has a writeback thread;
+    /// otherwise no thread is started.
+    pub thread_count: usize,
+    /// Fresh randomness. It keys a new request ID index and salts a new Raft log.
+    pub hash_seed: [u8; 16],
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self { log_segment_len: 32 << 20, thread_count: 1, hash_seed: [0; 16] }
+    }
+}

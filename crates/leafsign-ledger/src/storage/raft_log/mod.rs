@@ -1,0 +1,138 @@
+//! The Raft log: consecutively indexed, opaque records in segment files.
+
+mod durability;
+mod recovery;
+mod segment;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use self::durability::{Durability, Manifest};
+use self::segment::Segment;
+use super::error::ensure_argument;
+use super::{FileSystem, Result, StorageOptions, SyncJob};
+
+pub const MAX_LOG_RECORD_LEN: usize = 16 << 20;
+
+pub struct RaftLog {
+    file_system: Arc<dyn FileSystem>,
+    segment_len: u64,
+    /// The manifest on disk can have a lower `first_index` until a purge job has run.
+    manifest: Manifest,
+    /// Contiguous from `manifest.first_index`; none is empty.
+    segments: Vec<Segment>,
+    durability: Arc<Durability>,
+}
+
+impl RaftLog {
+    /// Opens or creates the log. It drops a torn unsynced tail and makes all other records durable.
+    pub fn open(file_system: Arc<dyn FileSystem>, options: &StorageOptions) -> Result<Self> {
+        let (manifest, segments) = recovery::recover_log(&*file_system, options)?;
+        let durability = Arc::new(Durability::open(file_system.clone(), manifest)?);
+        let segment_len = options.log_segment_len;
+        let mut log = Self { file_system, segment_len, manifest, segments, durability };
+        log.create_sync_job().run()?;
+        Ok(log)
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.manifest.first_index
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.segments.last().map_or(self.first_index(), Segment::next_index)
+    }
+
+    /// Writes `payload` as record `index`, which must equal `next_index()`. Never syncs.
+    pub fn append(&mut self, index: u64, payload: &[u8]) -> Result<()> {
+        let (next_index, len) = (self.next_index(), payload.len());
+        ensure_argument!(index == next_index, "log index {index} is not next_index {next_index}");
+        ensure_argument!(
+            len <= MAX_LOG_RECORD_LEN,
+            "log record length {len} exceeds {MAX_LOG_RECORD_LEN}"
+        );
+        let synced_index = self.durability.get_synced_index();
+        match self.segments.last_mut() {
+            Some(segment) if segment.len() < self.segment_len => {
+                segment.append_record(synced_index, payload)
+            }
+            _ => {
+                let mut segment = Segment::create(&*self.file_system, self.manifest.salt, index)?;
+                segment.append_record(synced_index, payload)?;
+                self.segments.push(segment);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn create_sync_job(&mut self) -> SyncJob {
+        self.durability.create_sync_job(&self.segments)
+    }
+
+    pub fn read(&self, index: u64) -> Result<Bytes> {
+        let range = self.first_index()..self.next_index();
+        ensure_argument!(range.contains(&index), "log index {index} is outside {range:?}");
+        self.segments[self.count_segments_before(index)].read_record(index)
+    }
+
+    /// Durably removes the records from `index` on. A crash leaves a prefix of the old log that
+    /// includes every synced record before `index`.
+    pub fn truncate_from(&mut self, index: u64) -> Result<()> {
+        let first_index = self.first_index();
+        ensure_argument!(index >= first_index, "log index {index} is below {first_index}");
+        if index >= self.next_index() {
+            return Ok(());
+        }
+        self.durability.lower_synced_index(index)?;
+        // One at a time from the end, because a gap between segments would be corruption.
+        while let Some(segment) = self.segments.pop_if(|segment| segment.first_index() >= index) {
+            self.file_system.remove_file(&segment.get_name())?;
+            self.file_system.sync_directory()?;
+        }
+        if let Some(segment) = self.segments.last_mut() {
+            segment.truncate_from(index)?;
+            self.durability.sync_file(&**segment.file())?;
+        }
+        self.create_sync_job().run()
+    }
+
+    /// Drops the segments that have only records before `index`, except the last segment.
+    /// The job makes that durable and deletes their files.
+    pub fn purge_before(&mut self, index: u64) -> SyncJob {
+        let sync_job = self.create_sync_job();
+        let count = self.count_segments_before(index).min(self.segments.len().saturating_sub(1));
+        if count == 0 {
+            return sync_job;
+        }
+        let purged: Vec<Segment> = self.segments.drain(..count).collect();
+        self.manifest.first_index = self.segments[0].first_index();
+        let (file_system, manifest) = (self.file_system.clone(), self.manifest);
+        let durability = self.durability.clone();
+        SyncJob::new(move || {
+            sync_job.run()?;
+            durability.advance_manifest(manifest)?;
+            purged.into_iter().try_for_each(|segment| file_system.remove_file(&segment.get_name()))
+        })
+    }
+
+    /// Atomically and durably empties the log; the next record has index `next_index`.
+    pub fn reset(&mut self, next_index: u64) -> Result<()> {
+        // The new salt changes the segment names, so the old segments no longer belong to the log.
+        self.manifest =
+            Manifest { salt: self.manifest.salt.wrapping_add(1), first_index: next_index };
+        self.durability.replace_manifest(self.manifest)?;
+        let mut segments = self.segments.drain(..);
+        segments.try_for_each(|segment| self.file_system.remove_file(&segment.get_name()))
+    }
+
+    /// Returns the bytes on disk of the records from `index` on.
+    pub fn get_len_from(&self, index: u64) -> u64 {
+        let segments = &self.segments[self.count_segments_before(index)..];
+        segments.iter().map(|segment| segment.len() - segment.get_offset(index)).sum()
+    }
+
+    fn count_segments_before(&self, index: u64) -> usize {
+        self.segments.partition_point(|segment| segment.next_index() <= index)
+    }
+}
