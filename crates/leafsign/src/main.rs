@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod commands;
+mod user;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

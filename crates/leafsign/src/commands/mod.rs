@@ -1,6 +1,12 @@
 //! One module per command group, each with `Args` and `run`.
 
+mod audit;
 mod completions;
+mod key;
+mod sign;
+mod team;
+mod token;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -8,6 +14,18 @@ use crate::GlobalOptions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Sign files, and verify the signatures
+    Sign(sign::Args),
+    /// Verify a signature offline
+    Verify(verify::Args),
+    /// Create, inspect and freeze keys
+    Key(key::Args),
+    /// Manage teams, their grants and their limits
+    Team(team::Args),
+    /// Manage bearer tokens
+    Token(token::Args),
+    /// Search, export and verify the audit log
+    Audit(audit::Args),
     /// Print a shell completion script
     Completions(completions::Args),
 }
@@ -17,6 +35,12 @@ impl Command {
     /// returns `Ok(ExitCode::FAILURE)`.
     pub fn run(self, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Sign(args) => sign::run(args, options),
+            Self::Verify(args) => verify::run(args, options),
+            Self::Key(args) => key::run(args, options),
+            Self::Team(args) => team::run(args, options),
+            Self::Token(args) => token::run(args, options),
+            Self::Audit(args) => audit::run(args, options),
             Self::Completions(args) => completions::run(args, options),
         }
     }

@@ -1,0 +1,276 @@
+//! `leafsign key`: create, inspect and freeze keys.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use indicatif::{HumanCount, ProgressBar};
+use leafsign_client::Client;
+use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_protocol::admin::{KeyState, KeyStatus};
+use leafsign_protocol::formats::{FormatError, PublicKeyFormat, encode_public_key};
+use leafsign_protocol::http::CreateKeyBody;
+use serde_json::json;
+
+use crate::user::formats::format_c_array;
+use crate::user::output::{format_table, print_bytes, print_result, write_file};
+use crate::user::profiles::DeviceProfile;
+use crate::user::run_with_client;
+use crate::user::time::format_time;
+use crate::{GlobalOptions, UsageError};
+
+const CAPACITY_BAR_LEN: u64 = 40;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create a key, and wait until it can sign
+    Create(CreateArgs),
+    /// List the keys that the token may use
+    List,
+    /// Show a key's capacity, rate and forecast
+    Status { name: String },
+    /// Write a key's public key
+    Public(PublicArgs),
+    /// Stop new signatures with a key on every signer
+    Freeze { name: String },
+    /// Let a frozen key sign again
+    Unfreeze { name: String },
+}
+
+#[derive(clap::Args)]
+struct CreateArgs {
+    name: String,
+    /// One or two levels, top first: heights 5, 10, 15, 20, 25; w 1, 2, 4, 8 [default: h15w8/h15w8]
+    #[arg(long, value_parser = parse_params)]
+    params: Option<String>,
+    /// sha256, sha256-192, shake256 or shake256-192 [default: sha256]
+    #[arg(long)]
+    hash: Option<HashFamily>,
+    /// Leaves per second, fixed for the key's life; a restore skips this many for each second of
+    /// the backup's age [default: capacity / 40000, at least 1]
+    #[arg(long, value_name = "N")]
+    max_rate: Option<u64>,
+    /// Use the parameters that a device's verifier accepts
+    #[arg(long, ignore_case = true)]
+    profile: Option<DeviceProfile>,
+}
+
+#[derive(clap::Args)]
+struct PublicArgs {
+    name: String,
+    /// [default: raw, or pem on a terminal]
+    #[arg(long, ignore_case = true)]
+    format: Option<OutputFormat>,
+    /// Standard output by default
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum OutputFormat {
+    /// HSS public key of RFC 8554
+    #[value(alias = "hss")]
+    Raw,
+    /// Bare LMS public key, for keys with one level
+    Lms,
+    /// SubjectPublicKeyInfo of RFC 9708
+    Der,
+    /// The same in PEM
+    Pem,
+    /// The raw key as a C array
+    #[value(alias = "c-array")]
+    C,
+    /// The bare LMS key as a C array
+    CLms,
+}
+
+pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    run_with_client(options, async |client| run_action(&client, args.action, options).await)
+}
+
+async fn run_action(
+    client: &Client,
+    action: Action,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    let print_state = |status: KeyStatus| {
+        print_result(options, &status, |key| format!("{} is {}", key.name, format_state(key.state)))
+    };
+    match action {
+        Action::Create(args) => create_key(client, args, options).await,
+        Action::List => {
+            let keys = client.list_keys().await?;
+            print_result(options, &json!({ "keys": keys }), |_| format_keys(&keys))
+        }
+        Action::Status { name } => {
+            print_result(options, &client.get_key(&name).await?, format_status)
+        }
+        Action::Public(args) => write_public_key(client, args, options).await,
+        Action::Freeze { name } => print_state(client.set_key_frozen(&name, true).await?),
+        Action::Unfreeze { name } => print_state(client.set_key_frozen(&name, false).await?),
+    }
+}
+
+async fn create_key(
+    client: &Client,
+    args: CreateArgs,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    let CreateArgs { name, params, hash, max_rate, profile } = args;
+    let mut body =
+        CreateKeyBody { name, params, hash: hash.map(|hash| hash.to_string()), max_rate };
+    profile.map(|profile| profile.apply_to(&mut body)).transpose().map_err(UsageError)?;
+    let spinner = ProgressBar::new_spinner().with_message("building the key's first trees");
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    let result = client.create_key(&body).await;
+    spinner.finish_and_clear();
+    print_result(options, &result?, |key| {
+        format_status(key)
+            + &profile.map(|profile| profile.format_next_steps(&key.name)).unwrap_or_default()
+    })
+}
+
+async fn write_public_key(
+    client: &Client,
+    args: PublicArgs,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    let is_terminal = args.output.is_none()
+        && !options.json
+        && std::io::IsTerminal::is_terminal(&std::io::stdout());
+    let format =
+        args.format.unwrap_or(if is_terminal { OutputFormat::Pem } else { OutputFormat::Raw });
+    let bytes = format.encode_public_key(&args.name, &client.get_public_key(&args.name).await?)?;
+    match &args.output {
+        Some(path) => write_file(path, &bytes)?,
+        None if !options.json => print_bytes(&bytes)?,
+        None => {}
+    }
+    print_result(
+        options,
+        &json!({ "name": args.name, "public_key_base64": BASE64.encode(&bytes) }),
+        |_| String::new(),
+    )
+}
+
+impl OutputFormat {
+    fn encode_public_key(self, key: &str, public_key: &[u8]) -> Result<Vec<u8>, FormatError> {
+        let format = match self {
+            Self::Raw | Self::C => PublicKeyFormat::Raw,
+            Self::Lms | Self::CLms => PublicKeyFormat::Lms,
+            Self::Der => PublicKeyFormat::Der,
+            Self::Pem => PublicKeyFormat::Pem,
+        };
+        let bytes = encode_public_key(public_key, format)?;
+        Ok(if matches!(self, Self::C | Self::CLms) {
+            format_c_array(key, &bytes).into()
+        } else {
+            bytes
+        })
+    }
+}
+
+fn format_keys(keys: &[KeyStatus]) -> String {
+    let rows = keys.iter().map(|key| {
+        [
+            key.name.clone(),
+            format_state(key.state).into(),
+            key.params.clone(),
+            key.hash.clone(),
+            HumanCount(key.spent).to_string(),
+            format_share(key.remaining, key.capacity),
+        ]
+    });
+    format_table(
+        [["KEY", "STATE", "PARAMS", "HASH", "SPENT", "REMAINING"].map(String::from)]
+            .into_iter()
+            .chain(rows),
+    )
+}
+
+fn format_status(key: &KeyStatus) -> String {
+    let forecast = match (key.state, key.exhaustion_forecast_ms) {
+        (KeyState::Exhausted, _) => "exhausted; roll over to a successor key".into(),
+        (_, Some(time_ms)) => format!("exhausted {} at the recent rate", format_time(time_ms)),
+        (_, None) => "none: no recent signatures".into(),
+    };
+    let (by_restore, by_faulty_tree) =
+        (HumanCount(key.skipped_by_restore), HumanCount(key.skipped_by_faulty_tree));
+    let backup = if key.backed_up {
+        "a backup holds this key"
+    } else {
+        "NONE: no backup holds this key yet"
+    };
+    let restore_cost = format_share(key.hour_old_restore_cost, key.capacity);
+    let rows = [
+        ("key", format!("{} ({}, {})", key.name, key.params, key.hash)),
+        ("state", format_state(key.state).into()),
+        ("capacity", format!("{} {} leaves", format_capacity_bar(key), HumanCount(key.capacity))),
+        ("  # spent", HumanCount(key.spent).to_string()),
+        (
+            "  x skipped",
+            format!(
+                "{} ({by_restore} by restores, {by_faulty_tree} in faulty trees)",
+                HumanCount(key.skipped)
+            ),
+        ),
+        ("  + leased", HumanCount(key.leased).to_string()),
+        ("  . remaining", format_share(key.remaining, key.capacity)),
+        (
+            "max_rate",
+            format!(
+                "{} leaves per second, burst {}",
+                HumanCount(key.max_rate),
+                HumanCount(key.burst)
+            ),
+        ),
+        ("recent rate", format!("{} leaves per hour", HumanCount(key.recent_leaves_per_hour))),
+        ("forecast", forecast),
+        ("backup", backup.into()),
+        ("restore cost", format!("{restore_cost} skipped if the backup is one hour old")),
+        ("created", format_time(key.created_at_ms)),
+    ];
+    format_table(rows.map(|(label, value)| [label.into(), value]))
+}
+
+/// Rounds the used part up, so the bar never overstates what remains.
+fn format_capacity_bar(key: &KeyStatus) -> String {
+    let (mut bar, mut used_count) = (String::new(), 0);
+    for (symbol, count) in
+        [("#", key.spent), ("x", key.skipped), ("+", key.leased), (".", key.remaining)]
+    {
+        used_count += count;
+        let end = (used_count * CAPACITY_BAR_LEN).div_ceil(key.capacity) as usize;
+        bar += &symbol.repeat(end - bar.len());
+    }
+    format!("[{bar}]")
+}
+
+/// Rounds the percentage down.
+fn format_share(count: u64, capacity: u64) -> String {
+    format!(
+        "{} ({:.1}%)",
+        HumanCount(count),
+        (u128::from(count) * 1000 / u128::from(capacity)) as f64 / 10.0
+    )
+}
+
+fn format_state(state: KeyState) -> &'static str {
+    match state {
+        KeyState::Active => "active",
+        KeyState::Frozen => "frozen",
+        KeyState::Exhausted => "exhausted",
+    }
+}
+
+fn parse_params(text: &str) -> Result<String, leafsign_lms::ParamsError> {
+    Ok(KeyParams::parse(&text.to_ascii_lowercase(), HashFamily::Sha256)?.to_string())
+}

@@ -1,0 +1,133 @@
+//! `leafsign team`: teams, their grants and their limits.
+
+use std::process::ExitCode;
+
+use leafsign_client::Client;
+use leafsign_protocol::ADMIN_TEAM;
+use leafsign_protocol::admin::{TeamSpec, TeamStatus, TeamUpdate};
+use leafsign_protocol::http::TeamList;
+
+use crate::GlobalOptions;
+use crate::user::output::{format_table, print_result};
+use crate::user::run_with_client;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create a team
+    Create {
+        name: String,
+        /// Keys that the team may sign with
+        #[arg(long = "key", alias = "keys", value_name = "KEY", value_delimiter = ',')]
+        keys: Vec<String>,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// List all teams
+    List,
+    /// Show one team
+    Status { name: String },
+    /// Change a team's grants or limits
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true)
+        .args(["grant", "revoke", "rate_limit", "leaf_quota", "no_rate_limit", "no_leaf_quota"]))]
+    Update {
+        name: String,
+        /// Keys that the team may sign with from now on
+        #[arg(long, value_name = "KEY", value_delimiter = ',')]
+        grant: Vec<String>,
+        /// Keys that the team may no longer use
+        #[arg(long, value_name = "KEY", value_delimiter = ',')]
+        revoke: Vec<String>,
+        #[command(flatten)]
+        limits: Limits,
+        /// Remove the rate limit
+        #[arg(long, conflicts_with = "rate_limit")]
+        no_rate_limit: bool,
+        /// Remove the leaf quota
+        #[arg(long, conflicts_with = "leaf_quota")]
+        no_leaf_quota: bool,
+    },
+    /// Refuse all of a team's requests
+    Suspend(Target),
+    /// Accept a suspended team's requests again
+    Resume(Target),
+}
+
+#[derive(clap::Args)]
+struct Limits {
+    /// New leaves per second, across the cluster
+    #[arg(long, value_name = "N")]
+    rate_limit: Option<u64>,
+    /// Leaves that the team may spend in total
+    #[arg(long, value_name = "N")]
+    leaf_quota: Option<u64>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Target {
+    name: Option<String>,
+    /// Every team but admin
+    #[arg(long)]
+    all: bool,
+}
+
+pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    run_with_client(options, async |client| run_action(&client, args.action, options).await)
+}
+
+async fn run_action(
+    client: &Client,
+    action: Action,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    let print_team =
+        |team| print_result(options, &team, |team| format_teams(std::slice::from_ref(team)));
+    let print_teams =
+        |teams| print_result(options, &TeamList { teams }, |list| format_teams(&list.teams));
+    match action {
+        Action::Create { name, keys, limits: Limits { rate_limit, leaf_quota } } => {
+            print_team(client.create_team(&TeamSpec { name, keys, rate_limit, leaf_quota }).await?)
+        }
+        Action::List => print_teams(client.list_teams().await?),
+        Action::Status { name } => print_team(client.get_team(&name).await?),
+        Action::Update { name, grant, revoke, limits, no_rate_limit, no_leaf_quota } => {
+            let update = TeamUpdate {
+                grant_keys: grant,
+                revoke_keys: revoke,
+                rate_limit: limits.rate_limit,
+                leaf_quota: limits.leaf_quota,
+                remove_rate_limit: no_rate_limit,
+                remove_leaf_quota: no_leaf_quota,
+            };
+            print_team(client.update_team(&name, &update).await?)
+        }
+        Action::Suspend(target) => {
+            print_teams(client.set_team_suspended(target.name.as_deref(), true).await?)
+        }
+        Action::Resume(target) => {
+            print_teams(client.set_team_suspended(target.name.as_deref(), false).await?)
+        }
+    }
+}
+
+fn format_teams(teams: &[TeamStatus]) -> String {
+    let format_limit = |limit: Option<u64>| limit.map_or("none".into(), |limit| limit.to_string());
+    let rows = teams.iter().map(|team| {
+        [
+            team.name.clone(),
+            if team.suspended { "suspended" } else { "active" }.into(),
+            team.spent.to_string(),
+            format_limit(team.leaf_quota),
+            format_limit(team.rate_limit),
+            if team.name == ADMIN_TEAM { "(all)".into() } else { team.keys.join(",") },
+        ]
+    });
+    let header = ["TEAM", "STATE", "SPENT", "LEAF QUOTA", "RATE LIMIT", "KEYS"].map(String::from);
+    format_table([header].into_iter().chain(rows))
+}

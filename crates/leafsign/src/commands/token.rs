@@ -1,0 +1,83 @@
+//! `leafsign token`: bearer tokens of teams and admins.
+
+use std::process::ExitCode;
+
+use leafsign_client::Client;
+use leafsign_protocol::http::TokenList;
+use serde_json::json;
+
+use crate::GlobalOptions;
+use crate::user::output::{format_table, print_result};
+use crate::user::run_with_client;
+use crate::user::time::{format_time, parse_duration_seconds};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create a token and print it, once; the team `admin` makes an admin token
+    Create {
+        team: String,
+        /// Lifetime such as 12h or 90d; unlimited by default
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration_seconds)]
+        expires_in: Option<u64>,
+    },
+    /// List a team's tokens, without their secrets
+    List { team: String },
+    /// Revoke a token on every signer
+    Revoke {
+        team: String,
+        /// The ID from `token list`
+        id: String,
+    },
+}
+
+pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    run_with_client(options, async |client| run_action(&client, args.action, options).await)
+}
+
+async fn run_action(
+    client: &Client,
+    action: Action,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    match action {
+        Action::Create { team, expires_in } => {
+            print_result(options, &client.create_token(&team, expires_in).await?, |token| {
+                // Standard output has the secret alone, for `TOKEN=$(leafsign token create ...)`.
+                eprintln!(
+                    "created token {} of team {team}; expires: {}",
+                    token.id,
+                    format_expiry(token.expires_at_ms)
+                );
+                token.token.clone()
+            })
+        }
+        Action::List { team } => print_result(
+            options,
+            &TokenList { tokens: client.list_tokens(&team).await? },
+            format_tokens,
+        ),
+        Action::Revoke { team, id } => {
+            client.revoke_token(&team, &id).await?;
+            print_result(options, &json!({ "team": team, "id": id, "revoked": true }), |_| {
+                format!("revoked token {id}")
+            })
+        }
+    }
+}
+
+fn format_tokens(list: &TokenList) -> String {
+    let rows = list.tokens.iter().map(|token| {
+        [token.id.clone(), format_time(token.created_at_ms), format_expiry(token.expires_at_ms)]
+    });
+    format_table([["ID", "CREATED", "EXPIRES"].map(String::from)].into_iter().chain(rows))
+}
+
+fn format_expiry(expires_at_ms: Option<u64>) -> String {
+    expires_at_ms.map_or("never".into(), format_time)
+}

@@ -1,0 +1,284 @@
+//! The exported audit log: JSON Lines with one record per line, and the ledger's head last.
+
+use std::collections::HashMap;
+use std::io::{BufRead, Read, Write};
+
+use anyhow::{Context, bail, ensure};
+use leafsign_protocol::audit::{AuditHead, AuditRecord};
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_LINE_LEN: u64 = 1 << 20;
+/// Bounds the verifier's memory. A real log has about one range per lease and restore.
+const MAX_RANGE_COUNT: usize = 4_000_000;
+
+/// Writes records up to a head, and checks that they lead to it.
+pub struct ExportWriter<W> {
+    writer: W,
+    head: AuditHead,
+    expected_head: AuditHead,
+}
+
+/// Hashes that the verifier obtained independently of the file.
+#[derive(Default)]
+pub struct TrustedHashes {
+    /// Of the whole file.
+    pub expected: Option<[u8; 32]>,
+    /// Of the first records of the file.
+    pub earlier: Option<[u8; 32]>,
+}
+
+/// What a valid export contains.
+#[derive(Debug, Default, Serialize)]
+pub struct ExportSummary {
+    #[serde(flatten)]
+    pub head: AuditHead,
+    pub binding_count: u64,
+    pub key_count: usize,
+    /// Leading records that a trusted hash covers.
+    pub trusted_record_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HeadLine {
+    head: AuditHead,
+    version: u32,
+}
+
+/// The spent leaves of each key, as ranges: leases are contiguous, so neighbours merge.
+#[derive(Default)]
+struct SpentLeaves {
+    ranges_by_key: HashMap<String, RangeInclusiveSet<u64>>,
+    range_count: usize,
+}
+
+impl<W: Write> ExportWriter<W> {
+    pub fn new(writer: W, expected_head: AuditHead) -> Self {
+        Self { writer, head: AuditHead::default(), expected_head }
+    }
+
+    pub fn get_record_count(&self) -> u64 {
+        self.head.record_count
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.head.record_count == self.expected_head.record_count
+    }
+
+    /// Writes `record`, unless it is later than the expected head.
+    pub fn write_record(&mut self, record: &AuditRecord) -> anyhow::Result<()> {
+        if self.is_complete() {
+            return Ok(());
+        }
+        self.head.append_record(record);
+        self.write_line(record)
+    }
+
+    /// Writes the head and returns the writer.
+    pub fn write_head(mut self) -> anyhow::Result<W> {
+        check_head(&self.head, &self.expected_head)
+            .context("the ledger's records differ from its head")?;
+        self.write_line(&HeadLine { head: self.head, version: FORMAT_VERSION })?;
+        self.writer.flush()?;
+        Ok(self.writer)
+    }
+
+    fn write_line(&mut self, value: &impl Serialize) -> anyhow::Result<()> {
+        serde_json::to_writer(&mut self.writer, value)?;
+        Ok(self.writer.write_all(b"\n")?)
+    }
+}
+
+/// Recomputes the hash chain of an export, and checks that no leaf appears twice.
+pub fn verify_export(
+    mut reader: impl BufRead,
+    trusted: &TrustedHashes,
+) -> anyhow::Result<ExportSummary> {
+    let (mut summary, mut spent_leaves) = (ExportSummary::default(), SpentLeaves::default());
+    let mut earlier_record_count = (trusted.earlier == Some(summary.head.hash)).then_some(0);
+    let (mut stated_head, mut line) = (None, String::new());
+    for line_number in 1u64.. {
+        line.clear();
+        let line_len = reader.by_ref().take(MAX_LINE_LEN).read_line(&mut line);
+        match line_len.with_context(|| format!("line {line_number}"))? as u64 {
+            0 => break,
+            MAX_LINE_LEN => bail!("line {line_number} is longer than {MAX_LINE_LEN} bytes"),
+            _ => {}
+        }
+        let text = line.trim_start_matches('\u{feff}').trim();
+        if text.is_empty() {
+            continue;
+        }
+        ensure!(
+            stated_head.is_none(),
+            "line {line_number} follows the head, which must be the last line"
+        );
+        let record = match serde_json::from_str::<AuditRecord>(text) {
+            Ok(record) => record,
+            Err(error) => {
+                let HeadLine { head, version } = (serde_json::from_str(text).map_err(|_| error))
+                    .with_context(|| format!("line {line_number} is not an audit record"))?;
+                ensure!(
+                    version == FORMAT_VERSION,
+                    "the format version is {version}; expected {FORMAT_VERSION}"
+                );
+                stated_head = Some(head);
+                continue;
+            }
+        };
+        if let AuditRecord::Binding { key, leaf_index, .. } = &record {
+            spent_leaves
+                .insert_leaf(key, *leaf_index)
+                .with_context(|| format!("line {line_number}"))?;
+            summary.binding_count += 1;
+        }
+        summary.head.append_record(&record);
+        if trusted.earlier == Some(summary.head.hash) {
+            earlier_record_count = Some(summary.head.record_count);
+        }
+    }
+    check_head(
+        &summary.head,
+        &stated_head.context("the last line is not the ledger's head: the file is truncated")?,
+    )?;
+    if trusted.earlier.is_some() {
+        summary.trusted_record_count = earlier_record_count
+            .context("no prefix of the records has the hash given by --earlier-hash")?;
+    }
+    if let Some(expected) = trusted.expected {
+        let (actual, expected) = (hex::encode(summary.head.hash), hex::encode(expected));
+        ensure!(
+            actual == expected,
+            "the hash of the records is {actual}, but --expected-hash is {expected}"
+        );
+        summary.trusted_record_count = summary.head.record_count;
+    }
+    summary.key_count = spent_leaves.ranges_by_key.len();
+    Ok(summary)
+}
+
+fn check_head(actual: &AuditHead, expected: &AuditHead) -> anyhow::Result<()> {
+    ensure!(
+        actual.record_count == expected.record_count,
+        "records are missing or were added: found {}, but the head counts {}",
+        actual.record_count,
+        expected.record_count
+    );
+    ensure!(
+        actual.hash == expected.hash,
+        "a record was edited or reordered: the hash of the records is {}, but the head has {}",
+        hex::encode(actual.hash),
+        hex::encode(expected.hash)
+    );
+    Ok(())
+}
+
+impl SpentLeaves {
+    fn insert_leaf(&mut self, key: &str, leaf_index: u64) -> anyhow::Result<()> {
+        ensure!(leaf_index < 1 << 50, "leaf_index {leaf_index} is beyond the capacity of any key");
+        let ranges = match self.ranges_by_key.get_mut(key) {
+            Some(ranges) => ranges,
+            None => self.ranges_by_key.entry(key.into()).or_default(),
+        };
+        ensure!(!ranges.contains(&leaf_index), "leaf {leaf_index} of key {key:?} is reused");
+        self.range_count -= ranges.len();
+        ranges.insert(leaf_index..=leaf_index);
+        self.range_count += ranges.len();
+        ensure!(
+            self.range_count <= MAX_RANGE_COUNT,
+            "the spent leaves form more than {MAX_RANGE_COUNT} ranges"
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_export(leaves: &[(&str, u64)]) -> (Vec<String>, AuditHead) {
+        let create_record = |&(key, leaf_index): &(&str, u64)| AuditRecord::Binding {
+            time_ms: 1,
+            team: "team".into(),
+            key: key.into(),
+            request_id: "id".into(),
+            leaf_index,
+            digest: [7; 32],
+        };
+        let mut head = AuditHead::default();
+        leaves.iter().for_each(|leaf| head.append_record(&create_record(leaf)));
+        let mut writer = ExportWriter::new(Vec::new(), head);
+        leaves.iter().for_each(|leaf| writer.write_record(&create_record(leaf)).unwrap());
+        (
+            String::from_utf8(writer.write_head().unwrap())
+                .unwrap()
+                .lines()
+                .map(String::from)
+                .collect(),
+            head,
+        )
+    }
+
+    fn verify_lines(lines: &[String], trusted: &TrustedHashes) -> Result<ExportSummary, String> {
+        verify_export(lines.join("\n").as_bytes(), trusted).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn accepts_crlf_blank_lines_and_byte_order_mark() {
+        let (lines, head) = create_export(&[("a", 0), ("b", 0), ("a", 1)]);
+        let text = format!("\u{feff}{}\r\n", lines.join("\r\n\r\n"));
+        let summary = verify_export(text.as_bytes(), &TrustedHashes::default()).unwrap();
+        assert_eq!((summary.head, summary.binding_count, summary.key_count), (head, 3, 2));
+    }
+
+    #[test]
+    fn detects_each_kind_of_change() {
+        type Edit = fn(&mut Vec<String>);
+        let cases: [(Edit, &str); 6] = [
+            (|lines| lines[1] = lines[1].replace("\"id\"", "\"other\""), "edited"),
+            (|lines| lines.swap(0, 1), "reordered"),
+            (|lines| drop(lines.remove(1)), "found 2, but the head counts 3"),
+            (|lines| drop(lines.pop()), "truncated"),
+            (|lines| lines.push(lines[0].clone()), "line 5 follows the head"),
+            (|lines| lines[2].truncate(20), "line 3 is not an audit record"),
+        ];
+        for (edit, expected) in cases {
+            let (mut lines, _) = create_export(&[("a", 0), ("a", 1), ("a", 2)]);
+            edit(&mut lines);
+            let error = verify_lines(&lines, &TrustedHashes::default()).unwrap_err();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn detects_reused_leaf_under_valid_chain() {
+        let (lines, _) = create_export(&[("a", 5), ("a", 7), ("a", 6), ("b", 6), ("a", 6)]);
+        let error = verify_lines(&lines, &TrustedHashes::default()).unwrap_err();
+        assert_eq!(error, "line 5: leaf 6 of key \"a\" is reused");
+    }
+
+    #[test]
+    fn detects_recomputed_chain_with_trusted_hashes() {
+        let (_, earlier) = create_export(&[("a", 0)]);
+        let (lines, head) = create_export(&[("a", 0), ("a", 1)]);
+        let (forged_lines, _) = create_export(&[("a", 9), ("a", 1)]);
+        for (trusted, record_count) in [
+            (TrustedHashes { expected: Some(head.hash), earlier: None }, 2),
+            (TrustedHashes { expected: None, earlier: Some(earlier.hash) }, 1),
+        ] {
+            assert_eq!(verify_lines(&lines, &trusted).unwrap().trusted_record_count, record_count);
+            assert!(verify_lines(&forged_lines, &trusted).is_err());
+        }
+    }
+
+    #[test]
+    fn merges_interleaved_leases() {
+        let mut spent_leaves = SpentLeaves::default();
+        for index in 0..10_000 {
+            spent_leaves.insert_leaf("a", index / 2 + index % 2 * 5000).unwrap();
+            assert!(spent_leaves.range_count <= 2);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Standard output and output files.
+
+use std::fs::{File, Permissions};
+use std::io::{BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use serde::Serialize;
+use tempfile::TempPath;
+
+use crate::GlobalOptions;
+
+/// A file that appears under its name only once it is complete. Devices and pipes, such as
+/// `/dev/stdout`, are written directly.
+pub struct OutputFile {
+    writer: BufWriter<File>,
+    temporary_path: Option<TempPath>,
+    path: PathBuf,
+}
+
+impl OutputFile {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        Self::open_writer(path).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Moves the file to its name.
+    pub fn commit(mut self) -> anyhow::Result<()> {
+        let rename = |source: TempPath| source.persist(&self.path).map_err(|error| error.error);
+        let result = self.writer.flush().and_then(|()| self.temporary_path.map_or(Ok(()), rename));
+        result.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn open_writer(path: &Path) -> std::io::Result<Self> {
+        if path.metadata().is_ok_and(|metadata| !metadata.is_file())
+            || path == Path::new("/dev/stdout")
+        {
+            return Ok(Self {
+                writer: BufWriter::new(File::create(path)?),
+                temporary_path: None,
+                path: path.into(),
+            });
+        }
+        // Replaces the target of a symbolic link, not the link.
+        let path = if path.is_symlink() { path.canonicalize()? } else { path.into() };
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let mut builder = tempfile::Builder::new();
+        let file = builder
+            .prefix(".leafsign-")
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(directory);
+        // The kind alone: the library's message names the temporary file.
+        let (file, temporary_path) = file.map_err(|error| error.kind())?.into_parts();
+        Ok(Self { writer: BufWriter::new(file), temporary_path: Some(temporary_path), path })
+    }
+}
+
+impl Write for OutputFile {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.writer.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.writer.flush()
+    }
+}
+
+/// Writes `bytes` to `path` atomically.
+pub fn write_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    let mut file = OutputFile::create(path)?;
+    file.write_all(bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    file.commit()
+}
+
+/// Writes to standard output. Ends the process without a message if the reader has gone.
+pub fn print_bytes(bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let mut stdout = std::io::stdout().lock();
+    match stdout.write_all(bytes.as_ref()).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => std::process::exit(1),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Prints `value` with `--json`, and otherwise the result of `format_text`.
+pub fn print_result<T: Serialize>(
+    options: &GlobalOptions,
+    value: &T,
+    format_text: impl FnOnce(&T) -> String,
+) -> anyhow::Result<ExitCode> {
+    let text = if options.json { serde_json::to_string_pretty(value)? } else { format_text(value) };
+    if !text.is_empty() {
+        print_bytes(format!("{}\n", text.trim_end()))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Aligns `rows` in columns.
+pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells: String =
+            row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        format!("{}\n", cells.trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}

@@ -1,0 +1,221 @@
+//! Signs many files in bounded memory: small files and digests in batches, large files streamed.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use leafsign_client::{BatchRequest, Client, Error, Message, MessageFile, Signature};
+use leafsign_protocol::formats::convert_signature_to_lms;
+use tokio::task::spawn_blocking;
+
+use super::formats::{Prehash, SignatureFormat, open_message_file};
+use super::output::write_file;
+
+/// A longer file is streamed by itself.
+const MAX_BATCHED_FILE_LEN: u64 = 64 * 1024;
+const MAX_GROUP_FILE_COUNT: usize = 256;
+const MAX_GROUP_BYTE_COUNT: u64 = 512 * 1024;
+const CONCURRENT_GROUP_COUNT: usize = 16;
+/// What signing a file counts on the progress bar, beside its bytes.
+const FILE_PROGRESS_LEN: u64 = 64 * 1024;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct FileJob {
+    pub input: PathBuf,
+    pub output: PathBuf,
+    /// `None` for a pipe.
+    pub len: Option<u64>,
+}
+
+pub struct SignOptions {
+    pub key: String,
+    /// Only for a single file.
+    pub request_id: Option<String>,
+    pub prehash: Option<Prehash>,
+    pub format: SignatureFormat,
+}
+
+pub struct SignedFile {
+    pub leaf_index: u64,
+    pub replayed: bool,
+}
+
+pub type FileResult = Result<SignedFile, String>;
+type SignResult = Result<Signature, String>;
+
+struct FileSigner<'a> {
+    client: &'a Client,
+    options: SignOptions,
+    progress_bar: ProgressBar,
+    /// Set once a call has timed out, so that the remaining groups do not each wait as long.
+    outage: OnceLock<String>,
+}
+
+/// Signs each job's input, writes the verified signature to its output, and returns one result
+/// per job. A failed file does not stop the others.
+pub async fn sign_files(
+    client: &Client,
+    jobs: &[FileJob],
+    options: SignOptions,
+) -> Vec<FileResult> {
+    let style = ProgressStyle::with_template("signing {wide_bar} {percent}% ({eta})")
+        .expect("the template is valid");
+    let progress_bar =
+        ProgressBar::new(jobs.iter().map(|job| job.len.unwrap_or(0) + FILE_PROGRESS_LEN).sum());
+    let progress_bar = progress_bar.with_style(style).with_finish(ProgressFinish::AndClear);
+    let signer = &FileSigner { client, options, progress_bar, outage: OnceLock::new() };
+    let groups = futures_util::stream::iter(split_into_groups(jobs));
+    let groups = groups.map(async |range| (range.start, signer.sign_group(&jobs[range]).await));
+    let mut results: Vec<_> = groups.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
+    results.sort_by_key(|(start_index, _)| *start_index);
+    results.into_iter().flat_map(|(_, results)| results).collect()
+}
+
+/// Splits `jobs` into runs of small files, and single large files.
+fn split_into_groups(jobs: &[FileJob]) -> Vec<Range<usize>> {
+    let mut groups: Vec<Range<usize>> = Vec::new();
+    let mut byte_count = 0u64;
+    for (index, job) in jobs.iter().enumerate() {
+        let len = job.len.filter(|&len| len <= MAX_BATCHED_FILE_LEN).unwrap_or(u64::MAX);
+        byte_count = byte_count.saturating_add(len.max(1));
+        match groups.last_mut() {
+            Some(group)
+                if group.len() < MAX_GROUP_FILE_COUNT && byte_count <= MAX_GROUP_BYTE_COUNT =>
+            {
+                group.end += 1
+            }
+            _ => {
+                groups.push(index..index + 1);
+                byte_count = len;
+            }
+        }
+    }
+    groups
+}
+
+impl FileSigner<'_> {
+    async fn sign_group(&self, jobs: &[FileJob]) -> Vec<FileResult> {
+        let results = match (self.outage.get(), jobs) {
+            (Some(error), _) => vec![Err(error.clone()); jobs.len()],
+            (None, [job]) => {
+                vec![self.sign_single_file(job).await.map_err(|error| self.record_error(error))]
+            }
+            (None, _) => self.sign_small_files(jobs).await,
+        };
+        let (format, outputs) =
+            (self.options.format, jobs.iter().map(|job| job.output.clone()).collect::<Vec<_>>());
+        let write_outputs = move || {
+            outputs
+                .into_iter()
+                .zip(results)
+                .map(|(path, result)| write_signature(path, result?, format))
+                .collect()
+        };
+        let results =
+            spawn_blocking(write_outputs).await.expect("writing signatures does not panic");
+        self.progress_bar.inc(jobs.len() as u64 * FILE_PROGRESS_LEN);
+        results
+    }
+
+    async fn sign_single_file(&self, job: &FileJob) -> anyhow::Result<Signature> {
+        let SignOptions { key, request_id, prehash, .. } = &self.options;
+        let file = Arc::new(open_message_file(&job.input)?);
+        let sign = async {
+            let mut message = Message::File(file.clone());
+            if let Some(prehash) = *prehash {
+                message = spawn_blocking(move || prehash.compute_digest(&message)).await??.into();
+            }
+            Ok(self.client.sign(key, request_id.as_deref(), message).await?)
+        };
+        self.show_read_progress(&file, sign).await
+    }
+
+    async fn sign_small_files(&self, jobs: &[FileJob]) -> Vec<SignResult> {
+        let (prehash, inputs) =
+            (self.options.prehash, jobs.iter().map(|job| job.input.clone()).collect::<Vec<_>>());
+        let read_inputs =
+            move || inputs.into_iter().map(|path| read_message(path, prehash)).collect::<Vec<_>>();
+        let messages = spawn_blocking(read_inputs).await.expect("reading files does not panic");
+        self.progress_bar.inc(jobs.iter().filter_map(|job| job.len).sum());
+
+        let create_request =
+            |message: &Bytes| BatchRequest { request_id: None, message: message.clone() };
+        let requests: Vec<_> = messages.iter().flatten().map(create_request).collect();
+        let reply = self.client.sign_batch(&self.options.key, &requests).await;
+        let mut signatures =
+            reply.unwrap_or_else(|error| vec![Err(error); requests.len()]).into_iter();
+        let results = messages
+            .into_iter()
+            .map(|message| message.and_then(|_| signatures.next().expect("one per request")));
+        results.map(|result| result.map_err(|error| self.record_error(error.into()))).collect()
+    }
+
+    /// Advances the progress bar as `work` reads `file`.
+    async fn show_read_progress<T>(&self, file: &MessageFile, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        let mut shown_len = 0;
+        loop {
+            let output = tokio::time::timeout(PROGRESS_INTERVAL, &mut work).await;
+            let read_len = file.get_read_len();
+            self.progress_bar.inc(read_len - std::mem::replace(&mut shown_len, read_len));
+            if let Ok(output) = output {
+                return output;
+            }
+        }
+    }
+
+    fn record_error(&self, error: anyhow::Error) -> String {
+        let text = format!("{error:#}");
+        if matches!(error.downcast_ref(), Some(Error::Unavailable { .. })) {
+            self.outage.get_or_init(|| text.clone());
+        }
+        text
+    }
+}
+
+fn read_message(path: PathBuf, prehash: Option<Prehash>) -> Result<Bytes, Error> {
+    let message = Message::from(MessageFile::open(&path)?);
+    if let Some(prehash) = prehash {
+        return prehash.compute_digest(&message);
+    }
+    if message.get_len() > MAX_BATCHED_FILE_LEN {
+        return Err(Error::File {
+            path,
+            cause: "the file changed after the command started".into(),
+        });
+    }
+    let mut bytes = Vec::new();
+    message.read_chunks(|chunk| bytes.extend_from_slice(chunk))?;
+    Ok(bytes.into())
+}
+
+fn write_signature(path: PathBuf, signature: Signature, format: SignatureFormat) -> FileResult {
+    let bytes = match format {
+        SignatureFormat::Hss => &signature.bytes,
+        SignatureFormat::Lms => {
+            convert_signature_to_lms(&signature.bytes).map_err(|error| error.to_string())?
+        }
+    };
+    write_file(&path, bytes).map_err(|error| format!("{error:#}"))?;
+    Ok(SignedFile { leaf_index: signature.leaf_index, replayed: signature.replayed })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_large_files_and_pipes_out_of_batches() {
+        let mut lens = vec![Some(0), Some(9), Some(MAX_BATCHED_FILE_LEN + 1), Some(0), None];
+        lens.extend([Some(32); MAX_GROUP_FILE_COUNT]);
+        lens.extend([Some(MAX_BATCHED_FILE_LEN); 9]);
+        let create_job = |len| FileJob { input: PathBuf::new(), output: PathBuf::new(), len };
+        let jobs: Vec<_> = lens.into_iter().map(create_job).collect();
+        let group_lens: Vec<_> = split_into_groups(&jobs).iter().map(Range::len).collect();
+        assert_eq!(group_lens, [2, 1, 1, 1, MAX_GROUP_FILE_COUNT, 8, 1]);
+    }
+}
