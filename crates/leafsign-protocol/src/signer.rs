@@ -11,8 +11,8 @@ use zeroize::Zeroizing;
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    Epoch, FencingToken, KeyId, Mark, MessageDigest, Refusal, SessionId, Slot, TeamId, Term,
-    TokenHash, TreeId,
+    Epoch, FencingToken, Mark, MessageDigest, Refusal, SessionId, Slot, TeamId, Term, TokenHash,
+    TreeId,
 };
 
 /// A frame from a signer to a replica.

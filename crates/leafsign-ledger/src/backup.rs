@@ -1,0 +1,93 @@
+//! Backup directories: a checkpoint and the archive prefix that it names. Seeds are only wrapped.
+
+use std::sync::Arc;
+
+use leafsign_protocol::Mark;
+use leafsign_protocol::operator::Checkpoint;
+
+use crate::ReplicaError;
+use crate::disk::{Metadata, is_data_directory, read_checkpoint, write_checkpoint, write_metadata};
+use crate::storage::{FileSystem, StorageOptions, UnindexedArchive};
+
+const COPY_LEN: usize = 4 << 20;
+
+/// An open backup directory. Every call blocks. After a crash it holds its last committed checkpoint.
+pub struct Backup {
+    file_system: Arc<dyn FileSystem>,
+    checkpoint: Option<Checkpoint>,
+    archive: UnindexedArchive,
+}
+
+impl Backup {
+    /// Opens a backup, or starts one in an empty directory.
+    pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self, ReplicaError> {
+        if is_data_directory(&*file_system)? {
+            return Err(ReplicaError::InvalidConfig(
+                "this is a replica's data directory, not a backup".into(),
+            ));
+        }
+        let checkpoint = read_checkpoint(&*file_system)?;
+        let archive_len = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.archive_len);
+        let archive =
+            UnindexedArchive::open(file_system.clone(), &StorageOptions::default(), archive_len)?;
+        Ok(Self { file_system, checkpoint, archive })
+    }
+
+    /// Returns the last committed checkpoint.
+    pub fn get_checkpoint(&self) -> Option<&Checkpoint> {
+        self.checkpoint.as_ref()
+    }
+
+    /// Returns the mark that the next checkpoint's history must contain.
+    pub fn get_base(&self) -> Option<Mark> {
+        self.get_checkpoint().map(|checkpoint| checkpoint.mark)
+    }
+
+    pub fn archive_len(&self) -> u64 {
+        self.archive.len()
+    }
+
+    /// Verifies and appends whole records.
+    pub fn append_archive(&mut self, records: &[u8]) -> Result<(), ReplicaError> {
+        Ok(self.archive.append_raw(records)?)
+    }
+
+    /// Makes `checkpoint` the backup's state; its archive must have been appended.
+    pub fn commit_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), ReplicaError> {
+        if !checkpoint.contains_base || checkpoint.archive_len != self.archive.len() {
+            return Err(ReplicaError::Inconsistent(format!(
+                "the checkpoint at {} does not continue this backup",
+                checkpoint.mark.position
+            )));
+        }
+        self.archive.create_sync_job()?.run()?;
+        write_checkpoint(&*self.file_system, checkpoint)?;
+        self.checkpoint = Some(checkpoint.clone());
+        Ok(())
+    }
+
+    /// Verifies the backup while copying it into an empty data directory.
+    ///
+    /// The copy does not count toward a cold start, so only `recover --restored` can unseal it.
+    pub fn restore_into(&self, target: Arc<dyn FileSystem>) -> Result<(), ReplicaError> {
+        let Some(checkpoint) = &self.checkpoint else {
+            return Err(ReplicaError::InvalidConfig(
+                "the directory holds no finished backup".into(),
+            ));
+        };
+        if let Some(name) = target.list_files()?.first() {
+            return Err(ReplicaError::InvalidConfig(format!(
+                "the data directory is not empty: it holds {name}"
+            )));
+        }
+        let mut copy = UnindexedArchive::open(target.clone(), &StorageOptions::default(), 0)?;
+        let source = self.archive.create_reader();
+        while copy.len() < checkpoint.archive_len {
+            copy.append_raw(&source.read_raw(copy.len(), checkpoint.archive_len, COPY_LEN)?)?;
+        }
+        copy.create_sync_job()?.run()?;
+        write_checkpoint(&*target, checkpoint)?;
+        // Last: a replica treats data without metadata as damaged.
+        write_metadata(&*target, &Metadata::default())
+    }
+}

@@ -1,0 +1,43 @@
+//! Errors that stop a replica.
+
+use std::sync::Arc;
+
+use crate::storage::StorageError;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ReplicaError {
+    #[error("{0}")]
+    InvalidConfig(String),
+    #[error(transparent)]
+    Storage(Arc<StorageError>),
+    /// The files pass their checksums but do not fit together.
+    #[error("the data directory is inconsistent: {0}")]
+    Inconsistent(String),
+    #[error("the key-encryption key differs from the one that this ledger was bootstrapped with")]
+    WrongKeyEncryptionKey,
+    #[error("Raft stopped: {0}")]
+    Raft(String),
+}
+
+impl ReplicaError {
+    /// Returns whether a fresh copy of the data from another replica would repair this.
+    pub(crate) fn is_corruption(&self) -> bool {
+        match self {
+            Self::Storage(error) => error.is_corruption(),
+            Self::Inconsistent(_) => true,
+            _ => false,
+        }
+    }
+}
+
+impl From<StorageError> for ReplicaError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(Arc::new(error))
+    }
+}
+
+impl From<leafsign_protocol::DecodeError> for ReplicaError {
+    fn from(error: leafsign_protocol::DecodeError) -> Self {
+        Self::Inconsistent(error.to_string())
+    }
+}

@@ -1,0 +1,42 @@
+//! What a replica needs from its machine. The simulator provides another implementation.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use leafsign_protocol::Address;
+use tokio::sync::oneshot;
+
+pub trait Host: Send + Sync + 'static {
+    /// Returns Unix time in milliseconds.
+    fn get_wall_time_ms(&self) -> u64;
+    /// Returns time since an arbitrary start, including time spent suspended.
+    fn get_monotonic_time(&self) -> Duration;
+    /// Fills `output` from the operating system, never from state that a snapshot would copy.
+    fn fill_random(&self, output: &mut [u8]);
+    /// Sends a frame without blocking. The frame may be lost, duplicated or reordered.
+    fn send_frame(&self, to: Address, frame: Bytes);
+    /// Runs `job` where it may block.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+}
+
+impl dyn Host {
+    pub(crate) fn get_random_u64(&self) -> u64 {
+        let mut bytes = [0; 8];
+        self.fill_random(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+
+    /// Runs `job` to completion, even if the returned future is dropped.
+    pub(crate) async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        match receiver.await {
+            Ok(output) => output,
+            // The host discards jobs only while the process exits.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! The library's requests, over the node's calls to its peers.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, Stream, StreamExt};
+use leafsign_protocol::{LogPosition, ReplicaId, Slot};
+use openraft::alias::{LogIdOf, SnapshotOf, VoteOf};
+use openraft::base::{BoxFuture, BoxStream};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::Group;
+use super::types::{Types, to_position};
+use crate::replica::{Node, Request, Response};
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// Unacknowledged requests and bytes per follower: over 140 ms at 1,000 entries and 100 MB a second.
+const MAX_PIPELINED_COUNT: usize = 512;
+const MAX_PIPELINED_LEN: usize = 16 << 20;
+/// The timeout of a request grows with the bytes ahead of it, as on a link of this speed.
+const MIN_BYTES_PER_MS: usize = 4000;
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RaftRequest {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// The leader has purged entries that the target needs; it must catch up to this position.
+    CatchUp(LogPosition),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RaftResponse {
+    Appended(Option<LogIdOf<Types>>),
+    Conflict { log_id: LogIdOf<Types>, hint: Option<Vec<LogIdOf<Types>>> },
+    HigherVote(VoteOf<Types>),
+    Vote(VoteResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
+    CaughtUp(VoteOf<Types>),
+}
+
+pub struct IncomingRequest {
+    pub from: Slot,
+    pub call_id: u64,
+    pub request: RaftRequest,
+}
+
+/// Both the factory of clients, and with `target` set, one client.
+#[derive(Clone)]
+pub struct Network {
+    node: Arc<Node>,
+    id: ReplicaId,
+    target: ReplicaId,
+}
+
+/// Passes requests to Raft in arrival order, and answers each as it completes.
+pub async fn serve_requests(
+    node: Arc<Node>,
+    group: Arc<Group>,
+    mut queue: mpsc::Receiver<IncomingRequest>,
+) {
+    let mut running = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(()) = running.next() => {}
+            Some(IncomingRequest { from, call_id, request }) = queue.recv() => {
+                let (node, group) = (&node, &group);
+                // A cooperative yield before the request reaches Raft would let a later one overtake it.
+                running.push(tokio::task::coop::unconstrained(async move {
+                    let response = handle_request(node, group, request).await;
+                    node.send_response(group.id, from, call_id, response.map(Response::Raft));
+                }));
+            }
+        }
+    }
+}
+
+async fn handle_request(node: &Node, group: &Group, request: RaftRequest) -> Option<RaftResponse> {
+    let raft = &group.raft;
+    Some(match request {
+        RaftRequest::Append(request) => match raft.append_entries(request).await.ok()? {
+            Ok(log_id) => RaftResponse::Appended(log_id),
+            Err(AppendError::HigherVote(vote)) => RaftResponse::HigherVote(vote),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                RaftResponse::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+        },
+        RaftRequest::PreVote(request) => RaftResponse::Vote(raft.pre_vote(request).await.ok()?),
+        RaftRequest::Vote(request) => RaftResponse::Vote(raft.vote(request).await.ok()?),
+        RaftRequest::TransferLeader(request) => {
+            RaftResponse::TransferLeader(raft.handle_transfer_leader(request).await.ok()?)
+        }
+        RaftRequest::CatchUp(position) => {
+            // The answer acknowledges the entries up to `position`, so they must be durable here.
+            if node.checkpoints.get_latest().position < Some(position) {
+                node.request_catch_up(position);
+                return None;
+            }
+            RaftResponse::CaughtUp(super::types::to_raft_vote(node.disk.get_metadata().vote?))
+        }
+    })
+}
+
+impl Network {
+    pub fn new(node: Arc<Node>, id: ReplicaId) -> Self {
+        Self { node, id, target: id }
+    }
+
+    /// Sends `request` at once, and returns the future of its response.
+    fn call(
+        &self,
+        request: RaftRequest,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<RaftResponse, RPCError<Types>>> + use<> {
+        let target = self.target;
+        let call =
+            self.node.call_peer(self.id, target.slot, Request::Raft { target, request }, timeout);
+        async move {
+            match call.await {
+                Some(Response::Raft(response)) => Ok(response),
+                _ => Err(create_unreachable_error(target)),
+            }
+        }
+    }
+
+    fn call_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> + use<> {
+        let target = self.target;
+        let call = self.call(RaftRequest::Append(request), timeout);
+        async move {
+            match call.await? {
+                RaftResponse::Appended(log_id) => Ok(Ok(log_id)),
+                RaftResponse::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
+                RaftResponse::Conflict { log_id, hint } => {
+                    Ok(Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }))
+                }
+                _ => Err(create_unreachable_error(target)),
+            }
+        }
+    }
+
+    async fn call_vote(
+        &self,
+        request: RaftRequest,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(request, CALL_TIMEOUT).await? {
+            RaftResponse::Vote(response) => Ok(response),
+            _ => Err(create_unreachable_error(self.target)),
+        }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Self;
+
+    async fn new_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Self {
+        Self { target, ..self.clone() }
+    }
+}
+
+impl RaftNetworkV2<Types> for Network {
+    type SnapshotData = ();
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.call_append(request, CALL_TIMEOUT).await
+    }
+
+    /// Pipelines the requests; the library's default waits for each response.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<
+        's,
+        Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>,
+    >
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let network = &*self;
+        let window = Arc::new(Semaphore::new(MAX_PIPELINED_LEN));
+        let calls = requests.then(move |request| {
+            let window = window.clone();
+            async move {
+                let proposals = request
+                    .entries
+                    .iter()
+                    .flat_map(|entry| &entry.payload.tick)
+                    .flat_map(|tick| &tick.proposals);
+                let len = proposals
+                    .map(|proposal| proposal.command.len())
+                    .sum::<usize>()
+                    .min(MAX_PIPELINED_LEN);
+                let permit = window.clone().acquire_many_owned(len as u32).await;
+                let queued_len = MAX_PIPELINED_LEN - window.available_permits();
+                let timeout =
+                    CALL_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
+                (network.call_append(request, timeout), permit)
+            }
+        });
+        let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
+        Box::pin(std::future::ready(Ok(calls.buffered(MAX_PIPELINED_COUNT).boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call_vote(RaftRequest::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call_vote(RaftRequest::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(RaftRequest::TransferLeader(request), CALL_TIMEOUT).await? {
+            RaftResponse::TransferLeader(response) => Ok(response),
+            _ => Err(create_unreachable_error(self.target)),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        _: VoteOf<Types>,
+        snapshot: SnapshotOf<Types, ()>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let position = to_position(
+            &snapshot.meta.last_log_id.expect("only a checkpoint is offered as a snapshot"),
+        );
+        let poll_until_caught_up = async {
+            loop {
+                if let Ok(RaftResponse::CaughtUp(vote)) =
+                    self.call(RaftRequest::CatchUp(position), CALL_TIMEOUT).await
+                {
+                    return SnapshotResponse::new(vote);
+                }
+                tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+            }
+        };
+        match select(pin!(cancel), pin!(poll_until_caught_up)).await {
+            Either::Left((closed, _)) => Err(closed.into()),
+            Either::Right((response, _)) => Ok(response),
+        }
+    }
+}
+
+fn create_unreachable_error(target: ReplicaId) -> RPCError<Types> {
+    RPCError::Unreachable(Unreachable::new(&AnyError::error(format_args!(
+        "{target} did not answer"
+    ))))
+}

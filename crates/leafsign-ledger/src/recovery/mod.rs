@@ -1,0 +1,247 @@
+//! The decisions of a cold start, as functions of a log and of what the other nodes report. No I/O.
+
+mod restore;
+mod review;
+
+use std::collections::BTreeSet;
+
+use leafsign_protocol::signer::SignerEvidence;
+use leafsign_protocol::{Epoch, LogPosition, Mark, SessionId, Slot};
+use serde::{Deserialize, Serialize};
+
+pub use self::restore::plan_restore;
+pub use self::review::{Review, Reviewer};
+use crate::Timing;
+
+const NOTHING_LOST_COMMAND: &str =
+    "`leafsign recover --operator-config operator.toml --nothing-lost`";
+const RESTORED_COMMAND: &str = "`leafsign recover --operator-config operator.toml --restored \
+    --receipt LATEST_RECEIPT --receipt-output NEW_RECEIPT` (before the first restore, use \
+    --no-earlier-restore instead of --receipt)";
+
+/// The latest facts about the history that a replica holds or has heard from any signer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    pub mark: Option<Mark>,
+    pub last_restore: Option<Epoch>,
+    /// A wall time at which the ledger was still committing entries.
+    pub activity_time_ms: u64,
+    pub highest_epoch: Epoch,
+}
+
+/// What a replica reports about its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub slot: Slot,
+    pub last_log: Option<LogPosition>,
+    pub applied: Option<Mark>,
+    pub is_counted: bool,
+    pub is_quarantined: bool,
+    /// The mark whose absence sealed this replica's state.
+    pub missing_mark: Option<Mark>,
+    pub evidence: Evidence,
+}
+
+/// Everything that the founder of an epoch knows when it decides.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub replica_count: u8,
+    pub timing: Timing,
+    pub wall_time_ms: u64,
+    /// The replicas that take part, the founder included.
+    pub participants: Vec<DiskReport>,
+    /// Other replicas that were heard earlier, or whose clock is skewed. They count only as evidence.
+    pub bystanders: Vec<DiskReport>,
+    pub answering_replicas: Vec<Slot>,
+    pub skewed_replicas: Vec<Slot>,
+    pub signers: Vec<SurveyedSigner>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SurveyedSigner {
+    pub evidence: SignerEvidence,
+    pub is_clock_skewed: bool,
+}
+
+impl Evidence {
+    pub fn merge(&mut self, other: &Self) {
+        self.mark = self.mark.max(other.mark);
+        self.last_restore = self.last_restore.max(other.last_restore);
+        self.activity_time_ms = self.activity_time_ms.max(other.activity_time_ms);
+        self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
+    }
+}
+
+impl From<&SignerEvidence> for Evidence {
+    fn from(signer: &SignerEvidence) -> Self {
+        Self {
+            mark: signer.mark,
+            last_restore: signer.last_restore,
+            activity_time_ms: signer.mark_time_ms,
+            highest_epoch: signer
+                .min_epoch
+                .max(signer.mark.map(|mark| mark.epoch()).unwrap_or_default()),
+        }
+    }
+}
+
+impl Survey {
+    /// Returns the participant with the highest log; the lowest slot wins a tie.
+    pub fn choose_founder(&self) -> Slot {
+        let best = self
+            .participants
+            .iter()
+            .max_by_key(|report| (report.last_log, std::cmp::Reverse(report.slot)));
+        best.expect("a survey includes its author").slot
+    }
+
+    /// Turns the participants that do not count into bystanders, if the others are a majority.
+    ///
+    /// Unless a restore skips past it, a disk that was emptied must not vote on the epoch's first
+    /// entry: it may have forgotten a later promise. It rejoins as a learner instead (R5).
+    pub fn exclude_uncounted(&mut self) {
+        if self.count_counted() > usize::from(self.replica_count / 2) {
+            self.bystanders.extend(self.participants.extract_if(.., |report| !report.is_counted));
+        }
+    }
+
+    pub fn merge_evidence(&self) -> Evidence {
+        let mut evidence = Evidence::default();
+        self.list_reports().for_each(|report| evidence.merge(&report.evidence));
+        self.signers.iter().for_each(|signer| evidence.merge(&(&signer.evidence).into()));
+        evidence
+    }
+
+    pub fn list_missing_replicas(&self) -> Vec<Slot> {
+        (0..self.replica_count)
+            .map(Slot)
+            .filter(|slot| !self.answering_replicas.contains(slot))
+            .collect()
+    }
+
+    pub fn check_majority(&self) -> Result<(), String> {
+        if self.participants.len() > usize::from(self.replica_count / 2) {
+            return Ok(());
+        }
+        Err(format!("a majority of the replicas must answer.{}", self.describe_missing_replicas()))
+    }
+
+    /// Missing state never triggers initialization (R5): only this explicit request does.
+    pub fn check_bootstrap(&self) -> Result<(), String> {
+        match self
+            .participants
+            .iter()
+            .find(|report| report.last_log.is_some() || report.is_quarantined)
+        {
+            Some(report) => {
+                Err(format!("{} already holds data; bootstrap needs empty replicas", report.slot))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that the log has every committed entry, given that no participant's disk was restored.
+    pub fn check_nothing_lost(&self, review: &Review) -> Result<(), String> {
+        let history = &review.state.history;
+        if history.get_mark().is_none() {
+            return Err(format!(
+                "no replica that answers holds a history.{} For a new cluster, run `leafsign cluster bootstrap \
+                 --operator-config operator.toml`. Otherwise put a backup in place with `leafsign cluster restore`, \
+                 then run {RESTORED_COMMAND}",
+                self.describe_missing_replicas()
+            ));
+        }
+        // A seal ends only with a restore, so a bystander's old seal is void if a restore forgave its mark.
+        let other_seals = self.list_reports().filter_map(|report| report.missing_mark);
+        let mut other_seals =
+            other_seals.filter(|mark| Some(mark.epoch()) >= review.state.get_last_restore());
+        if let Some(mark) = review.state.missing_mark.or_else(|| other_seals.next()) {
+            return Err(describe_rollback("a node", &mark));
+        }
+        let signer_marks = self
+            .signers
+            .iter()
+            .map(|signer| (signer.evidence.name.to_string(), signer.evidence.mark));
+        let replica_marks = self.list_reports().flat_map(|report| {
+            [
+                (report.slot.to_string(), report.applied),
+                (format!("a node heard by {}", report.slot), report.evidence.mark),
+            ]
+        });
+        for (witness, mark) in signer_marks.chain(replica_marks) {
+            if let Some(mark) = mark.filter(|mark| !history.accepts(mark)) {
+                return Err(describe_rollback(&witness, &mark) + &self.describe_missing_replicas());
+            }
+        }
+        let counted_count = self.count_counted();
+        if counted_count <= usize::from(self.replica_count / 2) {
+            return Err(format!(
+                "only {counted_count} of {} replicas have a disk that was not emptied, damaged or restored from a \
+                 backup.{} Start the other replicas on their own disks, or run {RESTORED_COMMAND}",
+                self.replica_count,
+                self.describe_missing_replicas()
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the sessions that must vouch, if all their signers are among `self.signers` and can.
+    pub fn check_vouchers(&self, review: &Review) -> Result<BTreeSet<SessionId>, String> {
+        self.check_nothing_lost(review)?;
+        let can_vouch = |session_id: &SessionId| {
+            self.signers
+                .iter()
+                .any(|signer| signer.evidence.session_id == *session_id && !signer.is_clock_skewed)
+        };
+        let absent: Vec<_> = review
+            .sessions
+            .iter()
+            .filter(|(id, _)| !can_vouch(id))
+            .map(|(_, name)| name.as_str())
+            .collect();
+        let cause = match absent.as_slice() {
+            [] if review.has_witness() => return Ok(review.sessions.keys().copied().collect()),
+            [] => "no signer had an open session".to_owned(),
+            names => format!(
+                "these signers restarted, paused, have a skewed clock or do not answer: {}",
+                names.join(", ")
+            ),
+        };
+        Err(format!(
+            "most replicas restarted or paused together, and the signers cannot vouch for their disks ({cause}).{} If \
+             no disk was restored from a copy or a snapshot, run {NOTHING_LOST_COMMAND}. Otherwise run {RESTORED_COMMAND}",
+            self.describe_missing_replicas()
+        ))
+    }
+
+    pub fn describe_missing_replicas(&self) -> String {
+        let describe = |slot: &Slot| match self.skewed_replicas.contains(slot) {
+            true => format!(
+                "{slot} (its clock differs by more than {} ms)",
+                self.timing.max_clock_error_ms
+            ),
+            false => slot.to_string(),
+        };
+        match self.list_missing_replicas().iter().map(describe).collect::<Vec<_>>().as_slice() {
+            [] => String::new(),
+            names => format!(" Missing replicas: {}.", names.join(", ")),
+        }
+    }
+
+    fn count_counted(&self) -> usize {
+        self.participants.iter().filter(|report| report.is_counted).count()
+    }
+
+    fn list_reports(&self) -> impl Iterator<Item = &DiskReport> {
+        self.participants.iter().chain(&self.bystanders)
+    }
+}
+
+/// Explains that `witness` has seen a committed `mark` that the ledger lacks.
+pub fn describe_rollback(witness: &str, mark: &Mark) -> String {
+    format!(
+        "the ledger was rolled back: {witness} has seen a committed entry ({}) that its history lacks. \
+         Run {RESTORED_COMMAND}.",
+        mark.position
+    )
+}

@@ -1,0 +1,97 @@
+//! Replays a log's unapplied entries on a copy of the state.
+//!
+//! A lost history may have branched off after any entry that is not known to be committed. So the
+//! review covers every state from the known commit index to the end of the log.
+
+use std::collections::BTreeMap;
+
+use compact_str::CompactString;
+use leafsign_protocol::{KeyId, SessionId};
+
+use crate::disk::LogEntry;
+use crate::state::{LedgerState, Records};
+use crate::storage::StorageError;
+
+#[derive(Debug)]
+pub struct Review {
+    /// The state after the last entry.
+    pub state: LedgerState,
+    /// Sessions that are open in any covered state (R3).
+    pub sessions: BTreeMap<SessionId, CompactString>,
+    /// Per key, the highest `1000 * ceiling - max_rate * wall_time_ms` of the covered states (R2).
+    pub ceiling_intercepts: BTreeMap<KeyId, i128>,
+    /// The latest wall time of the covered states.
+    pub last_entry_time_ms: u64,
+    /// Sessions that are open in the state at the known commit index.
+    committed_sessions: Option<Vec<SessionId>>,
+}
+
+impl Review {
+    /// Returns whether a session is open both at the known commit index and at the end. A lost
+    /// history never waited for a session that only uncommitted entries open.
+    pub fn has_witness(&self) -> bool {
+        self.committed_sessions
+            .iter()
+            .flatten()
+            .any(|session_id| self.state.sessions.get(*session_id).is_some())
+    }
+}
+
+pub struct Reviewer {
+    review: Review,
+    committed_index: u64,
+}
+
+impl Reviewer {
+    /// `tail` is the entries after `state`, to be passed to [`Self::apply_entry`] in order.
+    pub fn new(state: LedgerState, tail: &[LogEntry]) -> Self {
+        let hints =
+            tail.iter().filter_map(|entry| Some(entry.payload.tick.as_ref()?.committed_index));
+        let committed_index = hints.max().unwrap_or(0);
+        let review = Review {
+            state,
+            sessions: BTreeMap::new(),
+            ceiling_intercepts: BTreeMap::new(),
+            last_entry_time_ms: 0,
+            committed_sessions: None,
+        };
+        let mut reviewer = Self { review, committed_index };
+        reviewer.cover_state();
+        reviewer
+    }
+
+    pub fn apply_entry(
+        &mut self,
+        entry: &LogEntry,
+        records: &mut dyn Records,
+    ) -> Result<(), StorageError> {
+        self.review.state.apply_entry(entry.position, &entry.payload, records, |_, _| {})?;
+        self.cover_state();
+        Ok(())
+    }
+
+    pub fn finish(self) -> Review {
+        self.review
+    }
+
+    fn cover_state(&mut self) {
+        let Review { state, sessions, ceiling_intercepts, last_entry_time_ms, committed_sessions } =
+            &mut self.review;
+        if state.now.index < self.committed_index {
+            return;
+        }
+        *last_entry_time_ms = state.now.wall_time_ms.max(*last_entry_time_ms);
+        sessions.extend(
+            state.sessions.iter().map(|(session_id, session)| (session_id, session.name.clone())),
+        );
+        committed_sessions.get_or_insert_with(|| sessions.keys().copied().collect());
+        for key in state.keys.values() {
+            // One more leaf covers the fraction that the ceiling has accrued.
+            let ceiling = key.leaves.get_ceiling(state.now.elapsed_us) + 1;
+            let intercept = 1000 * i128::from(ceiling)
+                - i128::from(key.leaves.pacing.rate) * i128::from(state.now.wall_time_ms);
+            let highest = ceiling_intercepts.entry(key.id).or_insert(intercept);
+            *highest = intercept.max(*highest);
+        }
+    }
+}

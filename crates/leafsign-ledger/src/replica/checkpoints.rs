@@ -1,0 +1,130 @@
+//! Periodic checkpoints and log compaction, and the reads that catch-up and backups make.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leafsign_protocol::operator::Checkpoint;
+use leafsign_protocol::{LogPosition, Mark};
+use parking_lot::Mutex;
+
+use super::Node;
+use crate::ReplicaError;
+use crate::disk::Machine;
+use crate::state::Members;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Archive growth that triggers a checkpoint, which bounds the replay after a restart.
+const MAX_UNSAVED_LEN: u64 = 64 << 20;
+const MAX_READ_LEN: usize = 4 << 20;
+
+pub struct Checkpoints {
+    latest: Mutex<SavedState>,
+    /// Held while the checkpoint file is being written, or the state replaced.
+    pub writer: tokio::sync::Mutex<()>,
+}
+
+/// A state that the checkpoint file includes.
+#[derive(Clone, Debug)]
+pub struct SavedState {
+    pub position: Option<LogPosition>,
+    pub members: Option<(LogPosition, Members)>,
+    archive_len: u64,
+}
+
+impl Checkpoints {
+    /// `machine` must be the state that the checkpoint file holds.
+    pub fn new(machine: &Machine) -> Self {
+        Self { latest: Mutex::new(SavedState::new(machine)), writer: Default::default() }
+    }
+
+    pub fn get_latest(&self) -> SavedState {
+        self.latest.lock().clone()
+    }
+}
+
+impl SavedState {
+    fn new(machine: &Machine) -> Self {
+        Self {
+            position: machine.state.history.get_mark().map(|mark| mark.position),
+            members: machine.state.members.clone(),
+            archive_len: machine.archive.len(),
+        }
+    }
+}
+
+impl Node {
+    pub(super) async fn save_checkpoints(self: Arc<Self>) -> Result<(), ReplicaError> {
+        let interval = Duration::from_millis(self.config.timing.checkpoint_interval_ms);
+        let mut saved_at = self.host.get_monotonic_time();
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let now = self.host.get_monotonic_time();
+            let unsaved_len = self
+                .applied
+                .lock()
+                .archive_len
+                .saturating_sub(self.checkpoints.get_latest().archive_len);
+            if now.saturating_sub(saved_at) < interval && unsaved_len < MAX_UNSAVED_LEN {
+                continue;
+            }
+            saved_at = now;
+            self.save_checkpoint().await?;
+            if let Some(position) = self.checkpoints.get_latest().position
+                && let Some(group) = self.get_group()
+            {
+                let purge_index = self
+                    .disk
+                    .log
+                    .lock()
+                    .find_purge_index(position.index, self.config.log_retention_len);
+                if let Some(purge_index) = purge_index {
+                    let _ = tokio::time::timeout(
+                        COMPACTION_TIMEOUT,
+                        group.compact_log(position, purge_index),
+                    )
+                    .await;
+                }
+            }
+        }
+    }
+
+    pub(super) async fn save_checkpoint(self: &Arc<Self>) -> Result<(), ReplicaError> {
+        let _writer = self.checkpoints.writer.lock().await;
+        let saved = SavedState::new(&self.disk.machine.lock());
+        if saved.position != self.checkpoints.get_latest().position {
+            self.access_disk(|disk| disk.save_checkpoint()).await?;
+            *self.checkpoints.latest.lock() = saved;
+        }
+        Ok(())
+    }
+
+    /// Publishes a state that was replaced, and saved, while Raft was stopped.
+    pub(super) fn publish_replaced_state(&self) -> Result<(), ReplicaError> {
+        let machine = self.disk.machine.lock();
+        *self.checkpoints.latest.lock() = SavedState::new(&machine);
+        self.publish_state(&machine)
+    }
+
+    /// Returns the applied state, unless Raft is stopped and the archive may be changing under it.
+    pub(super) fn create_checkpoint(&self, base: Option<Mark>) -> Option<Checkpoint> {
+        let machine = self.disk.machine.lock();
+        if machine.archive.len() != self.applied.lock().archive_len {
+            return None;
+        }
+        machine.create_checkpoint(base)
+    }
+
+    /// Reads whole records of the history that contains `checkpoint`. Blocks.
+    pub(super) fn read_archive(&self, checkpoint: &Mark, offset: u64, end: u64) -> Option<Bytes> {
+        let archive = {
+            let machine = self.disk.machine.lock();
+            let is_available = machine.state.history.contains(checkpoint)
+                && offset < end
+                && end <= machine.archive.len();
+            is_available.then(|| machine.archive.create_reader())?
+        };
+        self.unwrap_or_fail(archive.read_raw(offset, end, MAX_READ_LEN)).map(Bytes::from)
+    }
+}

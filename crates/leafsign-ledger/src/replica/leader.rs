@@ -1,0 +1,246 @@
+//! The leader's work: turning proposals into entries, and watching sessions and marks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_protocol::{FencingToken, Mark, SessionId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::tree_jobs::TreeJobs;
+use super::{Node, elections, membership};
+use crate::raft::{Group, Leadership};
+use crate::state::{Command, LedgerState, Proposal, Tick};
+
+/// Bounds consensus writes to 1,000 a second, whatever the load.
+const MIN_ENTRY_INTERVAL: Duration = Duration::from_millis(1);
+/// An idle leader still writes entries: they raise ceilings, and show that a majority is alive.
+const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_ENTRY_LEN: usize = 2 << 20;
+const MAX_INBOX_LEN: usize = 64 << 20;
+const MAX_UNAPPLIED_COUNT: u64 = 1024;
+const DUTY_INTERVAL: Duration = Duration::from_millis(50);
+/// A mark that is merely ahead of the leader's own applied state is in it after this long.
+const MARK_CHECK_DELAY: Duration = Duration::from_millis(300);
+/// A duty whose command has not taken effect after this long proposes it again.
+pub const DUTY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Proposals that wait for the next entry.
+#[derive(Default)]
+pub struct Inbox {
+    queue: Mutex<(VecDeque<Proposal>, usize)>,
+    has_proposals: Notify,
+}
+
+impl Inbox {
+    /// Drops the proposals if the inbox is full; their origin forwards them again.
+    pub fn push_proposals(&self, proposals: Vec<Proposal>) {
+        let (queue, queued_len) = &mut *self.queue.lock();
+        if *queued_len < MAX_INBOX_LEN {
+            *queued_len += proposals.iter().map(|proposal| proposal.command.len()).sum::<usize>();
+            queue.extend(proposals);
+            self.has_proposals.notify_one();
+        }
+    }
+
+    pub fn clear(&self) {
+        *self.queue.lock() = Default::default();
+    }
+
+    fn take_proposals(&self) -> Vec<Proposal> {
+        let (queue, queued_len) = &mut *self.queue.lock();
+        let rest_len = queued_len.saturating_sub(MAX_ENTRY_LEN);
+        let mut proposals = Vec::new();
+        while *queued_len > rest_len
+            && let Some(proposal) = queue.pop_front()
+        {
+            *queued_len -= proposal.command.len();
+            proposals.push(proposal);
+        }
+        if !queue.is_empty() {
+            self.has_proposals.notify_one();
+        }
+        proposals
+    }
+
+    fn is_empty(&self) -> bool {
+        self.queue.lock().0.is_empty()
+    }
+}
+
+/// Follows leader changes, and does the leader's work whenever this replica leads.
+pub async fn follow_leadership(node: Arc<Node>, group: Arc<Group>) {
+    let mut leader = None;
+    loop {
+        let own_leadership = leader.filter(|leader: &Leadership| leader.id == group.id);
+        if own_leadership.is_none() {
+            node.inbox.clear();
+        }
+        *node.tree_jobs.lock() = TreeJobs::default();
+        node.set_leader(group.id, leader);
+        let lead = async {
+            match own_leadership {
+                Some(leadership) => {
+                    tracing::info!(term = %leadership.term, "this replica leads");
+                    futures_util::join!(
+                        write_entries(&node, &group, leadership),
+                        run_duties(&node),
+                        membership::replace_members(&node, &group),
+                        elections::hand_over_to_central_replica(&node, &group),
+                    );
+                }
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            new_leader = group.wait_for_leader_change(leader) => leader = new_leader,
+            () = lead => {}
+        }
+    }
+}
+
+async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
+    let elected_at = node.host.get_monotonic_time();
+    let mut previous_time = elected_at;
+    loop {
+        let _ = timeout(MAX_ENTRY_INTERVAL, async {
+            while node.inbox.is_empty() {
+                node.inbox.has_proposals.notified().await;
+            }
+        })
+        .await;
+        let since_previous = node.host.get_monotonic_time().saturating_sub(previous_time);
+        if since_previous < MIN_ENTRY_INTERVAL {
+            // The timer rounds up to its next millisecond tick, so this waits for one tick at most.
+            sleep(Duration::from_micros(1)).await;
+        }
+
+        let next_index = node.disk.log.lock().get_next_index();
+        let (applied_index, progress_at, is_sealed) = {
+            let applied = node.applied.lock();
+            let applied_index = applied.mark.map_or(0, |mark| mark.position.index);
+            (
+                applied_index,
+                applied.applied_at.unwrap_or_default().max(elected_at),
+                applied.missing_mark.is_some(),
+            )
+        };
+        // Without a majority, or once sealed, the log stops growing, so that a cold start can compare logs.
+        let is_stalled = next_index > applied_index + 1
+            && node.host.get_monotonic_time().saturating_sub(progress_at)
+                > node.config.timing.get_commit_timeout();
+        if is_sealed || is_stalled || next_index > applied_index + MAX_UNAPPLIED_COUNT {
+            sleep(DUTY_INTERVAL).await;
+            continue;
+        }
+
+        let (id, wall_time_ms) = node.check_clocks();
+        let time = node.host.get_monotonic_time();
+        if id != group.id {
+            return std::future::pending().await;
+        }
+        let elapsed_us = time.saturating_sub(previous_time).as_micros() as u64;
+        previous_time = time;
+        let tick = Tick {
+            wall_time_ms,
+            elapsed_us,
+            committed_index: applied_index,
+            proposals: node.inbox.take_proposals(),
+        };
+        group.propose_tick(leadership, tick).await;
+    }
+}
+
+async fn run_duties(node: &Arc<Node>) {
+    let mut duties = Duties::default();
+    loop {
+        sleep(DUTY_INTERVAL).await;
+        if !node.is_committing() {
+            // Silence proves nothing about a signer while the leader itself is cut off.
+            duties.session_timers.clear();
+            continue;
+        }
+        let now = node.host.get_monotonic_time();
+        let commands = {
+            let state = &node.disk.machine.lock().state;
+            node.plan_tree_jobs(state, now);
+            node.certify_trees(state, now);
+            let mut commands = duties.expire_sessions(node, state, now);
+            commands.extend(duties.witness_marks(node, state, now));
+            commands
+        };
+        for command in commands {
+            node.propose(&command, None);
+        }
+    }
+}
+
+/// Soft state of one term; a new leader starts all session timers again (R3).
+#[derive(Default)]
+struct Duties {
+    session_timers: BTreeMap<FencingToken, Duration>,
+    acknowledged_at: BTreeMap<SessionId, Duration>,
+    unconfirmed_marks: Vec<Mark>,
+    marks_checked_at: Duration,
+}
+
+impl Duties {
+    fn expire_sessions(&mut self, node: &Node, state: &LedgerState, now: Duration) -> Vec<Command> {
+        let session_timeout = Duration::from_millis(node.config.timing.session_timeout_ms);
+        let heard_times = node.signers.lock().get_heard_times();
+        let earlier_timers = std::mem::take(&mut self.session_timers);
+        let mut commands = Vec::new();
+        for (session_id, session) in state.sessions.iter() {
+            let fencing_token = session.fencing_token;
+            let mut timer = earlier_timers.get(&fencing_token).copied().unwrap_or(now);
+            timer = timer.max(heard_times.get(&session_id).copied().unwrap_or_default());
+            if now.saturating_sub(timer) > session_timeout {
+                tracing::info!(signer = %session.name, "expiring a silent session");
+                commands.push(Command::ExpireSession { session_id, fencing_token });
+                timer = now;
+            }
+            self.session_timers.insert(fencing_token, timer);
+        }
+        commands
+    }
+
+    /// Logs the heard marks that acknowledge something, and those that this history seems to lack.
+    fn witness_marks(&mut self, node: &Node, state: &LedgerState, now: Duration) -> Vec<Command> {
+        let signer_marks = node.signers.lock().list_marks(now);
+        self.acknowledged_at
+            .retain(|_, proposed_at| now.saturating_sub(*proposed_at) < DUTY_RETRY_INTERVAL);
+        let acknowledgements = signer_marks.iter().filter(|(session_id, mark)| {
+            state.sessions.awaits_acknowledgement(*session_id, mark.position.index)
+                && state.history.contains(mark)
+                && !self.acknowledged_at.contains_key(session_id)
+        });
+        let acknowledgements: Vec<_> = acknowledgements.copied().collect();
+        self.acknowledged_at
+            .extend(acknowledgements.iter().map(|(session_id, _)| (*session_id, now)));
+        let mut commands: Vec<_> = acknowledgements
+            .into_iter()
+            .map(|(session_id, mark)| Command::Witness { mark, session_id: Some(session_id) })
+            .collect();
+
+        if now.saturating_sub(self.marks_checked_at) >= MARK_CHECK_DELAY {
+            self.marks_checked_at = now;
+            let is_unconfirmed = |mark: &Mark| !state.history.accepts(mark);
+            let suspicious_marks = self.unconfirmed_marks.drain(..).filter(is_unconfirmed);
+            commands
+                .extend(suspicious_marks.map(|mark| Command::Witness { mark, session_id: None }));
+            let peers = node.peers.lock();
+            let reports = peers.list_known().map(|peer| &peer.heartbeat.status.disk);
+            let peer_marks =
+                reports.flat_map(|report| [report.applied, report.evidence.mark]).flatten();
+            self.unconfirmed_marks.extend(
+                signer_marks.iter().map(|(_, mark)| *mark).chain(peer_marks).filter(is_unconfirmed),
+            );
+            self.unconfirmed_marks.sort_unstable();
+            self.unconfirmed_marks.dedup();
+        }
+        commands
+    }
+}

@@ -1,0 +1,114 @@
+//! Frames between replicas. A change here needs a new `leafsign_protocol::WIRE_VERSION`.
+
+use bytes::Bytes;
+use leafsign_protocol::operator::{Checkpoint, Role};
+use leafsign_protocol::{Epoch, LogPosition, Mark, ReplicaId, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{RaftRequest, RaftResponse};
+use crate::recovery::DiskReport;
+use crate::state::{Members, Proposal};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PeerFrame {
+    pub sender: ReplicaId,
+    pub wall_time_ms: u64,
+    pub message: PeerMessage,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Heartbeat(Box<PeerHeartbeat>),
+    Request {
+        call_id: u64,
+        request: Request,
+    },
+    /// `None` refuses the request.
+    Response {
+        call_id: u64,
+        response: Option<Response>,
+    },
+    /// Proposals for the leader's next entry.
+    Forward(Vec<Proposal>),
+    /// The sender has fsynced its log up to this entry, while following that entry's leader.
+    Flushed(LogPosition),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerHeartbeat {
+    pub counter: u64,
+    /// The sender's monotonic time.
+    pub sent_us: u64,
+    pub echo: Option<Echo>,
+    pub status: PeerStatus,
+}
+
+/// The highest heartbeat that the sender has received from the receiver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub id: ReplicaId,
+    pub counter: u64,
+    /// That heartbeat's `sent_us`, plus the time for which the sender has held it.
+    pub delayed_sent_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub id: ReplicaId,
+    pub role: Role,
+    pub term: Term,
+    /// The latest membership in the log, while Raft runs.
+    pub members: Members,
+    /// Whether the replica has applied an entry within the commit timeout.
+    pub is_committing: bool,
+    pub is_ready: bool,
+    pub origin: Option<Epoch>,
+    /// Wall time of the last applied entry.
+    pub entry_time_ms: u64,
+    pub disk: DiskReport,
+    /// Count of the peers that it hears, and the sum of their round trips.
+    pub heard_count: u8,
+    pub round_trip_sum_us: u64,
+    /// Why a cold start cannot proceed, if this replica would found it.
+    pub obstacle: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Raft {
+        target: ReplicaId,
+        request: RaftRequest,
+    },
+    /// Asks whether the sender's applied history is a prefix of the receiver's.
+    ConfirmHistory {
+        mark: Option<Mark>,
+        origin: Option<Epoch>,
+    },
+    GetCheckpoint {
+        base: Option<Mark>,
+    },
+    ReadArchive {
+        checkpoint: Mark,
+        offset: u64,
+        end: u64,
+    },
+    /// Asks the receiver to leave its group for `epoch`, unless its log is above `last_log`.
+    Promise {
+        epoch: Epoch,
+        last_log: Option<LogPosition>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Raft(RaftResponse),
+    HistoryConfirmed,
+    /// A restore has replaced the sender's history.
+    HistoryReplaced,
+    Checkpoint(Checkpoint),
+    Archive(Bytes),
+    Promised {
+        id: ReplicaId,
+        disk: Box<DiskReport>,
+    },
+}

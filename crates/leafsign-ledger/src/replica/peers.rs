@@ -1,0 +1,199 @@
+//! Heartbeats between replicas, and the dispatch of their other frames.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_protocol::operator::Role;
+use leafsign_protocol::{ReplicaId, Slot};
+
+use super::lifecycle::Task;
+use super::messages::{Echo, PeerFrame, PeerHeartbeat, PeerStatus};
+use super::{Node, PeerMessage, Request};
+use crate::ReplicaError;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer that sent no heartbeat for this long does not answer.
+const PEER_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The round trip is the minimum of this many samples, which ignores queueing.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 30;
+
+#[derive(Default)]
+pub struct Peers {
+    counter: u64,
+    peers: BTreeMap<Slot, Peer>,
+}
+
+pub struct Peer {
+    pub heartbeat: PeerHeartbeat,
+    is_clock_skewed: bool,
+    heard_at: Duration,
+    round_trips_us: VecDeque<u64>,
+}
+
+impl Peers {
+    /// Returns the last heartbeat of every peer ever heard.
+    pub fn list_known(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values()
+    }
+
+    /// Returns the peers that answer and whose clock agrees.
+    pub fn list_answering(&self, now: Duration) -> impl Iterator<Item = &Peer> {
+        self.list_known().filter(move |peer| peer.is_answering(now))
+    }
+
+    /// Returns the peer that leads in the highest term and is committing.
+    pub fn find_leader(&self, now: Duration) -> Option<&PeerStatus> {
+        let statuses = self.list_answering(now).map(|peer| &peer.heartbeat.status);
+        statuses
+            .filter(|status| status.role == Role::Leader && status.is_committing)
+            .max_by_key(|status| status.term)
+    }
+}
+
+impl Peer {
+    pub fn is_answering(&self, now: Duration) -> bool {
+        self.is_heard(now) && !self.is_clock_skewed
+    }
+
+    pub fn is_heard(&self, now: Duration) -> bool {
+        now.saturating_sub(self.heard_at) < PEER_TIMEOUT
+    }
+
+    pub fn get_round_trip_us(&self) -> Option<u64> {
+        self.round_trips_us.iter().min().copied()
+    }
+}
+
+impl Node {
+    pub(super) async fn send_heartbeats(self: Arc<Self>) -> Result<(), ReplicaError> {
+        loop {
+            self.broadcast_heartbeat();
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    fn broadcast_heartbeat(&self) {
+        let status = self.get_peer_status();
+        let now = self.host.get_monotonic_time();
+        let mut peers = self.peers.lock();
+        peers.counter += 1;
+        for slot in self.config.list_peer_slots() {
+            let echo = peers.peers.get(&slot).map(|peer| Echo {
+                id: peer.heartbeat.status.id,
+                counter: peer.heartbeat.counter,
+                delayed_sent_us: peer.heartbeat.sent_us
+                    + now.saturating_sub(peer.heard_at).as_micros() as u64,
+            });
+            let sent_us = now.as_micros() as u64;
+            let heartbeat =
+                PeerHeartbeat { counter: peers.counter, sent_us, echo, status: status.clone() };
+            self.send_to_peer(status.id, slot, PeerMessage::Heartbeat(Box::new(heartbeat)));
+        }
+    }
+
+    /// Returns the statuses of the peers that answer.
+    pub(super) fn list_peer_statuses(&self) -> Vec<PeerStatus> {
+        let now = self.host.get_monotonic_time();
+        self.peers.lock().list_answering(now).map(|peer| peer.heartbeat.status.clone()).collect()
+    }
+
+    pub(super) fn handle_peer_frame(self: &Arc<Self>, from: Slot, frame: PeerFrame) {
+        if frame.sender.slot != from
+            || from == self.config.slot
+            || from.0 >= self.config.replica_count
+        {
+            return;
+        }
+        let (id, wall_time_ms) = self.check_clocks();
+        let is_clock_skewed = self.config.timing.is_clock_skewed(wall_time_ms, frame.wall_time_ms);
+        match frame.message {
+            PeerMessage::Heartbeat(heartbeat) => {
+                self.record_heartbeat(id, from, *heartbeat, is_clock_skewed)
+            }
+            _ if is_clock_skewed => {}
+            PeerMessage::Request { call_id, request } => {
+                self.handle_peer_request(id, from, call_id, request)
+            }
+            PeerMessage::Response { call_id, response } => {
+                self.calls.lock().complete_call(from, call_id, response)
+            }
+            PeerMessage::Forward(proposals) => self.inbox.push_proposals(proposals),
+            PeerMessage::Flushed(position) => {
+                if let Some(group) = self.get_group() {
+                    group.record_flush(frame.sender, position);
+                }
+            }
+        }
+    }
+
+    fn handle_peer_request(
+        self: &Arc<Self>,
+        id: ReplicaId,
+        from: Slot,
+        call_id: u64,
+        request: Request,
+    ) {
+        match request {
+            Request::Raft { target, request } => match self.get_group() {
+                Some(group) if group.id == target && id == target => {
+                    group.enqueue_request(from, call_id, request)
+                }
+                _ => self.send_response(id, from, call_id, None),
+            },
+            Request::Promise { epoch, last_log } => {
+                self.enqueue_task(Task::Promise { from, call_id, epoch, last_log })
+            }
+            Request::ConfirmHistory { mark, origin } => {
+                self.send_response(id, from, call_id, self.confirm_history(mark, origin));
+            }
+            Request::GetCheckpoint { base } => {
+                self.send_response(
+                    id,
+                    from,
+                    call_id,
+                    self.create_checkpoint(base).map(super::Response::Checkpoint),
+                );
+            }
+            Request::ReadArchive { checkpoint, offset, end } => self.spawn_blocking(move |node| {
+                let records = node.read_archive(&checkpoint, offset, end);
+                node.send_response(id, from, call_id, records.map(super::Response::Archive));
+            }),
+        }
+    }
+
+    fn record_heartbeat(
+        &self,
+        id: ReplicaId,
+        from: Slot,
+        heartbeat: PeerHeartbeat,
+        is_clock_skewed: bool,
+    ) {
+        let now = self.host.get_monotonic_time();
+        let mut peers = self.peers.lock();
+        let echo = heartbeat.echo.filter(|echo| echo.id == id);
+        if echo.is_some_and(|echo| echo.counter > peers.counter) {
+            self.replace_id(
+                "a peer has seen heartbeats that this process does not remember sending",
+            );
+        }
+        let is_outdated = |peer: &Peer| {
+            peer.heartbeat.status.id == heartbeat.status.id
+                && peer.heartbeat.counter >= heartbeat.counter
+        };
+        // Keeping the highest counter is what lets a reverted peer notice.
+        if peers.peers.get(&from).is_some_and(is_outdated) {
+            return;
+        }
+        let mut round_trips_us =
+            peers.peers.remove(&from).map(|peer| peer.round_trips_us).unwrap_or_default();
+        if let Some(echo) = echo {
+            round_trips_us.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+            round_trips_us
+                .push_front((now.as_micros() as u64).saturating_sub(echo.delayed_sent_us));
+        }
+        peers
+            .peers
+            .insert(from, Peer { heartbeat, is_clock_skewed, heard_at: now, round_trips_us });
+    }
+}

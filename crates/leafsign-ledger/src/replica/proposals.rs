@@ -1,0 +1,155 @@
+//! Commands that this replica has proposed and not yet applied.
+//!
+//! The state machine accepts an origin's counters only in increasing order. So forwarding a
+//! proposal again never applies it twice, and one that a later counter overtook is certainly lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use leafsign_protocol::{ConnectionId, ReplicaId, encode};
+
+use super::{Node, PeerMessage};
+use crate::raft::Leadership;
+use crate::state::{Command, Proposal};
+
+/// Bytes of unapplied commands, past which submissions are declined.
+const MAX_PENDING_LEN: usize = 32 << 20;
+const MAX_FORWARD_LEN: usize = 1 << 20;
+/// Proposals are forwarded again if none of them was applied for this long.
+const FORWARD_TIMEOUT: Duration = Duration::from_millis(600);
+/// By this age the signer has sent the submission again, here or elsewhere.
+const MAX_AGE: Duration = Duration::from_secs(3);
+
+/// The signer's submission that a proposal answers.
+#[derive(Clone, Copy, Debug)]
+pub struct Waiter {
+    pub connection: ConnectionId,
+    pub sequence: u64,
+}
+
+#[derive(Default)]
+pub struct Proposals {
+    origin: ReplicaId,
+    leader: Option<Leadership>,
+    last_counter: u64,
+    pending: BTreeMap<u64, Pending>,
+    pending_len: usize,
+    progress_at: Duration,
+}
+
+struct Pending {
+    command: Bytes,
+    waiter: Option<Waiter>,
+    created_at: Duration,
+}
+
+impl Node {
+    /// Proposes `command`; returns false if too many commands are pending.
+    pub(super) fn propose(&self, command: &Command, waiter: Option<Waiter>) -> bool {
+        let pending = Pending {
+            command: encode(command),
+            waiter,
+            created_at: self.host.get_monotonic_time(),
+        };
+        let mut proposals = self.proposals.lock();
+        if proposals.pending_len > MAX_PENDING_LEN {
+            return false;
+        }
+        if proposals.pending.is_empty() {
+            proposals.progress_at = pending.created_at;
+        }
+        proposals.pending_len += pending.command.len();
+        self.forward_as_next(&mut proposals, pending);
+        true
+    }
+
+    /// Returns the waiter of an applied proposal, and proposes again those that it overtook.
+    pub(super) fn complete_proposal(&self, origin: ReplicaId, counter: u64) -> Option<Waiter> {
+        let mut proposals = self.proposals.lock();
+        if origin != proposals.origin {
+            return None;
+        }
+        proposals.progress_at = self.host.get_monotonic_time();
+        while let Some(entry) =
+            proposals.pending.first_entry().filter(|entry| *entry.key() < counter)
+        {
+            let overtaken = entry.remove();
+            self.forward_as_next(&mut proposals, overtaken);
+        }
+        let pending = proposals.pending.remove(&counter)?;
+        proposals.pending_len -= pending.command.len();
+        pending.waiter
+    }
+
+    /// Directs proposals of `origin` to `leader`, and forwards the pending ones to it.
+    pub(super) fn set_leader(&self, origin: ReplicaId, leader: Option<Leadership>) {
+        let mut proposals = self.proposals.lock();
+        if proposals.origin != origin {
+            *proposals = Proposals { origin, ..Proposals::default() };
+        }
+        proposals.leader = leader;
+        self.forward_pending(&mut proposals);
+    }
+
+    pub(super) fn retry_proposals(&self) {
+        let now = self.host.get_monotonic_time();
+        let mut proposals = self.proposals.lock();
+        while let Some(entry) = proposals
+            .pending
+            .first_entry()
+            .filter(|entry| now.saturating_sub(entry.get().created_at) > MAX_AGE)
+        {
+            let len = entry.remove().command.len();
+            proposals.pending_len -= len;
+        }
+        if now.saturating_sub(proposals.progress_at) > FORWARD_TIMEOUT {
+            self.forward_pending(&mut proposals);
+        }
+    }
+
+    pub(super) fn has_waiting_signers(&self) -> bool {
+        self.proposals.lock().pending.values().any(|pending| pending.waiter.is_some())
+    }
+
+    fn forward_as_next(&self, proposals: &mut Proposals, pending: Pending) {
+        proposals.last_counter += 1;
+        let counter = proposals.last_counter;
+        self.forward(
+            proposals,
+            vec![Proposal { origin: proposals.origin, counter, command: pending.command.clone() }],
+        );
+        proposals.pending.insert(counter, pending);
+    }
+
+    fn forward_pending(&self, proposals: &mut Proposals) {
+        proposals.progress_at = self.host.get_monotonic_time();
+        let (mut batch, mut batch_len) = (Vec::new(), 0);
+        for (counter, pending) in &proposals.pending {
+            batch.push(Proposal {
+                origin: proposals.origin,
+                counter: *counter,
+                command: pending.command.clone(),
+            });
+            batch_len += pending.command.len();
+            if batch_len >= MAX_FORWARD_LEN {
+                self.forward(proposals, std::mem::take(&mut batch));
+                batch_len = 0;
+            }
+        }
+        if !batch.is_empty() {
+            self.forward(proposals, batch);
+        }
+    }
+
+    /// Runs under the lock of `proposals`, which keeps the counters in order on the link.
+    fn forward(&self, proposals: &Proposals, batch: Vec<Proposal>) {
+        match proposals.leader {
+            Some(leader) if leader.id.slot == self.config.slot => self.inbox.push_proposals(batch),
+            Some(leader) => {
+                self.send_to_peer(proposals.origin, leader.id.slot, PeerMessage::Forward(batch))
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! One key: its identity, its trees and its status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use leafsign_lms::KeyParams;
+use leafsign_protocol::admin::{KeyState, KeyStatus};
+use leafsign_protocol::signer::LeaseHint;
+use leafsign_protocol::{KeyId, SessionId, TreeId};
+use serde::{Deserialize, Serialize};
+
+use super::entry::NewKey;
+use super::leaves::Leaves;
+use super::rate::{RateEstimate, TokenBucket};
+
+/// By default a key cannot be exhausted in fewer seconds than this.
+const DEFAULT_LIFETIME_SECONDS: u64 = 40_000;
+const BURST_SECONDS: u64 = 10;
+const MIN_BURST: u64 = 1024;
+/// Lower trees are built for this much traffic beyond the frontier, and at least one tree.
+const BUILD_AHEAD_SECONDS: u64 = 6;
+const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
+const MAX_TREES_AHEAD: u64 = 1024;
+const MAX_HINTS_PER_LEASE: usize = 4;
+const HOUR_MS: u64 = 3_600_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Key {
+    pub id: KeyId,
+    pub name: CompactString,
+    pub params: KeyParams,
+    /// The HSS public key.
+    pub public_key: Bytes,
+    pub wrapped_seed: Bytes,
+    /// Archive offset of the top tree's summary.
+    pub top_summary_offset: u64,
+    pub leaves: Leaves,
+    pub(super) rate: RateEstimate,
+    pub(super) is_frozen: bool,
+    pub(super) operation_id: u128,
+    created_at_ms: u64,
+    created_index: u64,
+    /// The trees that sign messages, by tree index.
+    trees: BTreeMap<u32, Tree>,
+    /// The first tree at or after the frontier that is not certified.
+    first_uncertified: u64,
+    /// First leaves of the subtrees whose summary is wrong.
+    faulty_subtrees: BTreeSet<u64>,
+}
+
+/// Archive offsets of a tree's records. Each is written once (I5).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tree {
+    pub summary_offset: u64,
+    pub certificate_offset: Option<u64>,
+}
+
+/// The ledger's clocks and position at the entry being applied.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Now {
+    /// Sum of the elapsed times of all ticks.
+    pub elapsed_us: u64,
+    /// Wall time of the latest tick or epoch start.
+    pub wall_time_ms: u64,
+    pub index: u64,
+}
+
+impl Key {
+    pub(super) fn new(new_key: &NewKey, top_summary_offset: u64, now: Now) -> Self {
+        let spec = &new_key.order.spec;
+        let capacity = spec.params.capacity();
+        let max_rate = spec.max_rate.unwrap_or(
+            (capacity / DEFAULT_LIFETIME_SECONDS).clamp(1, leafsign_protocol::limits::MAX_RATE),
+        );
+        let pacing =
+            TokenBucket::new(max_rate, (BURST_SECONDS * max_rate).max(MIN_BURST), now.elapsed_us);
+        let mut key = Self {
+            id: new_key.key_id,
+            name: spec.name.as_str().into(),
+            params: spec.params,
+            public_key: Bytes::copy_from_slice(&new_key.public_key),
+            wrapped_seed: Bytes::copy_from_slice(&new_key.wrapped_seed),
+            top_summary_offset,
+            leaves: Leaves::new(capacity, 1 << spec.params.bottom().subtree_height(), pacing),
+            rate: RateEstimate::default(),
+            is_frozen: false,
+            operation_id: new_key.order.operation_id,
+            created_at_ms: now.wall_time_ms,
+            created_index: now.index,
+            trees: BTreeMap::new(),
+            first_uncertified: 0,
+            faulty_subtrees: BTreeSet::new(),
+        };
+        if spec.params.lower().is_none() {
+            key.store_summary(0, top_summary_offset);
+            key.first_uncertified = 1;
+        }
+        key
+    }
+
+    pub fn get_tree(&self, tree_index: u32) -> Option<Tree> {
+        self.trees.get(&tree_index).copied()
+    }
+
+    pub fn get_tree_len(&self) -> u64 {
+        self.params.bottom().leaf_count()
+    }
+
+    /// Returns the tree of `leaf` and the leaf's index within it.
+    pub fn locate_leaf(&self, leaf: u64) -> (TreeId, u32) {
+        let tree_index = (leaf >> self.params.bottom().height()) as u32;
+        (TreeId { key_id: self.id, tree_index }, (leaf & (self.get_tree_len() - 1)) as u32)
+    }
+
+    /// Returns the end of the leaves whose tree is certified.
+    pub fn get_usable_end(&self) -> u64 {
+        self.first_uncertified * self.get_tree_len()
+    }
+
+    /// Returns each lower tree that should be built now, and the seconds until it is needed.
+    pub fn list_unbuilt_trees(&self) -> impl Iterator<Item = (u32, u64)> {
+        let rate = self.rate.get_peak_rate().min(self.leaves.pacing.rate);
+        let tree_len = self.get_tree_len();
+        let lookahead = (rate * BUILD_AHEAD_SECONDS)
+            .max(MIN_BUILD_AHEAD_LEAVES)
+            .clamp(tree_len, MAX_TREES_AHEAD * tree_len);
+        let end =
+            (self.leaves.frontier + lookahead + 1).min(self.leaves.capacity).div_ceil(tree_len);
+        (self.first_uncertified..end)
+            .filter(|index| !self.trees.contains_key(&(*index as u32)))
+            .map(move |index| {
+                (
+                    index as u32,
+                    (index * tree_len).saturating_sub(self.leaves.frontier) / rate.max(1),
+                )
+            })
+    }
+
+    /// Returns the built trees without a certificate whose first leaf is below the ceiling.
+    ///
+    /// A restore skips past the ceiling, so no later history certifies these top leaves again (R6).
+    pub fn list_certifiable_trees(&self, now_us: u64) -> impl Iterator<Item = (u32, Tree)> {
+        let ceiling = self.leaves.get_ceiling(now_us);
+        self.trees
+            .range(self.first_uncertified as u32..)
+            .take_while(move |(index, _)| u64::from(**index) * self.get_tree_len() < ceiling)
+            .filter(|(_, tree)| tree.certificate_offset.is_none())
+            .map(|(index, tree)| (*index, *tree))
+    }
+
+    /// Returns the session's leased leaves, split at tree boundaries.
+    pub fn list_leased_ranges(&self, session_id: SessionId) -> impl Iterator<Item = LeaseHint> {
+        let tree_len = self.get_tree_len();
+        self.leaves.get_lease(session_id).into_iter().flat_map(|lease| lease.iter()).flat_map(
+            move |range| {
+                (range.start / tree_len..range.end.div_ceil(tree_len)).map(move |tree_index| {
+                    let first_leaf = tree_index * tree_len;
+                    LeaseHint {
+                        tree_id: TreeId { key_id: self.id, tree_index: tree_index as u32 },
+                        leaves: range.start.saturating_sub(first_leaf) as u32
+                            ..(range.end - first_leaf).min(tree_len) as u32,
+                    }
+                })
+            },
+        )
+    }
+
+    pub fn get_status(&self, now: Now, backup_index: Option<u64>) -> KeyStatus {
+        let leaves = &self.leaves;
+        let unspent = leaves.get_unspent();
+        let leaves_per_hour = self.rate.get_leaves_per_hour();
+        let forecast_ms = (u128::from(unspent) * u128::from(HOUR_MS))
+            .checked_div(leaves_per_hour.into())
+            .and_then(|duration_ms| u64::try_from(duration_ms).ok()?.checked_add(now.wall_time_ms));
+        let built_leaves = unspent - (leaves.capacity - self.get_usable_end());
+        let restore_bound = self
+            .round_restore_bound(leaves.get_ceiling(now.elapsed_us) + leaves.pacing.rate * 3600);
+        KeyStatus {
+            name: self.name.to_string(),
+            params: self.params.to_string(),
+            hash: self.params.top().hash().to_string(),
+            state: match (unspent, self.is_frozen) {
+                (0, _) => KeyState::Exhausted,
+                (_, true) => KeyState::Frozen,
+                (_, false) => KeyState::Active,
+            },
+            max_rate: leaves.pacing.rate,
+            burst: leaves.pacing.burst,
+            capacity: leaves.capacity,
+            spent: leaves.spent,
+            skipped: leaves.get_skipped(),
+            leased: leaves.leased,
+            remaining: leaves.get_remaining(),
+            skipped_by_restore: leaves.skipped_by_restore,
+            skipped_by_faulty_tree: leaves.skipped_by_faulty_tree,
+            public_key: hex::encode(&self.public_key),
+            ready: built_leaves > 0 || unspent == 0,
+            built_leaves,
+            recent_leaves_per_hour: leaves_per_hour,
+            exhaustion_forecast_ms: forecast_ms,
+            backed_up: backup_index >= Some(self.created_index),
+            hour_old_restore_cost: unspent - (leaves.capacity - restore_bound),
+            created_at_ms: self.created_at_ms,
+        }
+    }
+
+    /// Rounds `bound` up to a whole lower tree, whose top leaf no lost history can have used.
+    pub fn round_restore_bound(&self, bound: u64) -> u64 {
+        let unit = if self.params.lower().is_some() { self.get_tree_len() } else { 1 };
+        bound.min(self.leaves.capacity).next_multiple_of(unit)
+    }
+
+    pub(super) fn list_lease_hints(
+        &self,
+        session_id: SessionId,
+    ) -> impl Iterator<Item = LeaseHint> {
+        self.list_leased_ranges(session_id).take(MAX_HINTS_PER_LEASE)
+    }
+
+    pub(super) fn needs_summary(&self, tree_index: u32) -> bool {
+        let tree_count = self.leaves.capacity / self.get_tree_len();
+        (self.first_uncertified..tree_count).contains(&tree_index.into())
+            && !self.trees.contains_key(&tree_index)
+    }
+
+    pub(super) fn store_summary(&mut self, tree_index: u32, summary_offset: u64) {
+        self.trees.insert(tree_index, Tree { summary_offset, certificate_offset: None });
+    }
+
+    pub(super) fn store_certificate(&mut self, tree_index: u32, certificate_offset: u64) {
+        let tree = self.trees.get_mut(&tree_index).expect("a certified tree has a summary");
+        tree.certificate_offset = Some(certificate_offset);
+        while self
+            .get_tree(self.first_uncertified as u32)
+            .is_some_and(|tree| tree.certificate_offset.is_some())
+        {
+            self.first_uncertified += 1;
+        }
+    }
+
+    pub(super) fn is_in_faulty_subtree(&self, leaf: u64) -> bool {
+        self.faulty_subtrees.contains(&(leaf - leaf % self.get_subtree_len()))
+    }
+
+    /// Skips a subtree's unspent leaves and returns its range, unless it is skipped or unleased.
+    pub(super) fn skip_subtree(
+        &mut self,
+        tree_index: u32,
+        subtree_index: u32,
+        now_us: u64,
+    ) -> Option<Range<u64>> {
+        let start = u64::from(tree_index) * self.get_tree_len()
+            + u64::from(subtree_index) * self.get_subtree_len();
+        let subtree = start..start + self.get_subtree_len();
+        (start < self.leaves.frontier && self.faulty_subtrees.insert(start)).then(|| {
+            self.leaves.skip_subtree(&subtree, now_us);
+            subtree
+        })
+    }
+
+    pub(super) fn skip_below(&mut self, bound: u64, now_us: u64) {
+        self.leaves.skip_below(bound, now_us);
+        self.first_uncertified = self.first_uncertified.max(bound / self.get_tree_len());
+    }
+
+    fn get_subtree_len(&self) -> u64 {
+        1 << self.params.bottom().subtree_height()
+    }
+}

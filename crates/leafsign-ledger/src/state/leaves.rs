@@ -1,0 +1,237 @@
+//! The leaves of one key: frontier, pacing, leases and counters.
+//!
+//! Every leaf below the frontier is in exactly one of: spent, skipped, one lease, `returned`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use leafsign_protocol::SessionId;
+use serde::{Deserialize, Serialize};
+
+use super::ranges::RangeQueue;
+use super::rate::{MICROS_PER_SECOND, TokenBucket};
+
+/// A lease aims to hold this much of its signer's traffic.
+const LEASE_DURATION_US: u64 = 2 * MICROS_PER_SECOND;
+/// An idle lease shrinks to one granule after this time.
+const SHRINK_TIMEOUT_US: u64 = 10 * MICROS_PER_SECOND;
+/// An idle lease ends after this time. A signer keeps a cold key's subtree cached until then.
+const IDLE_TIMEOUT_US: u64 = 120 * MICROS_PER_SECOND;
+/// One lease gets at most this fraction of the burst and of the remaining leaves.
+const MAX_LEASE_DIVISOR: u64 = 64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Leaves {
+    pub capacity: u64,
+    pub spent: u64,
+    pub leased: u64,
+    pub skipped_by_restore: u64,
+    pub skipped_by_faulty_tree: u64,
+    /// The lowest leaf never leased.
+    pub frontier: u64,
+    pub pacing: TokenBucket,
+    /// The smallest lease: a whole subtree if the key can afford one per signer, else one leaf.
+    granule_len: u64,
+    returned: RangeQueue,
+    leases: BTreeMap<SessionId, Lease>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Lease {
+    ranges: RangeQueue,
+    target_len: u64,
+    spent_since_refill: u64,
+    refilled_us: u64,
+    used_us: u64,
+}
+
+/// Who asks for leaves, and when.
+#[derive(Clone, Copy)]
+pub struct Lessee {
+    pub session_id: SessionId,
+    pub min_lease_len: u64,
+    pub now_us: u64,
+}
+
+impl Leaves {
+    pub fn new(capacity: u64, subtree_len: u64, pacing: TokenBucket) -> Self {
+        let affords_subtrees = pacing.burst >= 128 * subtree_len && capacity >= 1024 * subtree_len;
+        Self {
+            capacity,
+            spent: 0,
+            leased: 0,
+            skipped_by_restore: 0,
+            skipped_by_faulty_tree: 0,
+            frontier: 0,
+            pacing,
+            granule_len: if affords_subtrees { subtree_len } else { 1 },
+            returned: RangeQueue::default(),
+            leases: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_skipped(&self) -> u64 {
+        self.skipped_by_restore + self.skipped_by_faulty_tree
+    }
+
+    pub fn get_remaining(&self) -> u64 {
+        self.capacity - self.frontier + self.returned.get_leaf_count()
+    }
+
+    /// Returns the count of leaves that are neither spent nor skipped.
+    pub fn get_unspent(&self) -> u64 {
+        self.get_remaining() + self.leased
+    }
+
+    pub fn get_ceiling(&self, now_us: u64) -> u64 {
+        self.frontier + self.pacing.get_level(now_us)
+    }
+
+    pub fn get_lease(&self, session_id: SessionId) -> Option<&RangeQueue> {
+        self.leases.get(&session_id).map(|lease| &lease.ranges)
+    }
+
+    pub fn list_lease_lens(&self) -> impl Iterator<Item = (SessionId, u64)> {
+        self.leases.iter().map(|(session_id, lease)| (*session_id, lease.ranges.get_leaf_count()))
+    }
+
+    /// Spends the next leaf of the lessee's lease. `usable_end` is the end of the certified trees.
+    pub fn spend_leaf(&mut self, lessee: Lessee, usable_end: u64) -> Option<u64> {
+        if self.get_lease(lessee.session_id).is_none_or(|ranges| ranges.get_leaf_count() == 0) {
+            if self.returned.get_leaf_count() == 0
+                && self.frontier >= usable_end.min(self.get_ceiling(lessee.now_us))
+            {
+                self.reclaim_largest_lease()?;
+            }
+            self.refill_lease(lessee, usable_end);
+        }
+        let lease = self.leases.get_mut(&lessee.session_id).expect("the lease was just refilled");
+        let leaf = lease.ranges.pop_front(1).expect("the lease was just refilled").start;
+        lease.spent_since_refill += 1;
+        lease.used_us = lessee.now_us;
+        self.leased -= 1;
+        self.spent += 1;
+        Some(leaf)
+    }
+
+    /// Refills a half-used lease, so that its signer can compute the next subtrees in advance.
+    pub fn extend_lease(&mut self, lessee: Lessee, usable_end: u64) {
+        if self.leases.get(&lessee.session_id).is_some_and(|lease| {
+            lease.ranges.get_leaf_count() < (lease.target_len / 2).max(lessee.min_lease_len)
+        }) {
+            self.refill_lease(lessee, usable_end);
+        }
+        self.check_counters();
+    }
+
+    pub fn end_lease(&mut self, session_id: SessionId) {
+        self.shrink_lease(session_id, 0);
+        self.leases.remove(&session_id);
+    }
+
+    pub fn expire_idle_leases(&mut self, now_us: u64) {
+        let returned_before = self.returned.get_leaf_count();
+        self.leases.retain(|_, lease| {
+            let idle_us = now_us - lease.used_us;
+            let kept_count = if idle_us > IDLE_TIMEOUT_US { 0 } else { self.granule_len };
+            if idle_us > SHRINK_TIMEOUT_US && lease.ranges.get_leaf_count() > kept_count {
+                lease.ranges.move_tail(kept_count, &mut self.returned);
+                lease.target_len = self.granule_len;
+            }
+            idle_us <= IDLE_TIMEOUT_US
+        });
+        self.leased -= self.returned.get_leaf_count() - returned_before;
+        self.check_counters();
+    }
+
+    /// Skips the unspent leaves of a subtree that starts below the frontier.
+    pub fn skip_subtree(&mut self, subtree: &Range<u64>, now_us: u64) {
+        let leased_count: u64 =
+            self.leases.values_mut().map(|lease| lease.ranges.remove_range(subtree)).sum();
+        let unleased_count = subtree.end.saturating_sub(self.frontier);
+        self.leased -= leased_count;
+        self.frontier += unleased_count;
+        self.pacing.withdraw(unleased_count, now_us);
+        self.skipped_by_faulty_tree +=
+            leased_count + unleased_count + self.returned.remove_range(subtree);
+        self.check_counters();
+    }
+
+    /// Skips every unspent leaf below `bound`, and sets the frontier and the ceiling to it.
+    pub fn skip_below(&mut self, bound: u64, now_us: u64) {
+        assert!(
+            (self.frontier..=self.capacity).contains(&bound),
+            "restore bound {bound} is outside frontier {} to capacity {}",
+            self.frontier,
+            self.capacity
+        );
+        self.skipped_by_restore += self.get_unspent() - (self.capacity - bound);
+        self.leases.clear();
+        self.leased = 0;
+        self.returned = RangeQueue::default();
+        self.frontier = bound;
+        self.pacing.clear(now_us);
+        self.check_counters();
+    }
+
+    fn refill_lease(&mut self, lessee: Lessee, usable_end: u64) {
+        let max_len = self.pacing.burst.min(self.get_remaining()) / MAX_LEASE_DIVISOR;
+        let limit = usable_end.min(self.get_ceiling(lessee.now_us));
+        let lease = self.leases.entry(lessee.session_id).or_default();
+        let elapsed_us = lessee.now_us - lease.refilled_us;
+        lease.target_len = (lease.spent_since_refill * LEASE_DURATION_US / elapsed_us.max(1))
+            .clamp(lease.target_len / 2, lease.target_len * 2)
+            .min(max_len)
+            .max(self.granule_len)
+            .max(lessee.min_lease_len.min(self.capacity) * 5 / 4);
+        lease.spent_since_refill = 0;
+        lease.refilled_us = lessee.now_us;
+
+        let leaf_count_before = lease.ranges.get_leaf_count();
+        while lease.ranges.get_leaf_count() < lease.target_len {
+            let missing_count = lease.target_len - lease.ranges.get_leaf_count();
+            let Some(range) =
+                self.returned.pop_front(missing_count.next_multiple_of(self.granule_len))
+            else {
+                // Ending on a subtree boundary keeps two signers from computing the same subtree.
+                let end =
+                    (self.frontier + missing_count).next_multiple_of(self.granule_len).min(limit);
+                if end > self.frontier {
+                    lease.ranges.push_range(self.frontier..end);
+                    self.pacing.withdraw(end - self.frontier, lessee.now_us);
+                    self.frontier = end;
+                }
+                break;
+            };
+            lease.ranges.push_range(range);
+        }
+        self.leased += lease.ranges.get_leaf_count() - leaf_count_before;
+    }
+
+    /// Takes half of the largest lease back, so that no request is refused while a leaf is idle.
+    fn reclaim_largest_lease(&mut self) -> Option<()> {
+        if self.leased == 0 {
+            return None;
+        }
+        let (session_id, leaf_count) =
+            self.list_lease_lens().max_by_key(|(_, leaf_count)| *leaf_count)?;
+        self.shrink_lease(session_id, leaf_count / 2);
+        Some(())
+    }
+
+    fn shrink_lease(&mut self, session_id: SessionId, kept_count: u64) {
+        if let Some(lease) = self.leases.get_mut(&session_id) {
+            self.leased -= lease.ranges.get_leaf_count() - kept_count;
+            lease.ranges.move_tail(kept_count, &mut self.returned);
+        }
+    }
+
+    /// I6.
+    fn check_counters(&self) {
+        assert_eq!(
+            self.spent + self.get_skipped() + self.leased + self.get_remaining(),
+            self.capacity,
+            "spent + skipped + leased + remaining differs from capacity"
+        );
+    }
+}

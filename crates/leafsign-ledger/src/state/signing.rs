@@ -1,0 +1,144 @@
+//! Binds the requests of a batch to leaves.
+
+use leafsign_protocol::audit::AuditRecord;
+use leafsign_protocol::limits::check_request_id;
+use leafsign_protocol::signer::{BoundLeaf, Outcome, SignRequest, SignResult};
+use leafsign_protocol::{FencingToken, KeyId, Refusal, SessionId, TeamId};
+
+use super::leaves::Lessee;
+use super::records::Records;
+use super::{ApplyError, LedgerState, split_refusal};
+use crate::storage::{BindingRecord, StorageError};
+
+impl LedgerState {
+    pub(super) fn bind_batch(
+        &mut self,
+        session_id: SessionId,
+        fencing_token: FencingToken,
+        requests: Vec<SignRequest>,
+        records: &mut dyn Records,
+    ) -> Result<Outcome, StorageError> {
+        let Some(session) =
+            self.sessions.get(session_id).filter(|session| session.fencing_token == fencing_token)
+        else {
+            return Ok(Outcome::StaleFencingToken);
+        };
+        if !self.sessions.can_bind(session) {
+            return Ok(Outcome::SessionPending);
+        }
+        let lessee = Lessee {
+            session_id,
+            min_lease_len: session.min_lease_len,
+            now_us: self.now.elapsed_us,
+        };
+
+        let grants: Vec<_> =
+            requests.iter().map(|request| self.authorize_request(request)).collect();
+        records.prefetch_bindings(&mut requests.iter().zip(&grants).filter_map(
+            |(request, grant)| {
+                let (team_id, key_id) = grant.as_ref().ok()?;
+                Some((team_id.0, key_id.0, request.request_id.as_str()))
+            },
+        ));
+
+        let mut results = Vec::with_capacity(requests.len());
+        let mut used_keys = Vec::with_capacity(requests.len());
+        for (request, grant) in requests.into_iter().zip(grants) {
+            let result = match grant {
+                Ok(grant) => split_refusal(self.bind_request(lessee, grant, &request, records))?,
+                Err(refusal) => Err(refusal),
+            };
+            used_keys.extend(
+                result.iter().filter(|leaf| !leaf.is_replayed).map(|leaf| leaf.tree_id.key_id),
+            );
+            results.push(SignResult { request, result });
+        }
+
+        used_keys.sort_unstable();
+        used_keys.dedup();
+        let mut leases = Vec::new();
+        for key_id in used_keys {
+            let key = self.keys.get_mut(&key_id).expect("a bound key exists");
+            key.leaves.extend_lease(lessee, key.get_usable_end());
+            leases.extend(key.list_lease_hints(session_id));
+        }
+        Ok(Outcome::Signed { results, leases })
+    }
+
+    fn authorize_request(&self, request: &SignRequest) -> Result<(TeamId, KeyId), Refusal> {
+        let team_id = self.teams.authenticate(&request.token_hash, self.now.wall_time_ms)?;
+        let key_id = self.find_granted_key(team_id, &request.key_name)?;
+        check_request_id(&request.request_id)?;
+        Ok((team_id, key_id))
+    }
+
+    /// The lookup precedes every limit, so a retry is answered by a frozen or exhausted key too (I3).
+    fn bind_request(
+        &mut self,
+        lessee: Lessee,
+        (team_id, key_id): (TeamId, KeyId),
+        request: &SignRequest,
+        records: &mut dyn Records,
+    ) -> Result<BoundLeaf, ApplyError> {
+        let key = self.keys.get_mut(&key_id).expect("a named key exists");
+
+        let earlier = records.find_binding(team_id.0, key_id.0, &request.request_id)?;
+        if let Some(binding) = &earlier {
+            if binding.message_digest != request.message_digest.0 {
+                return Err(Refusal::RequestIdConflict.into());
+            }
+            if !key.is_in_faulty_subtree(binding.leaf_index) {
+                let (tree_id, leaf_index) = key.locate_leaf(binding.leaf_index);
+                return Ok(BoundLeaf { team_id, tree_id, leaf_index, is_replayed: true });
+            }
+        }
+
+        if key.leaves.get_unspent() == 0 {
+            return Err(Refusal::KeyExhausted.into());
+        }
+        if key.is_frozen {
+            return Err(Refusal::KeyFrozen.into());
+        }
+        let team = self.teams.get_mut(team_id);
+        team.check_limits(lessee.now_us)?;
+        let Some(leaf) = key.leaves.spend_leaf(lessee, key.get_usable_end()) else {
+            return Err(ApplyError::Refused(match key.leaves.pacing.get_level(lessee.now_us) {
+                0 => Refusal::KeyRateExceeded { max_rate: key.leaves.pacing.rate },
+                _ => Refusal::TreeNotReady,
+            }));
+        };
+        key.rate.count_leaf();
+        if earlier.is_some() {
+            // No valid signature came from the earlier leaf.
+            key.leaves.spent -= 1;
+            key.leaves.skipped_by_faulty_tree += 1;
+        } else {
+            team.count_leaf(lessee.now_us);
+        }
+
+        let binding = BindingRecord {
+            team_id: team_id.0,
+            key_id: key_id.0,
+            leaf_index: leaf,
+            wall_time_ms: self.now.wall_time_ms,
+            message_digest: request.message_digest.0,
+            request_id: request.request_id.clone(),
+        };
+        records.append_binding(&binding)?;
+        self.audit_head.append_record(&create_audit_record(binding, &team.name, &key.name));
+        let (tree_id, leaf_index) = key.locate_leaf(leaf);
+        Ok(BoundLeaf { team_id, tree_id, leaf_index, is_replayed: false })
+    }
+}
+
+/// Returns the audit record of `binding`, given the names of its team and key.
+pub fn create_audit_record(binding: BindingRecord, team_name: &str, key_name: &str) -> AuditRecord {
+    AuditRecord::Binding {
+        time_ms: binding.wall_time_ms,
+        team: team_name.into(),
+        key: key_name.into(),
+        request_id: binding.request_id,
+        leaf_index: binding.leaf_index,
+        digest: binding.message_digest,
+    }
+}

@@ -1,0 +1,169 @@
+//! Every operation on a master seed. A hardware security module would replace this file.
+//!
+//! All functions here hash or decrypt, so they run off the consensus tasks.
+
+use std::fmt;
+use std::sync::Arc;
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::Bytes;
+use leafsign_lms::{KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, sign_message};
+use leafsign_protocol::KeyId;
+use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
+
+use crate::state::{Key, KeyOrder, NewKey};
+use crate::{Host, ReplicaError};
+
+const IDENTIFIER_LEN: usize = 16;
+const SEED_LEN: usize = 32;
+
+/// The key that wraps master seeds. It is in no data directory and no backup.
+#[derive(Clone)]
+pub struct KeyEncryptionKey {
+    cipher: Arc<LessSafeKey>,
+    fingerprint: [u8; 32],
+}
+
+/// A key's wrapped top-tree identifier and seed, and the public values that the wrapping binds.
+#[derive(Clone)]
+pub(crate) struct WrappedKey {
+    pub params: KeyParams,
+    public_key: Bytes,
+    wrapped_seed: Bytes,
+}
+
+impl KeyEncryptionKey {
+    pub fn new(key_bytes: &[u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM_SIV, key_bytes).expect("AES-256 takes 32 bytes");
+        let fingerprint =
+            Sha256::new().chain_update("leafsign key-encryption key").chain_update(key_bytes);
+        Self { cipher: Arc::new(LessSafeKey::new(key)), fingerprint: fingerprint.finalize().into() }
+    }
+
+    pub(crate) fn get_fingerprint(&self) -> [u8; 32] {
+        self.fingerprint
+    }
+
+    /// Draws a master seed, and builds the top tree and the first lower tree with `build_summary`.
+    pub(crate) fn generate_key(
+        &self,
+        order: KeyOrder,
+        host: &dyn Host,
+        build_summary: fn(&TreeSecret) -> TreeSummary,
+    ) -> NewKey {
+        let params = order.spec.params;
+        let mut secret = Zeroizing::new(Vec::with_capacity(
+            IDENTIFIER_LEN + SEED_LEN + AES_256_GCM_SIV.tag_len(),
+        ));
+        secret.resize(IDENTIFIER_LEN + SEED_LEN, 0);
+        host.fill_random(&mut secret);
+        let top_secret = parse_top_secret(params, &secret);
+        let top_summary = build_summary(&top_secret);
+        let first_summary =
+            params.lower().map(|lower| build_summary(&top_secret.derive_child(0, lower)));
+        let level_count = if first_summary.is_some() { 2 } else { 1 };
+        let public_key = Bytes::from(encode_hss_public_key(level_count, &top_summary.public_key()));
+
+        let mut nonce = [0; NONCE_LEN];
+        host.fill_random(&mut nonce);
+        self.cipher
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                bind_public_values(params, &public_key),
+                &mut *secret,
+            )
+            .expect("48 bytes are within the cipher's limit");
+        NewKey {
+            order,
+            key_id: KeyId(host.get_random_u64()),
+            public_key,
+            wrapped_seed: [&nonce[..], &secret].concat().into(),
+            top_summary_nodes: Bytes::copy_from_slice(top_summary.nodes()),
+            first_summary_nodes: first_summary
+                .map(|summary| Bytes::copy_from_slice(summary.nodes())),
+        }
+    }
+
+    /// Returns the secret of a tree that signs messages; never the top tree of a two-level key.
+    pub(crate) fn derive_signing_tree(
+        &self,
+        key: &WrappedKey,
+        tree_index: u32,
+    ) -> Result<TreeSecret, ReplicaError> {
+        let top_secret = self.unwrap_top_secret(key)?;
+        Ok(match key.params.lower() {
+            Some(lower) => top_secret.derive_child(tree_index, lower),
+            None => top_secret,
+        })
+    }
+
+    /// Signs the root of a committed summary with top leaf `tree_index`, and verifies the result (I5).
+    pub(crate) fn certify_tree(
+        &self,
+        key: &WrappedKey,
+        top_nodes: &[u8],
+        tree_index: u32,
+        lower_nodes: &[u8],
+    ) -> Result<Bytes, ReplicaError> {
+        let top_secret = self.unwrap_top_secret(key)?;
+        let top_summary = parse_summary(&top_secret, top_nodes)?;
+        let lower_summary =
+            parse_summary(&top_secret.derive_child(tree_index, key.params.bottom()), lower_nodes)?;
+        sign_message(&top_secret, &top_summary, tree_index, &lower_summary.public_key())
+            .map(Bytes::from)
+            .map_err(|error| {
+                ReplicaError::Inconsistent(format!("cannot certify tree {tree_index}: {error}"))
+            })
+    }
+
+    fn unwrap_top_secret(&self, key: &WrappedKey) -> Result<TreeSecret, ReplicaError> {
+        let (nonce, ciphertext) =
+            key.wrapped_seed.split_first_chunk().ok_or(ReplicaError::WrongKeyEncryptionKey)?;
+        let mut buffer = Zeroizing::new(ciphertext.to_vec());
+        let secret = self
+            .cipher
+            .open_in_place(
+                Nonce::assume_unique_for_key(*nonce),
+                bind_public_values(key.params, &key.public_key),
+                &mut buffer,
+            )
+            .map_err(|_| ReplicaError::WrongKeyEncryptionKey)?;
+        Ok(parse_top_secret(key.params, secret))
+    }
+}
+
+impl fmt::Debug for KeyEncryptionKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("KeyEncryptionKey").finish_non_exhaustive()
+    }
+}
+
+impl From<&Key> for WrappedKey {
+    fn from(key: &Key) -> Self {
+        Self {
+            params: key.params,
+            public_key: key.public_key.clone(),
+            wrapped_seed: key.wrapped_seed.clone(),
+        }
+    }
+}
+
+fn bind_public_values(params: KeyParams, public_key: &[u8]) -> Aad<Vec<u8>> {
+    Aad::from([params.to_string().as_bytes(), public_key].concat())
+}
+
+fn parse_top_secret(params: KeyParams, secret: &[u8]) -> TreeSecret {
+    let (identifier, seed) =
+        secret.split_first_chunk().expect("a top secret starts with an identifier");
+    TreeSecret::new(
+        params.top(),
+        *identifier,
+        seed.try_into().expect("a top secret ends with a seed"),
+    )
+}
+
+fn parse_summary(secret: &TreeSecret, nodes: &[u8]) -> Result<TreeSummary, ReplicaError> {
+    TreeSummary::from_nodes(secret.params(), secret.identifier().to_owned(), nodes)
+        .map_err(|error| ReplicaError::Inconsistent(format!("stored tree summary: {error}")))
+}
