@@ -193,7 +193,11 @@ fn create_sign_request(
             request_id.try_into().expect("the request ID is visible ASCII"),
         );
     }
-    if matches!(message, Message::File(_)) {
+    if let Message::File(file) = &message {
+        if file.get_len() == 0 {
+            // An empty body is complete with its header, so there is no last chunk to withhold.
+            file.read_chunks(|_| {})?;
+        }
         // Lets the signer refuse an oversized message before the upload.
         request.headers.insert(header::CONTENT_LENGTH, message.get_len().into());
     }
