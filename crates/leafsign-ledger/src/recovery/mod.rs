@@ -2,6 +2,8 @@
 
 mod restore;
 mod review;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 

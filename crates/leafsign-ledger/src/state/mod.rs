@@ -14,6 +14,8 @@ mod records;
 mod sessions;
 mod signing;
 mod teams;
+#[cfg(test)]
+pub mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -1,0 +1,134 @@
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use leafsign_protocol::admin::KeyState;
+use leafsign_protocol::signer::{SignRequest, SignerCommand};
+use leafsign_protocol::{MessageDigest, Refusal, TreeId, decode, encode};
+use proptest::prelude::*;
+
+use super::fixture::{Fixture, KEY_ID, create_request};
+use crate::state::{Command, LedgerState};
+
+#[test]
+fn finds_a_request_earlier_in_the_same_batch() {
+    let mut fixture = Fixture::new("h10w8", None);
+    let signer = fixture.open_active_session(1);
+    let conflicting = SignRequest { message_digest: MessageDigest([9; 32]), ..create_request("a") };
+    let results =
+        fixture.bind_batch(signer, vec![create_request("a"), create_request("a"), conflicting]);
+    let (first, second) = (results[0].clone().unwrap(), results[1].clone().unwrap());
+    assert_eq!(
+        (first.leaf_index, first.is_replayed, second.is_replayed),
+        (second.leaf_index, false, true)
+    );
+    assert_eq!(results[2], Err(Refusal::RequestIdConflict));
+    assert_eq!(fixture.get_status().spent, 1);
+}
+
+#[test]
+fn stops_at_the_ceiling_and_resumes_at_max_rate() {
+    let mut fixture = Fixture::new("h15w8", Some(100));
+    let signer = fixture.open_active_session(1);
+    let results = fixture.bind_batch(signer, (0..1100).map(create_request).collect());
+    assert_eq!(results.iter().flatten().count(), 1024);
+    assert_eq!(results[1024], Err(Refusal::KeyRateExceeded { max_rate: 100 }));
+    assert_eq!(fixture.bind(signer, create_request(0)), Ok(0));
+
+    fixture.advance_time(500);
+    let results = fixture.bind_batch(signer, (2000..2100).map(create_request).collect());
+    assert_eq!(results.iter().flatten().count(), 50);
+}
+
+#[test]
+fn certifies_no_tree_at_or_above_the_ceiling() {
+    let mut fixture = Fixture::new("h5w8/h10w8", Some(1));
+    let tree_id = TreeId { key_id: KEY_ID, tree_index: 1 };
+    assert!(fixture.get_key().get_tree(1).is_some());
+    fixture.apply_command(Command::StoreCertificate { tree_id, certificate: Bytes::new() });
+    assert_eq!(fixture.get_key().get_usable_end(), 1024);
+
+    let signer = fixture.open_active_session(1);
+    fixture.bind(signer, create_request(0)).unwrap();
+    fixture.advance_time(1000);
+    fixture.build_trees();
+    assert_eq!(fixture.get_key().get_usable_end(), 2048);
+}
+
+#[test]
+fn keeps_the_first_summary_of_a_tree() {
+    let mut fixture = Fixture::new("h5w8/h10w8", None);
+    let first_offset = fixture.get_key().get_tree(1).unwrap().summary_offset;
+    fixture.apply_command(Command::StoreSummary {
+        tree_id: TreeId { key_id: KEY_ID, tree_index: 1 },
+        nodes: Bytes::new(),
+    });
+    assert_eq!(fixture.get_key().get_tree(1).unwrap().summary_offset, first_offset);
+}
+
+#[test]
+fn returns_idle_leases() {
+    let mut fixture = Fixture::new("h15w8/h15w8", None);
+    let signer = fixture.open_active_session(1);
+    fixture.bind_batch(signer, (0..1000).map(create_request).collect());
+    assert!(fixture.get_status().leased > 32);
+    fixture.advance_time(11_000);
+    assert_eq!(fixture.get_status().leased, 32);
+    fixture.advance_time(120_000);
+    assert_eq!((fixture.get_status().leased, fixture.get_status().skipped), (0, 0));
+}
+
+#[test]
+fn rebinds_the_requests_of_a_faulty_subtree() {
+    let mut fixture = Fixture::new("h10w8", None);
+    let signer = fixture.open_active_session(1);
+    assert_eq!(fixture.bind(signer, create_request("a")), Ok(0));
+    fixture.apply_command(Command::SkipSubtree {
+        tree_id: TreeId { key_id: KEY_ID, tree_index: 0 },
+        subtree_index: 0,
+    });
+    assert_eq!(fixture.bind(signer, create_request("a")), Ok(32));
+    assert_eq!(fixture.bind(signer, create_request("a")), Ok(32));
+    let status = fixture.get_status();
+    assert_eq!((status.spent, status.skipped_by_faulty_tree), (1, 32));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// Each step is (signer, batch length, whether the signer then restarts, elapsed milliseconds).
+    #[test]
+    fn gives_every_leaf_exactly_once(
+        params in prop::sample::select(vec!["h5w8", "h5w8/h5w8", "h15w8", "h5w8/h10w8"]),
+        steps in prop::collection::vec((0..4_usize, 1..400_u64, prop::bool::weighted(0.1), 0..15_000_u64), 1..40),
+    ) {
+        let mut fixture = Fixture::new(params, Some(100_000));
+        let mut signers: Vec<_> = (0..4).map(|number| fixture.open_active_session(number)).collect();
+        let mut leaves = BTreeSet::new();
+        let mut next_id = 0;
+        for (index, batch_len, is_restarted, elapsed_ms) in steps.into_iter().cycle() {
+            let results = fixture.bind_batch(signers[index], (next_id..next_id + batch_len).map(create_request).collect());
+            next_id += batch_len;
+            for leaf in results.iter().flatten() {
+                prop_assert!(leaves.insert(fixture.get_key_leaf_index(*leaf)));
+            }
+            if results.contains(&Err(Refusal::KeyExhausted)) {
+                break;
+            }
+            if is_restarted {
+                fixture.submit(None, SignerCommand::CloseSession { session_id: signers[index].session_id });
+                signers[index] = fixture.open_active_session(100 + u128::from(next_id));
+            }
+            fixture.advance_time(elapsed_ms);
+            fixture.build_trees();
+            prop_assert_eq!(fixture.get_status().spent, leaves.len() as u64);
+        }
+        let status = fixture.get_status();
+        prop_assert_eq!((status.state, status.skipped), (KeyState::Exhausted, 0));
+        prop_assert!(leaves.into_iter().eq(0..status.capacity));
+        prop_assert_eq!(fixture.bind(signers[0], create_request(0)), Ok(0));
+
+        let checkpoint = encode(&fixture.state);
+        prop_assert_eq!(&encode(&decode::<LedgerState>(&checkpoint).unwrap()), &checkpoint);
+        prop_assert_eq!(encode(&Fixture::replay(&fixture.entries).state), checkpoint);
+    }
+}

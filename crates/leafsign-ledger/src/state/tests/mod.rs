@@ -1,0 +1,6 @@
+//! Tests of the state machine through its log entries.
+
+mod admin;
+pub mod fixture;
+mod leaves;
+mod sessions;
