@@ -23,13 +23,16 @@ pub fn write_document(
     file_system.sync_directory()
 }
 
-/// Returns the payload of the file `name`, or `None` if there is no such file.
+/// Returns the durable payload of the file `name`, or `None` if there is no such file.
 pub fn read_document(
     file_system: &dyn FileSystem,
     name: &str,
     version: u32,
 ) -> Result<Option<Vec<u8>>> {
     let Some(file) = file_system.open_file(name)? else { return Ok(None) };
+    // A writer may have been killed before its sync. Without this one, a power loss could bring
+    // the previous payload back after the caller has acted on the new one.
+    file_system.sync_directory()?;
     Ok(Some(decode_document(name, version, &file.read_all()?)?.to_vec()))
 }
 

@@ -9,6 +9,8 @@ mod error;
 mod file_system;
 mod raft_log;
 mod sync_job;
+#[cfg(test)]
+mod tests;
 
 pub use archive::{
     Archive, ArchiveReader, BindingRecord, MAX_BLOB_LEN, Record, UnindexedArchive, parse_records,

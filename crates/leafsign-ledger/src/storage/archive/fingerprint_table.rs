@@ -243,3 +243,51 @@ impl Shard {
         *self = grown;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn create_fingerprint(shard_index: u64, remainder: u64) -> Fingerprint {
+        encode_slot((shard_index << REMAINDER_BITS | remainder) << 6)
+    }
+
+    #[test]
+    fn returns_every_block_that_shares_a_locator() {
+        let mut table = FingerprintTable::default();
+        table.insert([7; 6], LOCATOR_MODULUS + 3);
+        let expected = [2 * LOCATOR_MODULUS + 3, LOCATOR_MODULUS + 3, 3];
+        assert_eq!(table.find_blocks([7; 6], 2 * LOCATOR_MODULUS + 4), expected);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 64, ..ProptestConfig::default() })]
+
+        /// All entries are in one shard. `skew` crowds them at its start or end, with duplicates.
+        #[test]
+        fn matches_multimap(seed: u64, count in 0..4000u64, skew in 0..20u32, is_reversed: bool) {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let max_remainder = (1 << REMAINDER_BITS) - 1;
+            let mut generate_fingerprint = || {
+                let remainder = rng.u64(..=max_remainder) >> rng.u32(..=skew);
+                create_fingerprint(5, if is_reversed { max_remainder - remainder } else { remainder })
+            };
+            let mut table = FingerprintTable::default();
+            let mut expected = BTreeMap::<_, Vec<u64>>::new();
+            for number in 0..count {
+                let fingerprint = generate_fingerprint();
+                table.prefetch_slots(&[fingerprint]);
+                table.insert(fingerprint, number);
+                expected.entry(fingerprint).or_default().insert(0, number);
+                expected.entry(generate_fingerprint()).or_default();
+            }
+            for (fingerprint, numbers) in expected {
+                prop_assert_eq!(table.find_blocks(fingerprint, count), numbers);
+            }
+        }
+    }
+}

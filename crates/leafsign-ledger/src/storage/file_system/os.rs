@@ -21,8 +21,7 @@ impl OsFileSystem {
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
         created.map_err(describe_error("create", path))?;
-        // This covers the entries of new directories, and a rename that a killed process left unsynced.
-        for directory in path.ancestors().take(missing_count + 1) {
+        for directory in path.ancestors().skip(1).take(missing_count) {
             let synced = fs::File::open(directory).and_then(|handle| handle.sync_all());
             synced.map_err(describe_error("sync", directory))?;
         }

@@ -97,10 +97,12 @@ impl RaftLog {
         self.create_sync_job().run()
     }
 
-    /// Drops the segments that have only records before `index`, except the last segment.
+    /// Drops the segments that have only synced records before `index`, except the last segment.
     /// The job makes that durable and deletes their files.
     pub fn purge_before(&mut self, index: u64) -> SyncJob {
         let sync_job = self.create_sync_job();
+        // Until the job has run, a restart reads the dropped segments, which no later sync covers.
+        let index = index.min(self.durability.get_synced_index());
         let count = self.count_segments_before(index).min(self.segments.len().saturating_sub(1));
         if count == 0 {
             return sync_job;
