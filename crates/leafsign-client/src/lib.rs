@@ -49,6 +49,7 @@ pub struct Client {
     authorization: HeaderValue,
     token_hash: TokenHash,
     timeout: Duration,
+    avoided_endpoint: Option<usize>,
 }
 
 impl Client {
@@ -62,6 +63,7 @@ impl Client {
             authorization,
             token_hash,
             timeout: Duration::from_millis(config.timeout_ms),
+            avoided_endpoint: None,
         })
     }
 
@@ -74,6 +76,15 @@ impl Client {
     /// Returns a client whose calls stop retrying after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a client whose calls make their first attempt at another endpoint than
+    /// `endpoints[index]`, if there is another.
+    pub fn with_avoided_endpoint(&self, index: usize) -> Self {
+        Self {
+            avoided_endpoint: (self.pool.get_endpoint_count() > 1).then_some(index),
+            ..self.clone()
+        }
     }
 
     /// Connects to every endpoint ahead of a load, and returns how many of them are ready.

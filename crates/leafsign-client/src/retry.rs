@@ -160,6 +160,7 @@ impl<'a> Call<'a> {
                 attempt.endpoint_index == index && attempt.outcome == AttemptOutcome::Abandoned
             };
             now < self.paused_until
+                || (self.attempts.is_empty() && self.client.avoided_endpoint == Some(index))
                 || self.attempts.iter().any(is_running)
                 || self
                     .paused_endpoints

@@ -1,6 +1,7 @@
 //! One module per command group, each with `Args` and `run`.
 
 mod audit;
+mod bench;
 mod completions;
 mod key;
 mod sign;
@@ -26,6 +27,8 @@ pub enum Command {
     Token(token::Args),
     /// Search, export and verify the audit log
     Audit(audit::Args),
+    /// Offer a load, measure it, and check the promises from what the clients saw
+    Bench(Box<bench::Args>),
     /// Print a shell completion script
     Completions(completions::Args),
 }
@@ -41,6 +44,7 @@ impl Command {
             Self::Team(args) => team::run(args, options),
             Self::Token(args) => token::run(args, options),
             Self::Audit(args) => audit::run(args, options),
+            Self::Bench(args) => bench::run(*args, options),
             Self::Completions(args) => completions::run(args, options),
         }
     }

@@ -1,0 +1,298 @@
+//! Checks P1 to P5 from what clients sent and received.
+//!
+//! The histories are read once. Every reply goes to two sets of temporary files, partitioned by
+//! leaf and by request ID, so memory holds only one partition and one entry per tree.
+
+mod counters;
+mod latency;
+mod leaves;
+mod partitions;
+mod scan;
+#[cfg(test)]
+mod tests;
+mod violation;
+
+use std::collections::HashMap;
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use indexmap::IndexSet;
+use leafsign_client::Client;
+use leafsign_protocol::MessageDigest;
+use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use serde::{Deserialize, Serialize};
+
+use self::counters::CounterCheck;
+use self::latency::LatencyTables;
+pub use self::leaves::LeafChecker;
+use self::partitions::Partitions;
+pub use self::violation::{Findings, Violation, ViolationKind};
+use crate::history::{HistoryReader, StatusSample, derive_message, format_request_id};
+use crate::report::Report;
+use crate::signature::Leaf;
+
+/// History bytes per partition, which is about 500,000 requests.
+const PARTITION_INPUT_LEN: u64 = 16 << 20;
+/// Keeps the open files below the usual limit of 1,024.
+const MAX_PARTITION_COUNT: u64 = 400;
+
+#[derive(Clone, Debug)]
+pub struct CheckOptions {
+    pub faults: Vec<Fault>,
+    /// Whether the histories hold every request for their keys during their time.
+    pub has_all_traffic: bool,
+    /// Largest difference between the clocks of the histories and of `faults`.
+    pub clock_error_ms: u32,
+}
+
+/// A fault during a run. Times are Unix milliseconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub name: String,
+    pub start_ms: i64,
+    pub end_ms: i64,
+    /// Signers that had no path to a majority from `start_ms` to `end_ms`.
+    #[serde(default)]
+    pub isolated_endpoints: Vec<String>,
+}
+
+/// Reads histories, then optionally the audit log, and reports.
+pub struct Checker {
+    options: CheckOptions,
+    /// The names of keys and teams and the ID prefixes, which records refer to by index.
+    names: IndexSet<String>,
+    keys: HashMap<u32, KeyRecord>,
+    /// Bottom trees by identifier, with the index of their first leaf within the key.
+    trees: IndexSet<([u8; 16], u64)>,
+    certificates: LeafChecker<String>,
+    by_leaf: Partitions<(RequestKey, LeafUse)>,
+    by_request: Partitions<(RequestKey, Evidence)>,
+    latency: LatencyTables,
+    report: Report,
+}
+
+#[derive(Default)]
+struct KeyRecord {
+    public_key: Vec<u8>,
+    capacity: Option<u64>,
+    samples: Vec<StatusSample>,
+}
+
+#[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+struct RequestKey {
+    sequence: u64,
+    id_prefix: u32,
+    team: u32,
+    key: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LeafUse {
+    tree: u32,
+    leaf: u32,
+    fingerprint: [u8; 8],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Evidence {
+    Call { sent_us: i64, latency_us: u32, leaf_use: Option<LeafUse> },
+    Binding { leaf_index: u64 },
+}
+
+/// A request, which violations show by its names.
+#[derive(Clone, Copy)]
+struct NamedRequest<'a>(RequestKey, &'a IndexSet<String>);
+
+impl Default for CheckOptions {
+    fn default() -> Self {
+        Self { faults: Vec::new(), has_all_traffic: true, clock_error_ms: 10 }
+    }
+}
+
+impl Checker {
+    pub fn read_histories(paths: &[PathBuf], options: CheckOptions) -> Result<Self> {
+        let readers = paths.iter().map(|path| HistoryReader::open(path));
+        let readers = readers.collect::<Result<Vec<_>>>()?;
+        let mut runs = IndexSet::new();
+        let mut input_len = 0;
+        for (reader, path) in readers.iter().zip(paths) {
+            let is_new = runs.insert((&reader.header.id_prefix, reader.header.start_time_us));
+            ensure!(is_new, "{} repeats an earlier history", path.display());
+            input_len += path.metadata()?.len();
+        }
+        let partition_count = (input_len / PARTITION_INPUT_LEN).clamp(2, MAX_PARTITION_COUNT);
+        let headers: Vec<_> = readers.iter().map(|reader| &reader.header).collect();
+        let mut checker = Self {
+            names: IndexSet::new(),
+            keys: HashMap::new(),
+            trees: IndexSet::new(),
+            certificates: LeafChecker::default(),
+            by_leaf: Partitions::create(partition_count as usize)?,
+            by_request: Partitions::create(partition_count as usize)?,
+            latency: LatencyTables::new(&headers, &options.faults),
+            report: Report::default(),
+            options,
+        };
+        for (reader, path) in readers.into_iter().zip(paths) {
+            scan::scan_history(&mut checker, reader)
+                .with_context(|| format!("cannot check {}", path.display()))?;
+        }
+        Ok(checker)
+    }
+
+    /// Adds records of the audit log. After any call, every returned signature must be among them.
+    pub fn add_audit_records(&mut self, records: &[AuditRecord]) -> Result<()> {
+        self.report.coverage.ledger_lookups = Some(0);
+        for record in records {
+            if let Some((request, leaf_index)) = self.match_binding(record) {
+                self.by_request.push(request, &(request, Evidence::Binding { leaf_index }))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the whole audit log of a running cluster; `admin` has an admin token.
+    pub async fn add_audit_log(&mut self, admin: &Client) -> Result<()> {
+        let mut query = AuditQuery::default();
+        loop {
+            let page = admin.search_audit(&query).await.context("cannot read the audit log")?;
+            ensure!(page.head.is_some(), "reading the whole audit log needs an admin token");
+            self.add_audit_records(&page.records)?;
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn finish(self) -> Result<Report> {
+        let Self { options, names, keys, trees, by_leaf, by_request, latency, mut report, .. } =
+            self;
+        let get_leaf = |leaf_use: LeafUse| Leaf {
+            tree_identifier: trees[leaf_use.tree as usize].0,
+            index: leaf_use.leaf,
+        };
+        for partition in by_leaf.into_partitions() {
+            let mut checker = LeafChecker::default();
+            for (request, leaf_use) in partition? {
+                let fingerprint = u64::from_be_bytes(leaf_use.fingerprint);
+                let request = NamedRequest(request, &names);
+                let result = checker.observe_leaf(&request, get_leaf(leaf_use), fingerprint);
+                report.violations.add_result(result);
+            }
+        }
+
+        let clock_error_us = i64::from(options.clock_error_ms) * 1000;
+        let mut counters: HashMap<_, _> = keys
+            .iter()
+            .map(|(key, record)| (*key, CounterCheck::new(record.samples.clone(), clock_error_us)))
+            .collect();
+        for partition in by_request.into_partitions() {
+            let mut partition = partition?;
+            partition.sort_unstable_by_key(|(request, _)| *request);
+            for group in partition.chunk_by(|left, right| left.0 == right.0) {
+                let request = NamedRequest(group[0].0, &names);
+                let counter = counters.get_mut(&request.0.key).expect("records name known keys");
+                check_request(request, group, &trees, counter, &mut report);
+            }
+        }
+
+        let mut skips = Vec::new();
+        for (key, counter) in &counters {
+            let (name, capacity) = (&names[*key as usize], keys[key].capacity);
+            counter.check_samples(name, capacity, options.has_all_traffic, &mut report.violations);
+            skips.extend(counter.list_skips());
+        }
+        latency.fill_report(&skips, &mut report);
+        report.coverage.trees = trees.len() as u64;
+        report.coverage.has_all_traffic = options.has_all_traffic;
+        report.faults = options.faults;
+        Ok(report)
+    }
+
+    /// Returns the request and leaf of `record`, if it binds the message of one of these runs.
+    fn match_binding(&self, record: &AuditRecord) -> Option<(RequestKey, u64)> {
+        let AuditRecord::Binding { team, key, request_id, leaf_index, digest, .. } = record else {
+            return None;
+        };
+        let find_name = |name: &str| self.names.get_index_of(name).map(|index| index as u32);
+        let (id_prefix, sequence) = request_id.rsplit_once('-')?;
+        let request = RequestKey {
+            sequence: sequence.parse().ok()?,
+            id_prefix: find_name(id_prefix)?,
+            team: find_name(team)?,
+            key: find_name(key).filter(|key| self.keys.contains_key(key))?,
+        };
+        let expected_digest = MessageDigest::from_message(&derive_message(request_id));
+        (*digest == expected_digest.0).then_some((request, *leaf_index))
+    }
+}
+
+/// Checks all calls and bindings of one request ID.
+fn check_request(
+    request: NamedRequest,
+    group: &[(RequestKey, Evidence)],
+    trees: &IndexSet<([u8; 16], u64)>,
+    counter: &mut CounterCheck,
+    report: &mut Report,
+) {
+    let mut replies = LeafChecker::default();
+    let (mut first_sent_us, mut first_signed_us) = (None::<i64>, None::<i64>);
+    let mut returned_leaf_index = None;
+    let mut bound_leaves = Vec::new();
+    for (_, evidence) in group {
+        match *evidence {
+            Evidence::Binding { leaf_index } => bound_leaves.push(leaf_index),
+            Evidence::Call { sent_us, latency_us, leaf_use } => {
+                first_sent_us = first_sent_us.into_iter().chain([sent_us]).min();
+                let Some(leaf_use) = leaf_use else { continue };
+                let signed_us = sent_us + i64::from(latency_us);
+                first_signed_us = first_signed_us.into_iter().chain([signed_us]).min();
+                let (tree_identifier, first_leaf_index) = trees[leaf_use.tree as usize];
+                let leaf = Leaf { tree_identifier, index: leaf_use.leaf };
+                let fingerprint = u64::from_be_bytes(leaf_use.fingerprint);
+                report.violations.add_result(replies.observe_reply(&request, leaf, fingerprint));
+                report.coverage.retries += u64::from(returned_leaf_index.is_some());
+                returned_leaf_index = Some(first_leaf_index + u64::from(leaf.index));
+            }
+        }
+    }
+    if let Some(sent_us) = first_sent_us {
+        counter.add_request(sent_us, first_signed_us);
+    }
+    if let (Some(lookups), Some(leaf_index)) =
+        (&mut report.coverage.ledger_lookups, returned_leaf_index)
+    {
+        *lookups += 1;
+        if !bound_leaves.contains(&leaf_index) {
+            report.violations.add(ViolationKind::MissingFromLedger.describe(format!(
+                "{request:?} got leaf {leaf_index}, but the ledger binds it to {bound_leaves:?}"
+            )));
+        }
+    }
+}
+
+impl fmt::Debug for NamedRequest<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(request, names) = self;
+        let request_id = format_request_id(&names[request.id_prefix as usize], request.sequence);
+        let (team, key) = (&names[request.team as usize], &names[request.key as usize]);
+        write!(formatter, "request {request_id} of team {team} on key {key}")
+    }
+}
+
+impl PartialEq for NamedRequest<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for NamedRequest<'_> {}
+
+impl std::hash::Hash for NamedRequest<'_> {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.0.hash(state);
+    }
+}

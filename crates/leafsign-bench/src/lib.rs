@@ -1,0 +1,11 @@
+//! The library behind `leafsign bench`: [`workload`] creates keys and teams, [`load`] signs with
+//! them and writes a [`history`], and [`check`] turns histories into a [`report`].
+
+#![forbid(unsafe_code)]
+
+pub mod check;
+pub mod history;
+pub mod load;
+pub mod report;
+pub mod signature;
+pub mod workload;
