@@ -1,1 +1,2 @@
 //! Model, simulator and fault runner for leafsign.
+pub mod model;

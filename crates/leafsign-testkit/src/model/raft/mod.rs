@@ -1,0 +1,199 @@
+//! Raft with a new ID per incarnation, joint changes, cold starts and follower commit counting.
+//!
+//! A message and its handling are one action, but acknowledgements and promises stay valid after
+//! their sender has restarted. A cold start may begin at any time, whatever the timeouts say.
+
+mod log;
+mod state;
+
+use stateright::{Model, Property};
+
+pub use self::log::Term;
+pub use self::state::State;
+use super::search::replay_actions;
+
+/// No two nodes commit different entries at one index.
+pub const AGREEMENT: &str = "committed entries agree";
+
+#[derive(Clone, Copy, Debug)]
+pub struct RaftModel {
+    /// The slot of each machine. Two machines in one slot are a replaced replica that still runs.
+    pub machine_slots: &'static [u8],
+    /// Whether a leader may replicate less than its whole log.
+    pub splits_appends: bool,
+    pub bounds: Bounds,
+    /// The search starts after these actions.
+    pub prefix: &'static [Action],
+    pub mutant: Option<Mutant>,
+}
+
+/// How often each action can occur in one trace.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Bounds {
+    pub elections: u8,
+    pub proposals: u8,
+    pub restarts: u8,
+    pub wipes: u8,
+    pub rollbacks: u8,
+    pub learners: u8,
+    pub cold_starts: u8,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Mutant {
+    ReusesRaftId,
+    AcknowledgesBeforeFsync,
+    /// A promotion replaces the voter in one entry.
+    SkipsJointMembership,
+    /// A promotion starts before the entry that adds its learner is committed.
+    PromotesUncommittedLearner,
+    /// R5: a new ID starts with term zero.
+    ForgetsTerm,
+    /// R5: a new ID starts with the first entry only.
+    TruncatesLogOnRestart,
+    /// R5: an empty disk counts toward a cold start.
+    CountsEmptyDisk,
+    /// R5: a once-empty disk counts as soon as it holds entries.
+    CountsDiskBeforePromotion,
+    /// R5: a replica that starts on an empty disk founds a cluster.
+    InitializesEmptyDisk,
+    /// Not a removed rule: the reason why a cold start needs vouchers or the operator's assertion.
+    CountsRolledBackDisk,
+    /// Redundant for [`AGREEMENT`]: the saved vote already shuts the old leader out.
+    PromiseKeepsRaftId,
+    /// A promise is also given for the epoch of the saved vote.
+    PromisesEqualEpoch,
+    FounderIgnoresHigherLog,
+    /// An epoch's first entry makes voters of promisers whose disks do not count.
+    UncountedPromiserVotes,
+    /// A follower counts acknowledgements that were given to different leaders.
+    FollowerMixesTerms,
+    /// A follower counts acknowledgements for an entry of an earlier leader.
+    FollowerCountsInheritedEntry,
+    /// A follower counts although its log holds a membership entry that it has not applied.
+    FollowerIgnoresLaterMembership,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Action {
+    /// The candidate enters `term`, and `voter` grants the first vote.
+    Campaign {
+        candidate: usize,
+        term: Term,
+        voter: usize,
+    },
+    Vote {
+        candidate: usize,
+        voter: usize,
+    },
+    Propose {
+        leader: usize,
+    },
+    Replicate {
+        leader: usize,
+        follower: usize,
+        len: usize,
+    },
+    AddLearner {
+        leader: usize,
+        learner: usize,
+    },
+    /// Enters the joint membership, or leaves it.
+    AdvanceChange {
+        leader: usize,
+    },
+    Restart {
+        machine: usize,
+    },
+    Wipe {
+        machine: usize,
+    },
+    CopyDisk {
+        machine: usize,
+    },
+    RollBack {
+        machine: usize,
+    },
+    /// The founder saves its own promise.
+    ProposeEpoch {
+        founder: usize,
+        epoch: u8,
+    },
+    Promise {
+        founder: usize,
+        promiser: usize,
+    },
+    /// The founder appends the epoch's first entry.
+    Found {
+        founder: usize,
+    },
+}
+
+impl RaftModel {
+    fn get_slot_count(&self) -> usize {
+        self.machine_slots.iter().max().map_or(0, |slot| usize::from(*slot) + 1)
+    }
+
+    fn has_mutant(&self, mutant: Mutant) -> bool {
+        self.mutant == Some(mutant)
+    }
+}
+
+impl Model for RaftModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![replay_actions(self, State::new(self), self.prefix)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        state.list_actions(self, actions);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        next.apply_action(self, action);
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(AGREEMENT, |_, state: &State| !state.has_conflict),
+            Property::sometimes("a second leader commits", |_, state: &State| {
+                state.committed.last().is_some_and(|entry| entry.term.number > 1)
+            }),
+            Property::sometimes("a joint change finishes", |_, state: &State| {
+                state
+                    .committed
+                    .windows(2)
+                    .any(|pair| pair[0].members.is_joint() && pair[1].members.change.is_none())
+            }),
+            Property::sometimes("a second leader finishes a joint change", |_, state: &State| {
+                state
+                    .committed
+                    .windows(2)
+                    .any(|pair| pair[1].members.is_joint() && pair[0].members.is_joint())
+            }),
+            Property::sometimes("a cold start commits", |_, state: &State| {
+                state.count_committed_epochs() >= 1
+            }),
+            Property::sometimes("two cold starts commit", |_, state: &State| {
+                state.count_committed_epochs() >= 2
+            }),
+            Property::sometimes(
+                "the old group continues after a minority promise",
+                |_, state: &State| {
+                    state.count_committed_epochs() == 0
+                        && state.committed.iter().any(|entry| entry.term.epoch > 0)
+                },
+            ),
+            Property::sometimes(
+                "a founding entry loses to a competing attempt",
+                |_, state: &State| {
+                    state.count_committed_epochs() >= 1 && state.has_superseded_founding_entry()
+                },
+            ),
+        ]
+    }
+}

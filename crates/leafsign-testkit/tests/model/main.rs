@@ -1,0 +1,56 @@
+//! Checks each model, and that it finds a counterexample for each mutant.
+//!
+//! `LEAFSIGN_MODEL_DEPTH=deep` selects the larger bounds; use it with `--release -- --nocapture`.
+
+mod lease_and_timeout;
+mod raft;
+mod restore;
+mod sessions;
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+
+use leafsign_testkit::model::{Report, Search};
+
+const EXHAUSTIVE: Search = Search::Exhaustive { thread_count: 4 };
+
+fn is_deep_run() -> bool {
+    std::env::var("LEAFSIGN_MODEL_DEPTH").is_ok_and(|depth| depth == "deep")
+}
+
+/// Asserts that no report has a counterexample, and that each reachability property holds in one.
+fn assert_safe_and_reachable<M: Debug>(reports: impl IntoIterator<Item = (M, Report)>) {
+    let (mut reached, mut unreached) = (BTreeSet::new(), BTreeSet::new());
+    for (model, report) in reports {
+        assert_no_counterexample(&model, &report);
+        reached.extend(report.examples.into_keys());
+        unreached.extend(report.unreached);
+    }
+    let missing: Vec<_> = unreached.difference(&reached).collect();
+    assert!(missing.is_empty(), "no search reached {missing:?}");
+}
+
+fn assert_no_counterexample(model: &impl Debug, report: &Report) {
+    println!("{} states: {model:?}", report.state_count);
+    assert!(report.counterexamples.is_empty(), "{model:?} violates {:#?}", report.counterexamples);
+}
+
+fn assert_counterexample(report: &Report, invariant: &str) {
+    let trace = report.counterexamples.get(invariant);
+    let trace = trace.unwrap_or_else(|| {
+        panic!("expected a counterexample to {invariant:?} in {} states", report.state_count)
+    });
+    println!("{invariant:?} fails after {} states: {}", report.state_count, trace.join("; "));
+}
+
+/// Defines one test per `name: model => invariant`, which expects a counterexample to `invariant`.
+macro_rules! define_counterexample_tests {
+    ($($name:ident: $model:expr => $invariant:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            let report = check_model($model, Search::Counterexample { invariant: $invariant });
+            crate::assert_counterexample(&report, $invariant);
+        }
+    )*};
+}
+use define_counterexample_tests;
