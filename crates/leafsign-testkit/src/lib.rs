@@ -1,2 +1,4 @@
 //! Model, simulator and fault runner for leafsign.
+
+pub mod cluster;
 pub mod model;

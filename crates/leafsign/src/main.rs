@@ -3,6 +3,11 @@
 #![forbid(unsafe_code)]
 
 mod commands;
+mod deployment;
+mod files;
+mod node;
+mod operator;
+mod secrets;
 mod user;
 
 use std::path::PathBuf;

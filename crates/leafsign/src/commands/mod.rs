@@ -2,8 +2,12 @@
 
 mod audit;
 mod bench;
+mod cluster;
 mod completions;
+mod dev;
 mod key;
+mod ledger;
+mod recover;
 mod sign;
 mod team;
 mod token;
@@ -29,6 +33,14 @@ pub enum Command {
     Audit(audit::Args),
     /// Offer a load, measure it, and check the promises from what the clients saw
     Bench(Box<bench::Args>),
+    /// Run a whole cluster on this machine
+    Dev(dev::Args),
+    /// Set up, inspect, back up and repair a cluster
+    Cluster(cluster::Args),
+    /// Unseal the ledger after most replicas stopped together, or were restored
+    Recover(recover::Args),
+    /// Run a ledger replica
+    Ledger(ledger::Args),
     /// Print a shell completion script
     Completions(completions::Args),
 }
@@ -45,6 +57,10 @@ impl Command {
             Self::Token(args) => token::run(args, options),
             Self::Audit(args) => audit::run(args, options),
             Self::Bench(args) => bench::run(*args, options),
+            Self::Dev(args) => dev::run(args, options),
+            Self::Cluster(args) => cluster::run(args, options),
+            Self::Recover(args) => recover::run(args, options),
+            Self::Ledger(args) => ledger::run(args, options),
             Self::Completions(args) => completions::run(args, options),
         }
     }

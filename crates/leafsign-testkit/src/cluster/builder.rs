@@ -1,0 +1,117 @@
+//! Sets a cluster up with `cluster init` and `cluster bootstrap`, as a user would.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use leafsign_client::ClientConfig;
+use leafsign_transport::config::load_toml;
+
+use super::{Cluster, Node, PortBlock};
+
+/// Ports that a test can give to nodes that it adds.
+const SPARE_PORT_COUNT: u16 = 8;
+
+type AddressMap<'a> = Box<dyn FnMut(&str, usize, SocketAddr) -> SocketAddr + 'a>;
+
+/// Describes a [`Cluster`]: by default 3 replicas and 2 signers.
+pub struct ClusterBuilder<'a> {
+    binary: PathBuf,
+    ledger_count: usize,
+    signer_count: usize,
+    ledger_toml: String,
+    signer_toml: String,
+    address_map: Option<AddressMap<'a>>,
+}
+
+impl<'a> ClusterBuilder<'a> {
+    /// `binary` is the path of `leafsign`.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: std::path::absolute(binary.into()).unwrap(),
+            ledger_count: 3,
+            signer_count: 2,
+            ledger_toml: String::new(),
+            signer_toml: String::new(),
+            address_map: None,
+        }
+    }
+
+    pub fn ledger_count(self, ledger_count: usize) -> Self {
+        Self { ledger_count, ..self }
+    }
+
+    pub fn signer_count(self, signer_count: usize) -> Self {
+        Self { signer_count, ..self }
+    }
+
+    /// Adds lines such as `timing.max_pause_ms = 2000` to every replica's configuration.
+    pub fn ledger_toml(self, lines: &str) -> Self {
+        Self { ledger_toml: format!("{}{lines}\n", self.ledger_toml), ..self }
+    }
+
+    /// Adds lines such as `threads = 2` to every signer's configuration.
+    pub fn signer_toml(self, lines: &str) -> Self {
+        Self { signer_toml: format!("{}{lines}\n", self.signer_toml), ..self }
+    }
+
+    /// Makes each node dial each other replica at `map(node_name, slot, real_address)`.
+    pub fn map_address(self, map: impl FnMut(&str, usize, SocketAddr) -> SocketAddr + 'a) -> Self {
+        Self { address_map: Some(Box::new(map)), ..self }
+    }
+
+    /// Returns a bootstrapped cluster whose nodes are all ready.
+    pub fn start(self) -> Cluster {
+        let mut cluster = self.create_files();
+        cluster.list_nodes().for_each(Node::start);
+        cluster.admin_token = cluster.run_operator_command(["cluster", "bootstrap"]).trim().into();
+        let mut config: ClientConfig = load_toml(&cluster.client_config_path()).unwrap();
+        config.token = cluster.admin_token.clone();
+        std::fs::write(cluster.client_config_path(), toml::to_string(&config).unwrap()).unwrap();
+        cluster.wait_until_ready();
+        cluster
+    }
+
+    /// Returns a cluster that has its files, but no process and no history.
+    pub fn create_files(self) -> Cluster {
+        let directory = tempfile::Builder::new().prefix("leafsign-test-").tempdir().unwrap();
+        let node_count = (self.ledger_count + self.signer_count) as u16;
+        let port_block = PortBlock::reserve(2 * node_count + SPARE_PORT_COUNT);
+        let mut ports = port_block.ports.clone();
+        let mut create_nodes = |role: &str, count: usize| -> Vec<Node> {
+            let create_node = |index| {
+                let ports = [ports.next().unwrap(), ports.next().unwrap()];
+                Node::new(&self.binary, directory.path(), &format!("{role}-{index}"), ports)
+            };
+            (0..count).map(create_node).collect()
+        };
+        let cluster = Cluster {
+            signers: create_nodes("signer", self.signer_count),
+            ledgers: create_nodes("ledger", self.ledger_count),
+            spare_ports: ports,
+            settings: format!("[ledger]\n{}[signer]\n{}", self.ledger_toml, self.signer_toml),
+            admin_token: String::new(),
+            binary: self.binary,
+            directory,
+            _port_block: port_block,
+        };
+        cluster.write_spec();
+        cluster.run_command(["cluster", "init", "spec.toml", "--output-directory", "."]);
+        if let Some(map) = self.address_map {
+            redirect_links(&cluster, map);
+        }
+        cluster
+    }
+}
+
+fn redirect_links(cluster: &Cluster, mut map: AddressMap<'_>) {
+    for node in cluster.list_nodes() {
+        let get_address = |(slot, ledger): (usize, &Node)| match ledger.name == node.name {
+            true => ledger.address.to_string(),
+            false => map(&node.name, slot, ledger.address).to_string(),
+        };
+        let addresses: Vec<_> = cluster.ledgers.iter().enumerate().map(get_address).collect();
+        let mut config: toml::Table = load_toml(&node.config_path).unwrap();
+        config.insert("ledgers".into(), addresses.into());
+        std::fs::write(&node.config_path, config.to_string()).unwrap();
+    }
+}

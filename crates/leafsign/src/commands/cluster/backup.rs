@@ -1,0 +1,181 @@
+//! `leafsign cluster backup`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use leafsign_ledger::backup::Backup;
+use leafsign_ledger::storage::OsFileSystem;
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::{Checkpoint, OperatorRequest};
+use leafsign_transport::wait_for_termination;
+use tokio::sync::mpsc;
+use tokio::task::block_in_place;
+
+use crate::GlobalOptions;
+use crate::operator::{Operator, OperatorOptions, expect_reply};
+use crate::user::output::print_result;
+use crate::user::time::format_time;
+
+/// Chunks that may wait for the disk while the next is fetched.
+const PIPELINE_DEPTH: usize = 4;
+/// Attempts of a single backup, each of which may fail because its replica stops.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup; it is created, or extended with the records that it lacks
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Repeat until interrupted, and wait through outages
+    #[arg(long, conflicts_with = "json")]
+    continuous: bool,
+    /// Time between two continuous backups
+    #[arg(long, default_value_t = 10, value_name = "SECONDS", requires = "continuous")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    interval: u32,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+enum BackupError {
+    /// The ledger could not be read; a later attempt can succeed.
+    Transient(anyhow::Error),
+    /// The backup cannot be written, or belongs to another history.
+    Fatal(anyhow::Error),
+}
+
+pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
+    let termination = wait_for_termination();
+    let operator = args.operator.connect().await?;
+    tokio::select! {
+        result = repeat_backup(&args, &operator, options) => result,
+        // The previous checkpoint stays valid until the next is committed.
+        () = termination => {
+            ensure!(args.continuous, "interrupted; the backup is as it was before");
+            Ok(())
+        }
+    }
+}
+
+pub fn open_backup(directory: &Path) -> anyhow::Result<Backup> {
+    let open = || anyhow::Ok(Backup::open(Arc::new(OsFileSystem::open(directory)?))?);
+    open().with_context(|| format!("cannot open the backup {}", directory.display()))
+}
+
+async fn repeat_backup(
+    args: &Args,
+    operator: &Operator,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    let mut attempt_count = 0;
+    loop {
+        let source = operator.wait_for_ready_replica().await;
+        let result = match source {
+            Ok(slot) => update_backup(operator, slot, &args.output_directory, options).await,
+            Err(error) if args.continuous => Err(BackupError::Transient(error)),
+            Err(error) => return Err(error),
+        };
+        attempt_count += u32::from(!args.continuous);
+        match result {
+            Ok(()) if !args.continuous => return Ok(()),
+            Ok(()) => tokio::time::sleep(Duration::from_secs(args.interval.into())).await,
+            Err(BackupError::Transient(error)) if attempt_count < MAX_ATTEMPT_COUNT => {
+                eprintln!("retrying: {error:#}");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            Err(BackupError::Transient(error) | BackupError::Fatal(error)) => return Err(error),
+        }
+    }
+}
+
+async fn update_backup(
+    operator: &Operator,
+    slot: Slot,
+    directory: &Path,
+    options: &GlobalOptions,
+) -> Result<(), BackupError> {
+    use BackupError::{Fatal, Transient};
+
+    // Opening discards whatever a failed attempt appended after the last checkpoint.
+    let mut backup = block_in_place(|| open_backup(directory)).map_err(Fatal)?;
+    let checkpoint = fetch_checkpoint(operator, slot, &backup).await.map_err(Transient)?;
+    if let Some(base) = backup.get_base().filter(|_| !checkpoint.contains_base) {
+        return Err(Fatal(anyhow::anyhow!(
+            "the backup {} ends at {}, which this ledger's history lacks: it is from another \
+             cluster, or from before a restore. It is unchanged; use a new --output-directory",
+            directory.display(),
+            base.position
+        )));
+    }
+
+    let start_offset = backup.archive_len();
+    let (sender, mut receiver) = mpsc::channel::<bytes::Bytes>(PIPELINE_DEPTH);
+    let writer = tokio::task::spawn_blocking(move || {
+        while let Some(chunk) = receiver.blocking_recv() {
+            backup.append_archive(&chunk)?;
+        }
+        anyhow::Ok(backup)
+    });
+    let fetch_result = fetch_archive(operator, slot, &checkpoint, start_offset, sender).await;
+    let name_backup = |error: anyhow::Error| Fatal(error.context(directory.display().to_string()));
+    let mut backup = writer.await.expect("the writer does not panic").map_err(name_backup)?;
+    fetch_result.map_err(Transient)?;
+    block_in_place(|| backup.commit_checkpoint(&checkpoint)).map_err(|e| name_backup(e.into()))?;
+
+    let record = OperatorRequest::RecordBackup {
+        checkpoint: checkpoint.mark,
+        wall_time_ms: checkpoint.wall_time_ms,
+    };
+    if let Err(error) = operator.call_replica(slot, record).await {
+        eprintln!("warning: the backup is complete, but the ledger did not record it: {error}");
+    }
+    let copied_len = checkpoint.archive_len - start_offset;
+    let document = serde_json::json!({
+        "wall_time_ms": checkpoint.wall_time_ms,
+        "log_index": checkpoint.mark.position.index,
+        "archive_len": checkpoint.archive_len,
+        "copied_len": copied_len,
+    });
+    let time = format_time(checkpoint.wall_time_ms);
+    print_result(options, &document, |_| {
+        format!("backed up to {time}: {copied_len} new bytes from {slot}")
+    })
+    .map_err(Fatal)?;
+    Ok(())
+}
+
+async fn fetch_checkpoint(
+    operator: &Operator,
+    slot: Slot,
+    backup: &Backup,
+) -> anyhow::Result<Checkpoint> {
+    let base = backup.get_base();
+    let reply = operator.call_replica(slot, OperatorRequest::GetCheckpoint { base }).await?;
+    let checkpoint = expect_reply!(reply, Checkpoint)?;
+    let is_behind = |base: leafsign_protocol::Mark| {
+        base.epoch() == checkpoint.mark.epoch() && base.position > checkpoint.mark.position
+    };
+    ensure!(!base.is_some_and(is_behind), "{slot} is behind the backup");
+    Ok(checkpoint)
+}
+
+async fn fetch_archive(
+    operator: &Operator,
+    slot: Slot,
+    checkpoint: &Checkpoint,
+    mut offset: u64,
+    chunks: mpsc::Sender<bytes::Bytes>,
+) -> anyhow::Result<()> {
+    let end = checkpoint.archive_len;
+    while offset < end {
+        let request = OperatorRequest::ReadArchive { checkpoint: checkpoint.mark, offset, end };
+        let chunk = expect_reply!(operator.call_replica(slot, request).await?, Archive)?;
+        ensure!(!chunk.is_empty(), "{slot} returned no record at offset {offset} of {end}");
+        offset += chunk.len() as u64;
+        chunks.send(chunk).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! `leafsign cluster init` and `leafsign cluster replace`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use leafsign_transport::Role;
+
+use crate::deployment::{
+    Changes, OPERATOR_FILE, OPERATOR_NAME, Report, Spec, has_authority, write_deployment,
+};
+use crate::files::get_parent_directory;
+use crate::operator::{OperatorOptions, quote_path};
+use crate::user::output::print_result;
+use crate::{GlobalOptions, UsageError};
+
+#[derive(clap::Args)]
+pub struct InitArgs {
+    /// The hosts of each region; see docs/deployment.md
+    #[arg(value_name = "SPEC.toml")]
+    spec: PathBuf,
+    /// Gets one directory per node, and the cluster's secrets
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Give every node a new certificate; the old ones stay valid until they expire
+    #[arg(long)]
+    renew: bool,
+    /// Accept new addresses for several ledgers at once, as for a restore onto new machines
+    #[arg(long)]
+    move_ledgers: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceArgs {
+    /// The spec, with the new machine in the position of the lost one
+    #[arg(value_name = "SPEC.toml")]
+    spec: PathBuf,
+    /// The node to replace, such as ledger-1; also a signer's name, or "operator"
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+    let spec = Spec::load(&args.spec)?;
+    let is_new = !has_authority(&args.output_directory);
+    let changes = Changes {
+        renews_certificates: args.renew,
+        replaced_node: None,
+        may_move_ledgers: args.move_ledgers,
+    };
+    let report = write_deployment(&spec, &args.output_directory, &changes)?;
+    let next_steps = if is_new {
+        format!(
+            "Copy each node's directory to its machine and start the node. Then run:\n  \
+             leafsign cluster bootstrap --operator-config {}\n\
+             Keep a copy of {} offline: no backup can be restored without it.",
+            quote_path(&args.output_directory.join(OPERATOR_FILE)),
+            args.output_directory.join("authority").display()
+        )
+    } else {
+        "Copy each node's directory to its machine. Running nodes reload certificates, \
+         revocations and ledger addresses; other settings need a restart."
+            .to_owned()
+    };
+    print_report(&spec, &args.output_directory, &report, &next_steps, options)
+}
+
+pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+    let spec = Spec::load(&args.spec)?;
+    let node = spec.list_nodes().find(|node| node.name == args.node);
+    if node.is_none() && args.node != OPERATOR_NAME {
+        let names: Vec<_> = spec.list_nodes().map(|node| node.name.as_str()).collect();
+        let message = format!("--node {:?} is not one of {}", args.node, names.join(", "));
+        return Err(UsageError(message).into());
+    }
+    let directory = get_parent_directory(&args.operator.operator_config);
+    ensure!(
+        has_authority(directory),
+        "{} has no authority directory; use the {OPERATOR_FILE} in the output of `cluster init`",
+        directory.display()
+    );
+    if let Some(Role::Replica(slot)) = node.map(|node| node.role) {
+        let statuses = args.operator.connect().await?.get_statuses().await;
+        ensure!(
+            statuses.get(usize::from(slot.0)).is_none_or(Result::is_err),
+            "{slot} still answers; stop it first, so that its slot never runs on two machines"
+        );
+    }
+    let changes = Changes { replaced_node: Some(&args.node), ..Changes::default() };
+    let report = write_deployment(&spec, directory, &changes)?;
+    let next_steps = format!(
+        "Copy each node's directory to its machine; running nodes need no restart. Start {} with \
+         an empty data directory, then run:\n  leafsign cluster status --operator-config {} --wait",
+        args.node,
+        quote_path(&args.operator.operator_config)
+    );
+    print_report(&spec, directory, &report, &next_steps, options)
+}
+
+fn print_report(
+    spec: &Spec,
+    directory: &Path,
+    report: &Report,
+    next_steps: &str,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    let mut text = String::new();
+    let mut nodes = Vec::new();
+    for node in spec.list_nodes() {
+        let path = directory.join(&node.name);
+        let note = if report.issued.contains(&node.name) { "  (new certificate)" } else { "" };
+        text += &format!("{} -> {} in {}{note}\n", path.display(), node.address, node.region);
+        nodes.push(serde_json::json!({
+            "name": node.name,
+            "region": node.region,
+            "address": node.address,
+            "directory": path.to_string_lossy(),
+        }));
+    }
+    for name in &report.revoked {
+        text += &format!("revoked the earlier certificates of {name}\n");
+    }
+    let document =
+        serde_json::json!({ "nodes": nodes, "issued": report.issued, "revoked": report.revoked });
+    print_result(options, &document, |_| format!("{text}\n{next_steps}"))?;
+    Ok(())
+}

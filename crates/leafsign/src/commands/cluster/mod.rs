@@ -1,0 +1,51 @@
+//! `leafsign cluster`: set up, inspect, back up and repair a cluster.
+
+mod backup;
+mod bootstrap;
+mod init;
+mod receipt;
+mod restore;
+pub mod status;
+
+use std::process::ExitCode;
+
+use crate::GlobalOptions;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write every node's configuration and certificates; rerun it to add or remove signers
+    Init(init::InitArgs),
+    /// Start the ledger on empty replicas, once, and print the first admin token
+    Bootstrap(bootstrap::Args),
+    /// Show the nodes and, if the ledger is sealed, the cause and the next command
+    Status(status::Args),
+    /// Copy the ledger's new records into a backup directory, while it serves
+    Backup(backup::Args),
+    /// Fill a stopped replica's empty data directory from a backup
+    Restore(restore::Args),
+    /// Revoke a lost machine's certificates, and write the files for its successor
+    Replace(init::ReplaceArgs),
+    /// Save the receipt of the latest restore from the ledger's own copy
+    Receipt(receipt::Args),
+}
+
+pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        match args.command {
+            Command::Init(args) => init::run_init(args, options),
+            Command::Bootstrap(args) => bootstrap::run(args, options).await,
+            Command::Status(args) => status::run(args, options).await,
+            Command::Backup(args) => backup::run(args, options).await,
+            Command::Restore(args) => restore::run(args, options).await,
+            Command::Replace(args) => init::run_replace(args, options).await,
+            Command::Receipt(args) => receipt::run(args, options).await,
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,160 @@
+//! The directory of a local cluster: its size, ports and files.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use leafsign_client::ClientConfig;
+use leafsign_transport::config::load_toml;
+use serde::{Deserialize, Serialize};
+
+use super::Args;
+use crate::UsageError;
+use crate::deployment::{CLIENT_FILE, Changes, OPERATOR_FILE, Spec, write_deployment};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, replace_file};
+use crate::secrets::generate_token;
+
+const SETTINGS_FILE: &str = "dev.toml";
+const SPEC_FILE: &str = "spec.toml";
+const DATA_DIRECTORY: &str = "data";
+const SETTINGS_VERSION: u32 = 1;
+
+/// A prepared directory, locked against a second `dev`. Paths in its files are relative, so it can
+/// be copied or moved.
+pub struct Layout {
+    pub directory: PathBuf,
+    pub spec: Spec,
+    pub client_config: ClientConfig,
+    settings: Settings,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    version: u32,
+    ledgers: u16,
+    signers: u16,
+    base_port: u16,
+    /// Once set, missing data never leads to a new bootstrap.
+    is_bootstrapped: bool,
+}
+
+impl Layout {
+    pub fn prepare(directory: &Path, args: &Args) -> anyhow::Result<Self> {
+        let describe = || format!("cannot use --data-dir {}", directory.display());
+        std::fs::create_dir_all(directory).with_context(describe)?;
+        let directory = directory.canonicalize().with_context(describe)?;
+        let lock = File::create(directory.join("dev.lock")).with_context(describe)?;
+        lock.try_lock().context("another `leafsign dev` runs there").with_context(describe)?;
+        let settings = Settings::load(&directory, args)?;
+        settings.check_ports()?;
+        settings.save(&directory)?;
+        replace_file(&directory.join(SPEC_FILE), &settings.format_spec(), PUBLIC_MODE)?;
+        let spec = Spec::load(&directory.join(SPEC_FILE))?;
+        write_deployment(
+            &spec,
+            &directory,
+            &Changes { may_move_ledgers: true, ..Changes::default() },
+        )?;
+
+        let client_path = directory.join(CLIENT_FILE);
+        let mut client_config: ClientConfig = load_toml(&client_path)?;
+        if client_config.token.is_empty() && !settings.is_bootstrapped {
+            client_config.token = generate_token();
+            replace_file(&client_path, &toml::to_string(&client_config)?, SECRET_MODE)?;
+        }
+        client_config.ca_file = directory.join(&client_config.ca_file);
+        Ok(Self { directory, spec, client_config, settings, _lock: lock })
+    }
+
+    pub fn is_bootstrapped(&self) -> bool {
+        self.settings.is_bootstrapped
+    }
+
+    pub fn record_bootstrap(&mut self) -> anyhow::Result<()> {
+        self.settings.is_bootstrapped = true;
+        self.settings.save(&self.directory)
+    }
+
+    pub fn get_data_dir(&self, node_name: &str) -> PathBuf {
+        self.directory.join(DATA_DIRECTORY).join(node_name)
+    }
+}
+
+impl Settings {
+    /// Options that are absent keep the values of the directory's previous run.
+    fn load(directory: &Path, args: &Args) -> anyhow::Result<Self> {
+        let path = directory.join(SETTINGS_FILE);
+        let previous = if path.exists() {
+            load_toml(&path)?
+        } else {
+            let names = [SPEC_FILE, OPERATOR_FILE, CLIENT_FILE, DATA_DIRECTORY];
+            if let Some(name) = names.iter().find(|name| directory.join(name).exists()) {
+                anyhow::bail!(
+                    "{} has {name} but no {SETTINGS_FILE}, so `dev` did not create it; use an empty --data-dir",
+                    directory.display()
+                );
+            }
+            let (version, ledgers) = (SETTINGS_VERSION, args.ledgers.unwrap_or(3));
+            Self { version, ledgers, signers: 3, base_port: 7100, is_bootstrapped: false }
+        };
+        ensure!(
+            previous.version == SETTINGS_VERSION,
+            "{} has version {}; expected {SETTINGS_VERSION}",
+            path.display(),
+            previous.version
+        );
+        ensure!(
+            args.ledgers.is_none_or(|count| count == previous.ledgers),
+            "this directory has {} ledgers; leave --ledgers out, or use a new --data-dir",
+            previous.ledgers
+        );
+        Ok(Self {
+            signers: args.signers.unwrap_or(previous.signers),
+            base_port: args.base_port.unwrap_or(previous.base_port),
+            ..previous
+        })
+    }
+
+    fn save(&self, directory: &Path) -> anyhow::Result<()> {
+        replace_file(&directory.join(SETTINGS_FILE), &toml::to_string(self)?, PUBLIC_MODE)
+    }
+
+    fn check_ports(&self) -> anyhow::Result<()> {
+        let port_count = 2 * (self.signers + self.ledgers);
+        let last_port = self.base_port.checked_add(port_count).ok_or_else(|| {
+            UsageError(format!(
+                "--base-port {} leaves no room for {port_count} ports",
+                self.base_port
+            ))
+        })?;
+        for port in self.base_port + 1..=last_port {
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| {
+                format!(
+                    "cannot listen on port {port}; stop what uses it, or choose another --base-port"
+                )
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The ports after `base_port` go to the signers, the ledgers, and their metrics, in that order.
+    fn format_spec(&self) -> String {
+        let format_node = |offset: u16, fields: &str| {
+            let port = self.base_port + 1 + offset;
+            let metrics_port = port + self.signers + self.ledgers;
+            format!("  {{ host = \"127.0.0.1:{port}\", metrics_port = {metrics_port}{fields} }},\n")
+        };
+        let ledgers: String =
+            (0..self.ledgers).map(|slot| format_node(self.signers + slot, "")).collect();
+        let signers: String = (0..self.signers)
+            .map(|index| format_node(index, &format!(", name = \"signer-{index}\"")))
+            .collect();
+        format!(
+            "data_root = \"../{DATA_DIRECTORY}\"\ncertificate_days = 3650\n\n[signer]\nextra_hosts = [\"localhost\"]\n\n\
+             [[regions]]\nname = \"local\"\nledgers = [\n{ledgers}]\nsigners = [\n{signers}]\n"
+        )
+    }
+}

@@ -1,0 +1,79 @@
+//! `leafsign ledger`.
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use leafsign_ledger::storage::OsFileSystem;
+use leafsign_ledger::{Replica, ReplicaError};
+use leafsign_transport::config::follow_ledger_addresses;
+use leafsign_transport::{Credentials, Role, serve_metrics, wait_for_termination};
+
+use crate::GlobalOptions;
+use crate::node::{LedgerConfig, SystemHost, check_role, prepare_node, render_metrics};
+
+/// A replica that cannot hand over and stop within this time exits anyway, which is as safe as a crash.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+const LOWEST_PRIORITY: i32 = 19;
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    let config_path = prepare_node(options)?;
+    let config = LedgerConfig::load(config_path)?;
+    // The pool builds top trees, which must not delay consensus. Linux keeps a priority per thread.
+    rayon::ThreadPoolBuilder::new()
+        .thread_name(|index| format!("tree-{index}"))
+        .start_handler(|_| {
+            if cfg!(target_os = "linux") {
+                rustix::process::setpriority_process(None, LOWEST_PRIORITY)
+                    .expect("a thread can lower its own priority");
+            }
+        })
+        .build_global()?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(run_replica(&config, config_path));
+    // A blocking job, such as a top tree, can take minutes.
+    runtime.shutdown_background();
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Result<()> {
+    let termination = wait_for_termination();
+    let name_file = || config_path.display().to_string();
+    let credentials = Credentials::load(&config.tls).with_context(name_file)?;
+    check_role(&credentials, Role::Replica(config.slot)).with_context(name_file)?;
+    let replica_config = config.create_replica_config().with_context(name_file)?;
+    let name_data_dir = || format!("data_dir {}", config.data_dir.display());
+    let file_system = OsFileSystem::open(&config.data_dir).with_context(name_data_dir)?;
+    let host = SystemHost::start(config, &credentials).context("field `listen`");
+    let host = Arc::new(host.with_context(name_file)?);
+    let replica = match Replica::start(replica_config, host.clone(), Arc::new(file_system)).await {
+        Err(error @ ReplicaError::InvalidConfig(_)) => Err(error).with_context(name_file),
+        result => result.with_context(name_data_dir),
+    }?;
+    host.attach_replica(replica.clone());
+    if let Some(metrics_listen) = config.metrics_listen {
+        let (replica, host) = (replica.clone(), host.clone());
+        let render = move || render_metrics(&replica.get_metrics(), &host, &credentials);
+        let result = serve_metrics(metrics_listen, render);
+        result.context("field `metrics_listen`").with_context(name_file)?;
+    }
+    tracing::info!(slot = %config.slot, listen = %host.get_local_address(), "replica started");
+
+    tokio::select! {
+        error = replica.wait_for_failure() => {
+            tracing::error!(%error, "replica failed");
+            return Err(error).with_context(name_data_dir);
+        }
+        never = follow_ledger_addresses(config_path, &host.links) => match never {},
+        () = termination => {}
+    }
+    tracing::info!("shutting down");
+    tokio::time::timeout(SHUTDOWN_TIMEOUT, replica.shut_down())
+        .await
+        .with_context(|| format!("the replica did not stop within {SHUTDOWN_TIMEOUT:?}"))
+}

@@ -1,0 +1,210 @@
+//! Turns a [`Spec`] into the files of every node, the operator and the clients.
+//!
+//! ```text
+//! authority/            the CA's key, the key-encryption key, the record of certificates
+//! ledger-0/, signer-*/  all that one machine needs
+//! operator.toml, operator/, client.toml, client-REGION.toml, ca.pem
+//! ```
+
+mod registry;
+mod spec;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use leafsign_client::ClientConfig;
+use leafsign_transport::config::{load_toml, read_text};
+use leafsign_transport::{Role, TlsFiles};
+use serde::Serialize;
+use toml::{Table, Value};
+
+use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
+pub use self::spec::{Node, Spec};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
+use crate::node::LedgerConfig;
+use crate::operator::OperatorConfig;
+
+pub const OPERATOR_FILE: &str = "operator.toml";
+pub const CLIENT_FILE: &str = "client.toml";
+pub const CA_FILE: &str = "ca.pem";
+pub const OPERATOR_NAME: &str = "operator";
+const CONFIG_FILE: &str = "config.toml";
+const HEADER: &str =
+    "# Written by `leafsign cluster init`; a rerun overwrites changes to this file.\n";
+
+/// What a rerun may change beyond adding and removing signers.
+#[derive(Default)]
+pub struct Changes<'a> {
+    /// Gives every node a new certificate; the old ones stay valid until they expire.
+    pub renews_certificates: bool,
+    /// Revokes this node's certificates, gives it a new one, and lets its address change.
+    pub replaced_node: Option<&'a str>,
+    pub may_move_ledgers: bool,
+}
+
+/// The names whose certificates a run changed.
+#[derive(Default, Serialize)]
+pub struct Report {
+    pub issued: Vec<String>,
+    pub revoked: Vec<String>,
+}
+
+/// Writes or updates `output_directory`. The authority's secrets are created once, and never replaced.
+pub fn write_deployment(
+    spec: &Spec,
+    output_directory: &Path,
+    changes: &Changes,
+) -> anyhow::Result<Report> {
+    let configs: Vec<_> =
+        spec.list_nodes().map(|node| format_node_config(spec, node)).collect::<Result<_, _>>()?;
+    let mut registry = open_registry(output_directory)?;
+    check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
+    registry.set_ledger_addresses(spec.list_ledger_addresses())?;
+    let revoked = registry.revoke_certificates(|name| {
+        let is_known = name == OPERATOR_NAME || spec.list_nodes().any(|node| node.name == name);
+        !is_known || changes.replaced_node == Some(name)
+    })?;
+    let trust_file = registry.format_trust_file()?;
+    let mut report = Report { issued: Vec::new(), revoked };
+
+    let identities =
+        spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
+    for (role, name, hosts) in identities.chain([(Role::Operator, OPERATOR_NAME, &[][..])]) {
+        let files = list_tls_files(&output_directory.join(name));
+        replace_file(&files.ca_file, &trust_file, PUBLIC_MODE)?;
+        let certificate = read_text(&files.certificate_file).unwrap_or_default();
+        let is_current = files.key_file.exists() && registry.is_current(&certificate, name, hosts);
+        if changes.renews_certificates || !is_current {
+            let pem = registry.issue_certificate(role, name, hosts, spec.certificate_validity)?;
+            replace_file(&files.key_file, &pem.key, SECRET_MODE)?;
+            replace_file(&files.certificate_file, &pem.certificate, PUBLIC_MODE)?;
+            report.issued.push(name.to_owned());
+        }
+    }
+    for (node, config) in spec.list_nodes().zip(configs) {
+        replace_file(&get_config_path(output_directory, node), &config, PUBLIC_MODE)?;
+    }
+    for node in &spec.ledgers {
+        let path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
+        if !path.exists() {
+            create_file(&path, &registry.key_encryption_key, SECRET_MODE)?;
+        }
+    }
+    let tls = list_tls_files(Path::new(OPERATOR_NAME));
+    let operator = toml::to_string(&OperatorConfig { ledgers: spec.list_ledger_addresses(), tls })?;
+    replace_file(
+        &output_directory.join(OPERATOR_FILE),
+        &format!("{HEADER}{operator}"),
+        PUBLIC_MODE,
+    )?;
+    replace_file(&output_directory.join(CA_FILE), &registry.ca_certificate, PUBLIC_MODE)?;
+    write_client_files(spec, output_directory)?;
+    Ok(report)
+}
+
+/// Returns the path of `node`'s configuration file.
+pub fn get_config_path(output_directory: &Path, node: &Node) -> PathBuf {
+    output_directory.join(&node.name).join(CONFIG_FILE)
+}
+
+/// Returns whether `directory` is the output of `cluster init`, with its secrets.
+pub fn has_authority(directory: &Path) -> bool {
+    directory.join(AUTHORITY_DIRECTORY).exists()
+}
+
+fn open_registry(output_directory: &Path) -> anyhow::Result<Registry> {
+    if !has_authority(output_directory) {
+        ensure!(
+            [OPERATOR_FILE, "ledger-0"].iter().all(|name| !output_directory.join(name).exists()),
+            "{} holds a cluster's files but no {AUTHORITY_DIRECTORY} directory; put it back, or \
+             use an empty --output-directory for a new cluster",
+            output_directory.display()
+        );
+        Registry::create(output_directory)
+            .with_context(|| format!("cannot write to {}", output_directory.display()))?;
+    }
+    Registry::open(output_directory)
+}
+
+fn check_ledger_moves(spec: &Spec, previous: &[String], changes: &Changes) -> anyhow::Result<()> {
+    ensure!(
+        previous.is_empty() || previous.len() == spec.ledgers.len(),
+        "this cluster has {} ledgers, not {}; their number cannot change",
+        previous.len(),
+        spec.ledgers.len()
+    );
+    for (Node { name, address, .. }, previous) in spec.ledgers.iter().zip(previous) {
+        if address != previous && !changes.may_move_ledgers && changes.replaced_node != Some(name) {
+            bail!(
+                "the spec moves {name} from {previous} to {address}; keep the ledgers in their \
+                 order, or run `leafsign cluster replace --node {name}` for a new machine"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
+    let mut table = Table::new();
+    if let Role::Replica(slot) = node.role {
+        table.insert("slot".into(), slot.0.into());
+        table.insert("key_encryption_key_file".into(), KEY_ENCRYPTION_KEY_FILE.into());
+    } else {
+        table.insert("name".into(), node.name.as_str().into());
+    }
+    table.insert("ledgers".into(), spec.list_ledger_addresses().into());
+    table.insert("tls".into(), Value::try_from(list_tls_files(Path::new("")))?);
+    table.extend(node.settings.clone());
+    let contents = format!("{HEADER}{}", toml::to_string(&table)?);
+    match node.role {
+        Role::Signer => Ok(()),
+        _ => table.try_into::<LedgerConfig>().map(drop),
+    }
+    .map_err(flatten_error)
+    .with_context(|| format!("the spec's settings for {}", node.name))?;
+    Ok(contents)
+}
+
+fn write_client_files(spec: &Spec, output_directory: &Path) -> anyhow::Result<()> {
+    let all_regions = || spec.regions.iter().map(|region| &region.name);
+    write_client_file(spec, &output_directory.join(CLIENT_FILE), all_regions())?;
+    for region in spec.regions.iter().filter(|_| spec.regions.len() > 1) {
+        let path = output_directory.join(format!("client-{}.toml", region.name));
+        let preferred = [&region.name].into_iter().chain(&region.near);
+        write_client_file(spec, &path, preferred.chain(all_regions()))?;
+    }
+    Ok(())
+}
+
+/// Lists the signers in the order of `regions`, and keeps a token that the file already has.
+fn write_client_file<'a>(
+    spec: &Spec,
+    path: &Path,
+    regions: impl Iterator<Item = &'a String>,
+) -> anyhow::Result<()> {
+    let previous = path.exists().then(|| load_toml::<ClientConfig>(path)).transpose()?;
+    let token = previous.map(|config| config.token).unwrap_or_default();
+    let mut config = ClientConfig::new(Vec::new(), CA_FILE, token);
+    for region in regions {
+        let signers = spec.signers.iter().filter(|node| node.region == *region);
+        let endpoints: Vec<_> = signers.map(Node::get_endpoint).collect();
+        if !endpoints.is_empty() && !config.regions.contains_key(region) {
+            config.endpoints.extend(endpoints.clone());
+            config.regions.insert(region.clone(), endpoints);
+        }
+    }
+    replace_file(path, &toml::to_string(&config)?, SECRET_MODE)
+}
+
+fn list_tls_files(directory: &Path) -> TlsFiles {
+    TlsFiles {
+        ca_file: directory.join(CA_FILE),
+        certificate_file: directory.join("certificate.pem"),
+        key_file: directory.join("private.key"),
+    }
+}
+
+/// Puts the message and the field's name on one line.
+fn flatten_error(error: toml::de::Error) -> anyhow::Error {
+    anyhow::Error::msg(error.to_string().trim_end().replace('\n', " "))
+}

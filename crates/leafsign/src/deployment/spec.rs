@@ -1,0 +1,261 @@
+//! The cluster spec: hosts by region, and settings for all nodes or for one.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use leafsign_protocol::Slot;
+use leafsign_protocol::limits::check_name;
+use leafsign_transport::Role;
+use leafsign_transport::config::load_toml;
+use serde::Deserialize;
+use toml::{Table, Value};
+
+const DEFAULT_LEDGER_PORT: u16 = 7100;
+const DEFAULT_SIGNER_PORT: u16 = 7101;
+const DEFAULT_CERTIFICATE_DAYS: u16 = 365;
+const DEFAULT_DATA_ROOT: &str = "/var/lib/leafsign";
+
+/// A checked spec.
+pub struct Spec {
+    pub certificate_validity: Duration,
+    /// In slot order.
+    pub ledgers: Vec<Node>,
+    pub signers: Vec<Node>,
+    pub regions: Vec<Region>,
+}
+
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub region: String,
+    /// `host:port`, as other machines reach it.
+    pub address: String,
+    /// The names in the node's certificate that HTTPS clients check.
+    pub certificate_hosts: Vec<String>,
+    /// Fields of the node's configuration file.
+    pub settings: Table,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    pub name: String,
+    /// The regions that this region's clients fail over to first.
+    #[serde(default)]
+    pub near: Vec<String>,
+    #[serde(default)]
+    ledgers: Vec<Value>,
+    #[serde(default)]
+    signers: Vec<Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SpecFile {
+    certificate_days: Option<NonZeroU16>,
+    data_root: Option<PathBuf>,
+    #[serde(default)]
+    ledger: Table,
+    #[serde(default)]
+    signer: Table,
+    regions: Vec<Region>,
+}
+
+/// The `[ledger]` or `[signer]` table, overridden by one node's own fields.
+#[derive(Deserialize)]
+struct NodeFields {
+    host: String,
+    port: Option<NonZeroU16>,
+    metrics_port: Option<NonZeroU16>,
+    name: Option<String>,
+    listen: Option<SocketAddr>,
+    #[serde(default)]
+    extra_hosts: Vec<String>,
+    #[serde(flatten)]
+    settings: Table,
+}
+
+impl Spec {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        Self::from_file(load_toml(path)?).with_context(|| path.display().to_string())
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.ledgers.iter().chain(&self.signers)
+    }
+
+    pub fn list_ledger_addresses(&self) -> Vec<String> {
+        self.ledgers.iter().map(|node| node.address.clone()).collect()
+    }
+
+    fn from_file(file: SpecFile) -> anyhow::Result<Self> {
+        let ledger_count: usize = file.regions.iter().map(|region| region.ledgers.len()).sum();
+        ensure!(
+            [3, 5].contains(&ledger_count),
+            "field `regions.ledgers`: the regions list {ledger_count} ledgers; list 3 or 5 in total"
+        );
+        let data_root = file.data_root.unwrap_or_else(|| DEFAULT_DATA_ROOT.into());
+        let (mut ledgers, mut signers) = (Vec::new(), Vec::new());
+        for (region_index, region) in file.regions.iter().enumerate() {
+            check_region(region, &file.regions)
+                .with_context(|| format!("field `regions[{region_index}]`"))?;
+            for (index, entry) in region.ledgers.iter().enumerate() {
+                let role = Role::Replica(Slot(ledgers.len() as u8));
+                let node = Node::from_entry(entry, &file.ledger, role, region, &data_root);
+                let field = || format!("field `regions[{region_index}].ledgers[{index}]`");
+                ledgers.push(node.with_context(field)?);
+            }
+            for (index, entry) in region.signers.iter().enumerate() {
+                let node = Node::from_entry(entry, &file.signer, Role::Signer, region, &data_root);
+                let field = || format!("field `regions[{region_index}].signers[{index}]`");
+                signers.push(node.with_context(field)?);
+            }
+        }
+        ensure!(!signers.is_empty(), "field `regions.signers`: list at least one signer");
+        let days = file.certificate_days.map_or(DEFAULT_CERTIFICATE_DAYS, NonZeroU16::get);
+        let certificate_validity = Duration::from_secs(u64::from(days) * 86_400);
+        let spec = Self { certificate_validity, ledgers, signers, regions: file.regions };
+        let (mut addresses, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for Node { address, name, .. } in spec.list_nodes() {
+            ensure!(
+                addresses.insert(address),
+                "field `regions`: two nodes have the address {address}; give one another `port`"
+            );
+            ensure!(
+                names.insert(name.to_lowercase()),
+                "field `regions`: two signers have the name {name}; give one another `name`"
+            );
+        }
+        Ok(spec)
+    }
+}
+
+impl Node {
+    /// Returns the base URL of a signer.
+    pub fn get_endpoint(&self) -> String {
+        format!("https://{}", self.address)
+    }
+
+    fn from_entry(
+        entry: &Value,
+        defaults: &Table,
+        role: Role,
+        region: &Region,
+        data_root: &Path,
+    ) -> anyhow::Result<Self> {
+        let mut table = defaults.clone();
+        match entry {
+            Value::String(host) => table.extend([("host".into(), host.as_str().into())]),
+            Value::Table(fields) => table.extend(fields.clone()),
+            _ => bail!("write \"HOST\", \"HOST:PORT\" or {{ host = \"HOST\", port = PORT }}"),
+        }
+        let fields: NodeFields = table.try_into().map_err(super::flatten_error)?;
+        let (host, own_port) = parse_host(&fields.host)?;
+        let default_port =
+            if role == Role::Signer { DEFAULT_SIGNER_PORT } else { DEFAULT_LEDGER_PORT };
+        let port = own_port.or(fields.port).map_or(default_port, NonZeroU16::get);
+        let name = match (role, fields.name) {
+            (Role::Signer, Some(name)) => name,
+            (Role::Signer, None) => derive_signer_name(&host, port),
+            (_, Some(_)) => bail!("a ledger is named by its slot; remove `name`"),
+            (_, None) => role.to_string(),
+        };
+        check_name("signer", &name)?;
+        ensure!(
+            role != Role::Signer || name.starts_with("signer-"),
+            "`name` is {name:?}; start it with \"signer-\""
+        );
+
+        let is_ipv6 = host.contains(':');
+        let any_ip: IpAddr =
+            if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let listen_ip = host.parse().ok().filter(IpAddr::is_loopback).unwrap_or(any_ip);
+        let listen = fields.listen.unwrap_or(SocketAddr::new(listen_ip, port));
+        let mut settings = Table::new();
+        settings.insert("listen".into(), listen.to_string().into());
+        settings.insert("data_dir".into(), Value::try_from(data_root.join(&name))?);
+        if let Some(metrics_port) = fields.metrics_port {
+            let metrics_listen = SocketAddr::new(listen.ip(), metrics_port.get());
+            settings.insert("metrics_listen".into(), metrics_listen.to_string().into());
+        }
+        settings.extend(fields.settings);
+
+        let address = if is_ipv6 { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        let mut certificate_hosts = Vec::new();
+        if role == Role::Signer {
+            certificate_hosts.push(host);
+            for extra_host in &fields.extra_hosts {
+                certificate_hosts.push(parse_host(extra_host)?.0);
+            }
+        }
+        Ok(Self { name, role, region: region.name.clone(), address, certificate_hosts, settings })
+    }
+}
+
+fn check_region(region: &Region, regions: &[Region]) -> anyhow::Result<()> {
+    check_name("region", &region.name)?;
+    let is_same_name = |other: &&Region| other.name.eq_ignore_ascii_case(&region.name);
+    ensure!(
+        regions.iter().filter(is_same_name).count() == 1,
+        "two regions have the name {:?}; merge them",
+        region.name
+    );
+    match region.near.iter().find(|name| regions.iter().all(|other| other.name != **name)) {
+        Some(name) => bail!("`near` lists {name:?}; use the `name` of another region"),
+        None => Ok(()),
+    }
+}
+
+/// The name depends only on the address, so adding or removing a signer renames no other.
+fn derive_signer_name(host: &str, port: u16) -> String {
+    let name = format!("signer-{}", host.replace(':', "-"));
+    if port == DEFAULT_SIGNER_PORT { name } else { format!("{name}-{port}") }
+}
+
+/// Splits `HOST` or `HOST:PORT`, and returns the host in canonical form.
+fn parse_host(text: &str) -> anyhow::Result<(String, Option<NonZeroU16>)> {
+    let text = text.trim().to_lowercase();
+    if let Ok(ip) = text.trim_start_matches('[').trim_end_matches(']').parse::<IpAddr>() {
+        return Ok((ip.to_string(), None));
+    }
+    let describe = || {
+        format!(
+            "{text:?} is not a host; write a DNS name or an IP address, optionally with \":PORT\""
+        )
+    };
+    let (host, port) = match text.rsplit_once(':') {
+        Some((host, port)) => (host, Some(port.parse().ok().with_context(describe)?)),
+        None => (text.as_str(), None),
+    };
+    if let Ok(address) = text.parse::<SocketAddr>() {
+        return Ok((address.ip().to_string(), port));
+    }
+    rustls::pki_types::DnsName::try_from(host).ok().with_context(describe)?;
+    Ok((host.to_owned(), port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_every_form_of_host() {
+        for (text, host, port) in [
+            (" Signer.Example.COM ", "signer.example.com", 0),
+            ("example.com:8443", "example.com", 8443),
+            ("192.0.2.1:1", "192.0.2.1", 1),
+            ("2001:DB8:0::1", "2001:db8::1", 0),
+            ("[2001:db8::1]:443", "2001:db8::1", 443),
+        ] {
+            assert_eq!(parse_host(text).unwrap(), (host.to_owned(), NonZeroU16::new(port)));
+        }
+        for text in ["", "a b", "https://example.com", "example.com:0", "a:70000", "../x", "1.2.3"]
+        {
+            assert!(parse_host(text).is_err(), "{text:?} was accepted");
+        }
+    }
+}

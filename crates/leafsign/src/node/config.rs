@@ -1,0 +1,76 @@
+//! A replica's configuration file.
+
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use leafsign_ledger::{KeyEncryptionKey, ReplicaConfig, Timing};
+use leafsign_protocol::Slot;
+use leafsign_transport::TlsFiles;
+use leafsign_transport::config::{
+    ConfigError, check_ledger_addresses, load_toml, read_text, resolve_path,
+};
+use serde::Deserialize;
+use zeroize::Zeroizing;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerConfig {
+    pub slot: Slot,
+    pub listen: SocketAddr,
+    pub metrics_listen: Option<SocketAddr>,
+    pub data_dir: PathBuf,
+    pub key_encryption_key_file: PathBuf,
+    /// `host:port` of every replica, in slot order.
+    pub ledgers: Vec<String>,
+    pub tls: TlsFiles,
+    #[serde(default)]
+    pub timing: Timing,
+    /// See [`ReplicaConfig::follower_commit`].
+    pub follower_commit: Option<bool>,
+    /// See [`ReplicaConfig::log_retention_len`].
+    pub log_retention_len: Option<u64>,
+}
+
+impl LedgerConfig {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(path)?;
+        check_ledger_addresses(path, &config.ledgers)?;
+        if usize::from(config.slot.0) >= config.ledgers.len() {
+            let problem = format!("it is {}; use 0 to {}", config.slot.0, config.ledgers.len() - 1);
+            return Err(ConfigError::for_field(path, "slot", problem));
+        }
+        resolve_path(path, &mut config.data_dir);
+        resolve_path(path, &mut config.key_encryption_key_file);
+        config.tls.resolve_paths(path);
+        Ok(config)
+    }
+
+    /// Reads the key-encryption key, and returns the replica's settings.
+    pub fn create_replica_config(&self) -> anyhow::Result<ReplicaConfig> {
+        let key = read_key_encryption_key(&self.key_encryption_key_file)
+            .context("field `key_encryption_key_file`")?;
+        let mut config = ReplicaConfig::new(self.slot, self.ledgers.len() as u8, key);
+        config.timing = self.timing;
+        config.follower_commit = self.follower_commit.unwrap_or(config.follower_commit);
+        config.log_retention_len = self.log_retention_len.unwrap_or(config.log_retention_len);
+        config.storage.thread_count = std::thread::available_parallelism()?.get();
+        Ok(config)
+    }
+}
+
+fn read_key_encryption_key(path: &Path) -> anyhow::Result<KeyEncryptionKey> {
+    let text = Zeroizing::new(read_text(path)?);
+    let mut key_bytes = Zeroizing::new([0; 32]);
+    ensure!(
+        hex::decode_to_slice(text.trim(), &mut *key_bytes).is_ok(),
+        "{} must hold 64 hexadecimal digits; copy it again from the output of `leafsign cluster init`",
+        path.display()
+    );
+    let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
+    if mode & 0o007 != 0 {
+        tracing::warn!(?path, "the key-encryption key has mode {mode:o}; run `chmod 600` on it");
+    }
+    Ok(KeyEncryptionKey::new(&key_bytes))
+}

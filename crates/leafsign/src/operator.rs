@@ -1,0 +1,243 @@
+//! The operator's connection to the replicas, which works while the ledger is sealed.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use leafsign_protocol::operator::{
+    OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, ReplicaStatus,
+};
+use leafsign_protocol::signer::Readiness;
+use leafsign_protocol::{Slot, decode, encode};
+use leafsign_transport::config::{check_ledger_addresses, load_toml};
+use leafsign_transport::{Credentials, Link, Role, TlsFiles};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A wait that is shorter than this is not worth a message.
+const QUIET_PERIOD: Duration = Duration::from_secs(3);
+
+/// Options of every command that reaches the replicas directly.
+#[derive(clap::Args)]
+pub struct OperatorOptions {
+    /// The operator.toml from `cluster init` or `dev`
+    #[arg(long, env = "LEAFSIGN_OPERATOR_CONFIG", value_name = "FILE")]
+    pub operator_config: PathBuf,
+    /// How long to wait for nodes that are starting or unreachable
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    pub timeout: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorConfig {
+    /// `host:port` of every replica, in slot order.
+    pub ledgers: Vec<String>,
+    pub tls: TlsFiles,
+}
+
+pub struct Operator {
+    pub config_path: PathBuf,
+    pub addresses: Vec<String>,
+    pub timeout: Duration,
+    links: Vec<Link>,
+    pending: Arc<Mutex<HashMap<u64, oneshot::Sender<OperatorReplyFrame>>>>,
+    next_sequence: AtomicU64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error(transparent)]
+    Replica(#[from] OperatorError),
+    /// The request was not sent.
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{0} did not answer, so the outcome is unknown; see `leafsign cluster status`")]
+    NoReply(Slot),
+}
+
+/// Returns the payload of `$reply`, which must be the variant `OperatorReply::$variant`.
+macro_rules! expect_reply {
+    ($reply:expr, $variant:ident) => {
+        match $reply {
+            leafsign_protocol::operator::OperatorReply::$variant(payload) => Ok(payload),
+            _ => Err(anyhow::anyhow!("the replica's reply is not {}", stringify!($variant))),
+        }
+    };
+}
+pub(crate) use expect_reply;
+
+impl OperatorOptions {
+    pub async fn connect(&self) -> anyhow::Result<Operator> {
+        Operator::connect(&self.operator_config, Duration::from_secs(self.timeout.into())).await
+    }
+}
+
+impl Operator {
+    /// Dials every replica, and returns once each first attempt has an outcome.
+    pub async fn connect(config_path: &Path, timeout: Duration) -> anyhow::Result<Self> {
+        let mut config: OperatorConfig = load_toml(config_path)?;
+        check_ledger_addresses(config_path, &config.ledgers)?;
+        config.tls.resolve_paths(config_path);
+        let name_file = || config_path.display().to_string();
+        let credentials = Credentials::load(&config.tls).with_context(name_file)?;
+        crate::node::check_role(&credentials, Role::Operator).with_context(name_file)?;
+
+        let pending = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<_>>::new()));
+        let connect = |(slot, address): (u8, &String)| {
+            let pending = pending.clone();
+            Link::connect(address.clone(), Slot(slot), credentials.clone(), move |frame| {
+                if let Ok(reply) = decode::<OperatorReplyFrame>(&frame)
+                    && let Some(sender) = pending.lock().remove(&reply.sequence)
+                {
+                    drop(sender.send(reply));
+                }
+            })
+        };
+        let links: Vec<_> = (0..).zip(&config.ledgers).map(connect).collect();
+        let start_time = Instant::now();
+        let is_pending = |link: &Link| !link.is_connected() && link.get_last_error().is_none();
+        while links.iter().any(is_pending) && start_time.elapsed() < CONNECT_TIMEOUT {
+            sleep(POLL_INTERVAL).await;
+        }
+        let (config_path, addresses) = (config_path.to_owned(), config.ledgers);
+        Ok(Self { config_path, addresses, timeout, links, pending, next_sequence: 0.into() })
+    }
+
+    /// Sends `request` once to `slot`, and waits while that connection lasts.
+    pub async fn call_replica(
+        &self,
+        slot: Slot,
+        request: OperatorRequest,
+    ) -> Result<OperatorReply, CallError> {
+        let link = &self.links[usize::from(slot.0)];
+        let Some(connection_number) = link.get_connection_number() else {
+            let cause = link.get_last_error().unwrap_or_else(|| "no answer".into());
+            return Err(CallError::Unreachable(cause));
+        };
+        // Planning a restore replays the log, so only a status request has a short timeout.
+        let is_status = matches!(request, OperatorRequest::GetStatus);
+        let reply_timeout =
+            if is_status { STATUS_TIMEOUT } else { self.timeout.max(STATUS_TIMEOUT) };
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        self.pending.lock().insert(sequence, sender);
+        link.send(encode(&OperatorFrame { sequence, request }));
+        let disconnection = async {
+            while link.get_connection_number() == Some(connection_number) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = receiver => reply.ok(),
+            _ = timeout(reply_timeout, disconnection) => None,
+        };
+        self.pending.lock().remove(&sequence);
+        Ok(reply.ok_or(CallError::NoReply(slot))?.result?)
+    }
+
+    /// Sends a request to the replica that must handle it, and returns that slot and its reply.
+    /// It waits for replicas that are unreachable or unavailable; each attempt calls `create_request`.
+    pub async fn call_cluster(
+        &self,
+        create_request: impl Fn() -> OperatorRequest,
+    ) -> anyhow::Result<(Slot, OperatorReply)> {
+        let start_time = Instant::now();
+        let (mut reason, mut printed_reason) = (None, None);
+        loop {
+            for link in &self.links {
+                // A replica that is still opening its disk accepts connections but drops frames.
+                let mut slot = link.get_slot();
+                if self.get_status(slot).await.is_err() {
+                    continue;
+                }
+                let mut result = self.call_replica(slot, create_request()).await;
+                if let Err(CallError::Replica(OperatorError::Redirect(target))) = result {
+                    ensure!(usize::from(target.0) < self.links.len(), "`ledgers` lacks {target}");
+                    slot = target;
+                    result = self.call_replica(slot, create_request()).await;
+                }
+                match result {
+                    Ok(reply) => return Ok((slot, reply)),
+                    Err(CallError::Replica(OperatorError::Refused(cause))) => {
+                        bail!("refused: {}", self.insert_config_path(&cause))
+                    }
+                    Err(error @ CallError::NoReply(_)) => return Err(error.into()),
+                    Err(error) => reason = Some(format!("{slot}: {error}")),
+                }
+            }
+            let text = match reason.take() {
+                Some(reason) => self.insert_config_path(&reason),
+                None => describe_failures(&self.get_statuses().await),
+            };
+            if start_time.elapsed() >= self.timeout {
+                return Err(anyhow!(text).context(format!("gave up after {:?}", self.timeout)));
+            }
+            if start_time.elapsed() > QUIET_PERIOD && printed_reason.as_ref() != Some(&text) {
+                eprintln!("waiting: {}", printed_reason.insert(text));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns a replica that serves; a follower if possible, to spare the leader.
+    pub async fn wait_for_ready_replica(&self) -> anyhow::Result<Slot> {
+        let start_time = Instant::now();
+        loop {
+            let statuses = self.get_statuses().await;
+            let ready =
+                statuses.iter().flatten().filter(|status| status.readiness == Readiness::Ready);
+            if let Some(status) = ready.min_by_key(|status| status.leader == Some(status.id.slot)) {
+                return Ok(status.id.slot);
+            }
+            ensure!(
+                start_time.elapsed() < self.timeout,
+                "no replica is ready after {:?}; see `leafsign cluster status`",
+                self.timeout
+            );
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns each replica's status, or why it has none, in slot order.
+    pub async fn get_statuses(&self) -> Vec<anyhow::Result<ReplicaStatus>> {
+        let requests = self.links.iter().map(|link| self.get_status(link.get_slot()));
+        futures_util::future::join_all(requests).await
+    }
+
+    /// Rewrites the commands in a replica's `text` so that they run as they are.
+    pub fn insert_config_path(&self, text: &str) -> String {
+        let option = format!("--operator-config {}", quote_path(&self.config_path));
+        text.replace("--operator-config operator.toml", &option)
+    }
+
+    async fn get_status(&self, slot: Slot) -> anyhow::Result<ReplicaStatus> {
+        match self.call_replica(slot, OperatorRequest::GetStatus).await {
+            Err(CallError::NoReply(_)) => bail!("connected, but no answer; it may be starting"),
+            result => Ok(*expect_reply!(result?, Status)?),
+        }
+    }
+}
+
+/// Formats `path` as one shell word.
+pub fn quote_path(path: &Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL byte").into_owned()
+}
+
+fn describe_failures(statuses: &[anyhow::Result<ReplicaStatus>]) -> String {
+    let failures = (0..)
+        .map(Slot)
+        .zip(statuses)
+        .filter_map(|(slot, status)| status.as_ref().err().map(|error| format!("{slot}: {error}")));
+    format!("no replica answers ({})", failures.collect::<Vec<_>>().join("; "))
+}
