@@ -74,6 +74,25 @@ impl Refusal {
 }
 
 impl ErrorCode {
+    /// Returns the name that JSON and metrics use.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::InvalidRequest => "invalid_request",
+            Self::Unauthenticated => "unauthenticated",
+            Self::Forbidden => "forbidden",
+            Self::NotFound => "not_found",
+            Self::AlreadyExists => "already_exists",
+            Self::KeyFrozen => "key_frozen",
+            Self::KeyExhausted => "key_exhausted",
+            Self::MessageTooLarge => "message_too_large",
+            Self::RequestIdConflict => "request_id_conflict",
+            Self::RateLimited => "rate_limited",
+            Self::QuotaExceeded => "quota_exceeded",
+            Self::Unavailable => "unavailable",
+            Self::LedgerSealed => "ledger_sealed",
+        }
+    }
+
     /// Returns the HTTP status of this code.
     pub fn get_http_status(self) -> u16 {
         match self {

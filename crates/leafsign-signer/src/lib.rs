@@ -1,8 +1,20 @@
 //! The signer: an HTTPS service that turns the ledger's bindings into signatures.
 //!
 //! [`core`] makes every protocol decision, and [`jobs`] does the hashing; neither performs I/O.
+//! The rest is the driver behind [`run`]: `http` parses requests, `engine` feeds them to the core
+//! and performs its actions, and `pool` runs its jobs.
 
 #![forbid(unsafe_code)]
 
+mod config;
 pub mod core;
+mod engine;
+mod http;
 pub mod jobs;
+mod metrics;
+mod pool;
+mod process;
+mod state_file;
+
+pub use config::SignerConfig;
+pub use process::{SignerError, run};

@@ -21,6 +21,7 @@ pub use connection::{MAX_CLIENT_FRAME_LEN, MAX_REPLICA_FRAME_LEN};
 pub use credentials::{Credentials, CredentialsError, TlsFiles};
 pub use identity::{CertificateInfo, ROLE_DOMAIN, Role};
 pub use link::Link;
+pub use listener::bind_listener;
 pub use metrics::serve_metrics;
 pub use server::Server;
 pub use system::{SystemClock, prepare_node_process, wait_for_termination};

@@ -12,7 +12,7 @@ const BACKLOG_LEN: u32 = 4096;
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 
 /// Listens on the first address of `listen`. An error names the address.
-pub(crate) fn bind_listener(listen: impl ToSocketAddrs) -> io::Result<TcpListener> {
+pub fn bind_listener(listen: impl ToSocketAddrs) -> io::Result<TcpListener> {
     let address = listen.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

@@ -1,0 +1,103 @@
+//! The parts of a request's head, with failures as problems.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
+use leafsign_protocol::{ErrorCode, TokenHash};
+use serde::de::DeserializeOwned;
+
+use super::Api;
+use super::problem::{ApiError, ApiResult, report_invalid};
+use crate::core::{Client, create_problem};
+
+/// Sends an [`AdminRequest`] and unwraps the variant of [`AdminReply`] that answers it.
+macro_rules! call_ledger {
+    ($caller:expr, $request:expr, $variant:ident) => {
+        match $caller.request_admin($request).await? {
+            leafsign_protocol::admin::AdminReply::$variant(reply) => reply,
+            _ => {
+                let cause = concat!("the ledger's reply is not of the kind ", stringify!($variant));
+                return Err(crate::core::report_unavailable(cause).into());
+            }
+        }
+    };
+}
+pub(super) use call_ledger;
+
+/// The number of the request's connection within this process.
+#[derive(Clone, Copy)]
+pub(super) struct ConnectionNumber(pub u64);
+
+/// The sender of a request with a bearer token. Only the ledger decides whether the token is valid.
+pub(super) struct Caller {
+    pub api: Arc<Api>,
+    pub connection_id: u64,
+    pub token_hash: TokenHash,
+    pub client: Client,
+}
+
+pub(super) struct Path<T>(pub T);
+
+pub(super) struct Query<T>(pub T);
+
+impl Caller {
+    pub async fn request_admin(&self, request: AdminRequest) -> ApiResult<AdminReply> {
+        Ok(self.api.engine.request_admin(self.connection_id, self.token_hash, request).await?)
+    }
+
+    /// Has the ledger check the token, and its grant for `key_name` if there is one.
+    pub async fn check_token(&mut self, key_name: Option<&str>) -> ApiResult<()> {
+        let request = match key_name {
+            Some(name) => AdminRequest::GetKey { name: name.to_owned() },
+            None => AdminRequest::ListKeys { after: None, limit: 1 },
+        };
+        self.request_admin(request).await?;
+        let client = self.api.engine.read_core(|core| core.find_client(&self.token_hash));
+        self.client = client.unwrap_or(Client::Token(self.token_hash));
+        Ok(())
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+        let token_hash = (parts.headers.get(AUTHORIZATION))
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .map(|(_, token)| TokenHash::from_token(token.trim()));
+        let known_client = api.engine.read_core(|core| {
+            core.check_accepting().map(|()| token_hash.and_then(|hash| core.find_client(&hash)))
+        })?;
+        let token_hash = token_hash.ok_or_else(|| {
+            create_problem(
+                ErrorCode::Unauthenticated,
+                "send the header `Authorization: Bearer TOKEN`",
+            )
+        })?;
+        let &ConnectionNumber(connection_id) =
+            parts.extensions.get().expect("the connection adds its number to each request");
+        let client = known_client.unwrap_or(Client::Connection(connection_id));
+        Ok(Self { api: api.clone(), connection_id, token_hash, client })
+    }
+}
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let path = axum::extract::Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(report_invalid)?.0))
+    }
+}
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Ok(Self(axum::extract::Query::try_from_uri(&parts.uri).map_err(report_invalid)?.0))
+    }
+}

@@ -1,0 +1,183 @@
+//! The routes for keys and for the audit log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_protocol::ErrorCode;
+use leafsign_protocol::admin::{AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus};
+use leafsign_protocol::audit::{AuditPage, AuditQuery};
+use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
+use leafsign_protocol::http::{CreateKeyBody, DEFAULT_PARAMS};
+use leafsign_protocol::limits::{MAX_PAGE_LEN, check_name};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::body::receive_json;
+use super::extract::{Caller, Path, Query, call_ledger};
+use super::problem::{ApiError, ApiResult, report_invalid};
+use super::signatures::Binary;
+
+/// The pause between checks whether a new key can sign grows by a quarter, up to the maximum.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(create_key, list_keys))
+        .routes(routes!(get_key))
+        .routes(routes!(get_public_key))
+        .routes(routes!(freeze_key))
+        .routes(routes!(unfreeze_key))
+        .routes(routes!(search_audit))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct PageQuery {
+    /// `next` of the previous page.
+    after: Option<String>,
+    /// Most keys in the page; 1,000 by default and at most.
+    limit: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct PublicKeyQuery {
+    #[serde(default)]
+    #[param(required = false)]
+    format: PublicKeyFormat,
+}
+
+/// Create a key (admin)
+///
+/// Answers once the key can sign, which takes minutes for a height of 20 or 25.
+#[utoipa::path(
+    post, path = "/v1/keys", tag = "keys", request_body = CreateKeyBody,
+    responses((status = CREATED, description = "The new key", body = KeyStatus), ApiError)
+)]
+async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Json<KeyStatus>)> {
+    let CreateKeyBody { name, params, hash, max_rate } = receive_json(&mut caller, body).await?;
+    check_name("key", &name)?;
+    let hash =
+        hash.map_or(Ok(HashFamily::default()), |hash| hash.parse()).map_err(report_invalid)?;
+    let params = KeyParams::parse(params.as_deref().unwrap_or(DEFAULT_PARAMS), hash)
+        .map_err(report_invalid)?;
+    let mut key =
+        *call_ledger!(caller, AdminRequest::CreateKey(KeySpec { name, params, max_rate }), Key);
+
+    let mut poll_interval = MIN_POLL_INTERVAL;
+    while !key.ready && key.state == KeyState::Active {
+        tokio::time::sleep(poll_interval).await;
+        poll_interval = (poll_interval * 5 / 4).min(MAX_POLL_INTERVAL);
+        key = fetch_key(&caller, key.name).await.map_err(|ApiError(mut problem)| {
+            if matches!(problem.code, ErrorCode::Unavailable | ErrorCode::LedgerSealed) {
+                problem
+                    .detail
+                    .insert_str(0, "the key was created, but its trees may be unfinished: ");
+            }
+            problem
+        })?;
+    }
+    Ok((StatusCode::CREATED, Json(key)))
+}
+
+/// List the keys that the token may use
+#[utoipa::path(
+    get, path = "/v1/keys", tag = "keys", params(PageQuery),
+    responses((status = OK, description = "One page, in name order", body = KeyPage), ApiError)
+)]
+async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Json<KeyPage>> {
+    let limit = check_page_len(query.limit)?;
+    Ok(Json(call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys)))
+}
+
+/// Get a key's status
+#[utoipa::path(
+    get, path = "/v1/keys/{key}", tag = "keys", params(("key" = String, Path)),
+    responses((status = OK, description = "The key", body = KeyStatus), ApiError)
+)]
+async fn get_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<KeyStatus>> {
+    fetch_key(&caller, name).await.map(Json)
+}
+
+/// Get a key's public key
+#[utoipa::path(
+    get, path = "/v1/keys/{key}/public-key", tag = "keys", params(("key" = String, Path), PublicKeyQuery),
+    responses(
+        (status = OK, description = "The public key",
+            content((Binary = "application/octet-stream"), (String = "application/x-pem-file"))),
+        ApiError,
+    )
+)]
+async fn get_public_key(
+    caller: Caller,
+    Path(name): Path<String>,
+    Query(PublicKeyQuery { format }): Query<PublicKeyQuery>,
+) -> ApiResult<impl IntoResponse> {
+    let key = fetch_key(&caller, name).await?;
+    let public_key = hex::decode(key.public_key).expect("the ledger sends hexadecimal");
+    let content_type = match format {
+        PublicKeyFormat::Pem => "application/x-pem-file",
+        _ => "application/octet-stream",
+    };
+    let bytes = encode_public_key(&public_key, format).map_err(report_invalid)?;
+    Ok(([(CONTENT_TYPE, content_type)], bytes))
+}
+
+/// Stop new signatures with a key, on every signer (admin)
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/freeze", tag = "keys", params(("key" = String, Path)),
+    responses((status = OK, description = "The key", body = KeyStatus), ApiError)
+)]
+async fn freeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<KeyStatus>> {
+    Ok(Json(*call_ledger!(caller, AdminRequest::SetKeyFrozen { name, is_frozen: true }, Key)))
+}
+
+/// Let a frozen key sign again (admin)
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/unfreeze", tag = "keys", params(("key" = String, Path)),
+    responses((status = OK, description = "The key", body = KeyStatus), ApiError)
+)]
+async fn unfreeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<KeyStatus>> {
+    Ok(Json(*call_ledger!(caller, AdminRequest::SetKeyFrozen { name, is_frozen: false }, Key)))
+}
+
+/// Search the audit log
+///
+/// A team sees only its own records.
+#[utoipa::path(
+    get, path = "/v1/audit", tag = "audit", params(AuditQuery),
+    responses((status = OK, description = "One page, in ledger order", body = AuditPage), ApiError)
+)]
+async fn search_audit(
+    caller: Caller,
+    Query(query): Query<AuditQuery>,
+) -> ApiResult<Json<AuditPage>> {
+    check_page_len(query.limit)?;
+    Ok(Json(call_ledger!(caller, AdminRequest::SearchAudit(query), Audit)))
+}
+
+async fn fetch_key(caller: &Caller, name: String) -> ApiResult<KeyStatus> {
+    check_name("key", &name)?;
+    Ok(*call_ledger!(caller, AdminRequest::GetKey { name }, Key))
+}
+
+fn check_page_len(limit: Option<u32>) -> ApiResult<u32> {
+    match limit.unwrap_or(MAX_PAGE_LEN) {
+        limit @ 1..=MAX_PAGE_LEN => Ok(limit),
+        limit => {
+            Err(report_invalid(format_args!("limit {limit} is invalid: use 1 to {MAX_PAGE_LEN}")))
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Errors as `application/problem+json` (RFC 9457).
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use leafsign_protocol::http::Problem;
+use leafsign_protocol::{ErrorCode, Refusal};
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
+
+use crate::core::create_problem;
+
+const PROBLEM_JSON: &str = "application/problem+json";
+/// Parsers quote the input in their errors, and the input can be megabytes long.
+const MAX_CAUSE_LEN: usize = 500;
+
+pub(super) type ApiResult<T> = Result<T, ApiError>;
+
+#[derive(Debug)]
+pub(super) struct ApiError(pub Problem);
+
+pub(super) fn report_invalid(cause: impl Display) -> ApiError {
+    let detail = cause.to_string().chars().take(MAX_CAUSE_LEN).collect::<String>();
+    create_problem(ErrorCode::InvalidRequest, detail).into()
+}
+
+impl From<Problem> for ApiError {
+    fn from(problem: Problem) -> Self {
+        Self(problem)
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        Self(create_problem(refusal.get_code(), refusal.to_string()))
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = self.0.code;
+        let status = StatusCode::from_u16(self.0.status).expect("problems have a valid status");
+        let mut response = (status, [(CONTENT_TYPE, PROBLEM_JSON)], Json(self.0)).into_response();
+        let header = match code {
+            ErrorCode::Unauthenticated => Some((WWW_AUTHENTICATE, "Bearer")),
+            ErrorCode::RateLimited | ErrorCode::Unavailable | ErrorCode::LedgerSealed => {
+                Some((RETRY_AFTER, "1"))
+            }
+            // Only an admin can raise a quota.
+            ErrorCode::QuotaExceeded => Some((RETRY_AFTER, "60")),
+            _ => None,
+        };
+        response
+            .headers_mut()
+            .extend(header.map(|(name, text)| (name, HeaderValue::from_static(text))));
+        response.extensions_mut().insert(code);
+        response
+    }
+}
+
+impl utoipa::IntoResponses for ApiError {
+    fn responses() -> BTreeMap<String, RefOr<openapi::Response>> {
+        let response = ResponseBuilder::new()
+            .description("An error; `code` names its kind. 429 and 503 carry `Retry-After`.")
+            .content(PROBLEM_JSON, Content::new(Some(Ref::from_schema_name("Problem"))));
+        BTreeMap::from([("default".to_owned(), response.into())])
+    }
+}

@@ -1,0 +1,269 @@
+//! The signing routes.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::HeaderMap;
+use axum::http::header::ACCEPT;
+use axum::response::{IntoResponse, Response};
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::formats::{FormatError, convert_signature_to_lms};
+use leafsign_protocol::http::{
+    Problem, SignBatchBody, SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody,
+};
+use leafsign_protocol::limits::{MAX_BATCH_LEN, check_name, check_request_id};
+use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::{ErrorCode, MessageDigest, TokenHash};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::body::{ReceivedMessage, check_len, parse_json, receive_bytes, receive_message};
+use super::extract::{Caller, Path, Query, call_ledger};
+use super::problem::{ApiError, ApiResult, report_invalid};
+use crate::core::report_unavailable;
+use crate::engine::PendingSignature;
+use crate::jobs::Signature;
+
+const MAX_BATCH_BODY_LEN: u64 = 16 << 20;
+
+pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new().routes(routes!(sign_message)).routes(routes!(sign_batch))
+}
+
+#[derive(Clone, Copy, Default, Eq, PartialEq, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum SignatureFormat {
+    /// The HSS signature of RFC 8554.
+    #[default]
+    #[serde(alias = "raw")]
+    Hss,
+    /// The bare LMS signature; only for a one-level key.
+    Lms,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SignQuery {
+    #[serde(default)]
+    #[param(required = false)]
+    format: SignatureFormat,
+}
+
+/// Raw bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
+
+/// Sign the request's body
+///
+/// A retry with the same request ID returns the same signature and spends no leaf, on any signer.
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/sign", tag = "signatures",
+    params(
+        ("key" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, nullable = false,
+            description = "The request ID; by default it is derived from the message's SHA-256"),
+        SignQuery,
+    ),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(
+        (status = OK, description = "The signature; JSON with `Accept: application/json`",
+            content((Binary = "application/octet-stream"), (SignatureBody = "application/json"))),
+        ApiError,
+    )
+)]
+async fn sign_message(
+    mut caller: Caller,
+    Path(key_name): Path<String>,
+    Query(SignQuery { format }): Query<SignQuery>,
+    request: Request,
+) -> ApiResult<Response> {
+    let (head, body) = request.into_parts();
+    let request_id = find_request_id(&head.headers)?;
+    check_key(&caller, &key_name, format).await?;
+    let (message, digest) = receive_message(&mut caller, &key_name, body).await?;
+    let request = create_request(caller.token_hash, &key_name, request_id, digest);
+    let pending = caller.api.engine.request_signatures(caller.connection_id, [(request, message)]);
+    let pending = pending.into_iter().next().expect("one request has one result");
+    let signature = wait_for_signature(&caller, &key_name, format, pending).await?;
+    Ok(if prefers_json(&head.headers) {
+        Json(convert_to_json(signature)).into_response()
+    } else {
+        signature.bytes.into_response()
+    })
+}
+
+/// Sign up to 1,000 messages
+///
+/// Each request succeeds or fails alone. An error that all of them share because of the token, the
+/// key's absence or the service's state is the response's own status.
+#[utoipa::path(
+    post, path = "/v1/keys/{key}/sign-batch", tag = "signatures",
+    params(("key" = String, Path), SignQuery),
+    request_body = SignBatchBody,
+    responses((status = OK, description = "One result per request, in order", body = SignBatchReply), ApiError)
+)]
+async fn sign_batch(
+    mut caller: Caller,
+    Path(key_name): Path<String>,
+    Query(SignQuery { format }): Query<SignQuery>,
+    body: Body,
+) -> ApiResult<Response> {
+    check_key(&caller, &key_name, format).await?;
+    let (bytes, _reservation) =
+        receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_LEN).await?;
+    let (token_hash, max_len) = (caller.token_hash, caller.api.body_limits.max_message_len);
+    let name = key_name.clone();
+    let items =
+        run_off_network_thread(move || parse_batch(&bytes, token_hash, &name, max_len)).await?;
+
+    let mut requests = Vec::with_capacity(items.len());
+    let checks = items.into_iter().map(|item| item.map(|request| requests.push(request)));
+    let checks = checks.collect::<Vec<_>>();
+    if requests.is_empty() {
+        caller.check_token(Some(&key_name)).await?;
+    }
+    let mut signatures = Vec::with_capacity(requests.len());
+    for pending in caller.api.engine.request_signatures(caller.connection_id, requests) {
+        signatures.push(wait_for_signature(&caller, &key_name, format, pending).await);
+    }
+    if let Some(problem) = find_shared_problem(&signatures) {
+        return Err(problem.clone().into());
+    }
+    Ok(run_off_network_thread(move || {
+        let mut signatures = signatures.into_iter();
+        let results = checks.into_iter().map(|check| {
+            match check.and_then(|()| signatures.next().expect("each valid item has a result")) {
+                Ok(signature) => SignBatchResult::Signed(convert_to_json(signature)),
+                Err(ApiError(error)) => SignBatchResult::Failed { error },
+            }
+        });
+        Json(SignBatchReply { results: results.collect() }).into_response()
+    })
+    .await)
+}
+
+/// Parsing and encoding a batch take milliseconds, during which other requests would wait.
+async fn run_off_network_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("the work does not panic")
+}
+
+fn parse_batch(
+    bytes: &[u8],
+    token_hash: TokenHash,
+    key_name: &str,
+    max_message_len: u64,
+) -> ApiResult<Vec<ApiResult<(SignRequest, ReceivedMessage)>>> {
+    let SignBatchBody { requests } = parse_json(bytes)?;
+    if requests.len() > MAX_BATCH_LEN {
+        let count = requests.len();
+        return Err(report_invalid(format_args!(
+            "`requests` has {count} items; the limit is {MAX_BATCH_LEN}"
+        )));
+    }
+    let parse_item = |SignBatchItem { request_id, message }| {
+        request_id.as_deref().map(check_request_id).transpose()?;
+        let message = BASE64.decode(message).map_err(|error| {
+            report_invalid(format_args!("`message` is not padded standard Base64: {error}"))
+        })?;
+        check_len(message.len() as u64, max_message_len, "the signer's max_message_len")?;
+        let digest = MessageDigest::from_message(&message);
+        let request = create_request(token_hash, key_name, request_id.as_deref(), digest);
+        Ok((request, ReceivedMessage::from_bytes(message)))
+    };
+    Ok(requests.into_iter().map(parse_item).collect())
+}
+
+fn find_shared_problem(results: &[ApiResult<Signature>]) -> Option<&Problem> {
+    use ErrorCode::{Forbidden, LedgerSealed, NotFound, Unauthenticated, Unavailable};
+
+    let ApiError(first) = results.first()?.as_ref().err()?;
+    let is_shared =
+        matches!(first.code, Unauthenticated | Forbidden | NotFound | Unavailable | LedgerSealed)
+            && results
+                .iter()
+                .all(|result| result.as_ref().is_err_and(|error| error.0.code == first.code));
+    is_shared.then_some(first)
+}
+
+fn find_request_id(headers: &HeaderMap) -> ApiResult<Option<&str>> {
+    let mut values = headers.get_all("idempotency-key").iter();
+    let Some(value) = values.next() else { return Ok(None) };
+    if values.next().is_some() {
+        return Err(report_invalid("the request has several Idempotency-Key headers; send one"));
+    }
+    check_request_id(&String::from_utf8_lossy(value.as_bytes()))?;
+    value.to_str().map(Some).map_err(report_invalid)
+}
+
+fn create_request(
+    token_hash: TokenHash,
+    key_name: &str,
+    request_id: Option<&str>,
+    message_digest: MessageDigest,
+) -> SignRequest {
+    let request_id =
+        request_id.map_or_else(|| message_digest.to_default_request_id().into(), Into::into);
+    SignRequest { token_hash, key_name: key_name.into(), request_id, message_digest }
+}
+
+/// Refuses a malformed name, or a format that the key lacks, before a leaf is spent.
+async fn check_key(caller: &Caller, key_name: &str, format: SignatureFormat) -> ApiResult<()> {
+    check_name("key", key_name)?;
+    let one_level_keys = &caller.api.one_level_keys;
+    if format == SignatureFormat::Lms && !one_level_keys.lock().contains(key_name) {
+        let key = call_ledger!(caller, AdminRequest::GetKey { name: key_name.to_owned() }, Key);
+        if key.params.contains('/') {
+            return Err(report_invalid(FormatError::MultipleLevels));
+        }
+        one_level_keys.lock().insert(key.name);
+    }
+    Ok(())
+}
+
+async fn wait_for_signature(
+    caller: &Caller,
+    key_name: &str,
+    format: SignatureFormat,
+    pending: PendingSignature,
+) -> ApiResult<Signature> {
+    let mut signature = pending.await.expect("the core answers every call that is awaited")?;
+    if format == SignatureFormat::Lms {
+        let Ok(bytes) = convert_signature_to_lms(&signature.bytes) else {
+            caller.api.one_level_keys.lock().remove(key_name);
+            return Err(report_unavailable("the key was replaced by one with two levels").into());
+        };
+        signature.bytes = bytes.to_vec();
+    }
+    caller.api.metrics.count_signatures(1);
+    Ok(signature)
+}
+
+fn convert_to_json(signature: Signature) -> SignatureBody {
+    SignatureBody {
+        signature: BASE64.encode(signature.bytes),
+        leaf_index: signature.leaf_index,
+        replayed: signature.is_replayed,
+    }
+}
+
+/// Whether `Accept` names JSON before it names raw bytes.
+fn prefers_json(headers: &HeaderMap) -> bool {
+    let ranges =
+        headers.get_all(ACCEPT).iter().flat_map(|value| value.to_str().unwrap_or("").split(','));
+    let mut media_types = ranges.map(|range| range.split(';').next().unwrap_or("").trim());
+    let is_json = |media_type: &str| media_type.eq_ignore_ascii_case("application/json");
+    media_types
+        .find(|media_type| {
+            is_json(media_type) || media_type.eq_ignore_ascii_case("application/octet-stream")
+        })
+        .is_some_and(is_json)
+}

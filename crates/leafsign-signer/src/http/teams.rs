@@ -1,0 +1,165 @@
+//! The routes for teams and their tokens. All of them need an admin token.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::http::header::CACHE_CONTROL;
+use axum::response::IntoResponse;
+use leafsign_protocol::admin::{AdminRequest, TeamSpec, TeamStatus, TeamUpdate};
+use leafsign_protocol::http::{CreateTokenBody, NewToken, TeamList, TokenList};
+use leafsign_protocol::{TokenHash, format_token};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::body::receive_json;
+use super::extract::{Caller, Path, call_ledger};
+use super::problem::{ApiError, ApiResult};
+use crate::engine::generate_random_bytes;
+
+pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(create_team, list_teams))
+        .routes(routes!(get_team, update_team))
+        .routes(routes!(suspend_team))
+        .routes(routes!(resume_team))
+        .routes(routes!(suspend_all_teams))
+        .routes(routes!(resume_all_teams))
+        .routes(routes!(create_token, list_tokens))
+        .routes(routes!(revoke_token))
+}
+
+/// Create a team
+#[utoipa::path(
+    post, path = "/v1/teams", tag = "teams", request_body = TeamSpec,
+    responses((status = CREATED, description = "The new team", body = TeamStatus), ApiError)
+)]
+async fn create_team(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Json<TeamStatus>)> {
+    let spec = receive_json(&mut caller, body).await?;
+    Ok((StatusCode::CREATED, Json(call_ledger!(caller, AdminRequest::CreateTeam(spec), Team))))
+}
+
+/// List the teams
+#[utoipa::path(
+    get, path = "/v1/teams", tag = "teams",
+    responses((status = OK, description = "Every team", body = TeamList), ApiError)
+)]
+async fn list_teams(caller: Caller) -> ApiResult<Json<TeamList>> {
+    Ok(Json(TeamList { teams: call_ledger!(caller, AdminRequest::ListTeams, Teams) }))
+}
+
+/// Get a team
+#[utoipa::path(
+    get, path = "/v1/teams/{team}", tag = "teams", params(("team" = String, Path)),
+    responses((status = OK, description = "The team", body = TeamStatus), ApiError)
+)]
+async fn get_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<TeamStatus>> {
+    Ok(Json(call_ledger!(caller, AdminRequest::GetTeam { name }, Team)))
+}
+
+/// Change a team's grants and limits
+#[utoipa::path(
+    patch, path = "/v1/teams/{team}", tag = "teams", params(("team" = String, Path)), request_body = TeamUpdate,
+    responses((status = OK, description = "The team", body = TeamStatus), ApiError)
+)]
+async fn update_team(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    body: Body,
+) -> ApiResult<Json<TeamStatus>> {
+    let update = receive_json(&mut caller, body).await?;
+    Ok(Json(call_ledger!(caller, AdminRequest::UpdateTeam { name, update }, Team)))
+}
+
+/// Stop a team from signing
+#[utoipa::path(
+    post, path = "/v1/teams/{team}/suspend", tag = "teams", params(("team" = String, Path)),
+    responses((status = OK, description = "The team", body = TeamList), ApiError)
+)]
+async fn suspend_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<TeamList>> {
+    set_suspended(caller, Some(name), true).await
+}
+
+/// Let a suspended team sign again
+#[utoipa::path(
+    post, path = "/v1/teams/{team}/resume", tag = "teams", params(("team" = String, Path)),
+    responses((status = OK, description = "The team", body = TeamList), ApiError)
+)]
+async fn resume_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<TeamList>> {
+    set_suspended(caller, Some(name), false).await
+}
+
+/// Suspend every team but `admin`
+#[utoipa::path(
+    post, path = "/v1/suspend-teams", tag = "teams",
+    responses((status = OK, description = "The teams", body = TeamList), ApiError)
+)]
+async fn suspend_all_teams(caller: Caller) -> ApiResult<Json<TeamList>> {
+    set_suspended(caller, None, true).await
+}
+
+/// Resume every team
+#[utoipa::path(
+    post, path = "/v1/resume-teams", tag = "teams",
+    responses((status = OK, description = "The teams", body = TeamList), ApiError)
+)]
+async fn resume_all_teams(caller: Caller) -> ApiResult<Json<TeamList>> {
+    set_suspended(caller, None, false).await
+}
+
+/// Create a token for a team
+#[utoipa::path(
+    post, path = "/v1/teams/{team}/tokens", tag = "teams", params(("team" = String, Path)),
+    request_body = Option<CreateTokenBody>,
+    responses((status = CREATED, description = "The token, which is shown only once", body = NewToken), ApiError)
+)]
+async fn create_token(
+    mut caller: Caller,
+    Path(team): Path<String>,
+    body: Body,
+) -> ApiResult<impl IntoResponse> {
+    let CreateTokenBody { expires_in_seconds } = receive_json(&mut caller, body).await?;
+    let token = format_token(&generate_random_bytes());
+    let token_hash = TokenHash::from_token(&token);
+    let status = call_ledger!(
+        caller,
+        AdminRequest::CreateToken { team, token_hash, expires_in_seconds },
+        Token
+    );
+    let token = NewToken { id: status.id, token, expires_at_ms: status.expires_at_ms };
+    Ok((StatusCode::CREATED, [(CACHE_CONTROL, "no-store")], Json(token)))
+}
+
+/// List a team's tokens, without their secrets
+#[utoipa::path(
+    get, path = "/v1/teams/{team}/tokens", tag = "teams", params(("team" = String, Path)),
+    responses((status = OK, description = "The tokens", body = TokenList), ApiError)
+)]
+async fn list_tokens(caller: Caller, Path(team): Path<String>) -> ApiResult<Json<TokenList>> {
+    Ok(Json(TokenList { tokens: call_ledger!(caller, AdminRequest::ListTokens { team }, Tokens) }))
+}
+
+/// Revoke a token, on every signer
+#[utoipa::path(
+    delete, path = "/v1/teams/{team}/tokens/{id}", tag = "teams",
+    params(("team" = String, Path), ("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "Revoked"), ApiError)
+)]
+async fn revoke_token(
+    caller: Caller,
+    Path((team, id)): Path<(String, String)>,
+) -> ApiResult<StatusCode> {
+    call_ledger!(caller, AdminRequest::RevokeToken { team, id }, Token);
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn set_suspended(
+    caller: Caller,
+    name: Option<String>,
+    is_suspended: bool,
+) -> ApiResult<Json<TeamList>> {
+    let teams = call_ledger!(caller, AdminRequest::SetTeamSuspended { name, is_suspended }, Teams);
+    Ok(Json(TeamList { teams }))
+}

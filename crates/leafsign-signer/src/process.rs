@@ -1,0 +1,92 @@
+//! The life of a signer process: start, serve, drain, close the session.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use leafsign_transport::{
+    Credentials, CredentialsError, bind_listener, serve_metrics, wait_for_termination,
+};
+
+use crate::SignerConfig;
+use crate::engine::Engine;
+use crate::http::{Api, serve_connections};
+use crate::metrics::Metrics;
+use crate::state_file::StateFile;
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Without an answer the session stays open until the ledger expires it.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Most large messages that are written or signed at once.
+const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+
+/// Why a signer could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum SignerError {
+    #[error("field `{field}`: {value} is too low; set it to at least {minimum}")]
+    ValueTooLow { field: &'static str, value: u64, minimum: u64 },
+    #[error("field `{field}`: {cause}")]
+    Listen { field: &'static str, cause: io::Error },
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+}
+
+/// Runs a signer until SIGTERM or SIGINT, then finishes its open requests and returns.
+pub fn run(config: SignerConfig) -> Result<(), SignerError> {
+    config.check_values()?;
+    let credentials = Credentials::load(&config.tls)?;
+    // HTTP and TLS take a fraction of the time that hashing takes.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.get_thread_count().div_ceil(2))
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .thread_name("network")
+        .enable_all()
+        .build()
+        .map_err(SignerError::Thread)?;
+    let result = runtime.block_on(serve(config, credentials));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(config: SignerConfig, credentials: Arc<Credentials>) -> Result<(), SignerError> {
+    let termination = wait_for_termination();
+    let listener = bind_listener(&config.listen)
+        .map_err(|cause| SignerError::Listen { field: "listen", cause })?;
+    let mut state_file = StateFile::open(&config.data_dir);
+    let engine = Engine::start(&config, &credentials, state_file.get_state())
+        .map_err(SignerError::Thread)?;
+    let metrics = Arc::new(Metrics::new(engine.clone(), credentials.clone()));
+    if let Some(listen) = &config.metrics_listen {
+        let metrics = metrics.clone();
+        serve_metrics(listen, move || metrics.render_text())
+            .map_err(|cause| SignerError::Listen { field: "metrics_listen", cause })?;
+    }
+    let (stop_saving, stop_signal) = mpsc::channel::<()>();
+    let saver = tokio::task::spawn_blocking({
+        let engine = engine.clone();
+        move || loop {
+            let is_last = stop_signal.recv_timeout(SAVE_INTERVAL) != Err(RecvTimeoutError::Timeout);
+            state_file.save_state(engine.read_core(|core| core.get_saved_state()));
+            if is_last {
+                return;
+            }
+        }
+    });
+
+    tracing::info!(name = config.name, listen = config.listen, "signer started");
+    let api = Arc::new(Api::new(&config, engine.clone(), metrics));
+    let tls_config = credentials.create_https_config();
+    serve_connections(listener, tls_config, config.get_max_connections(), api, termination).await;
+
+    if tokio::time::timeout(CLOSE_TIMEOUT, engine.close_session()).await.is_err() {
+        tracing::warn!("the ledger did not confirm the end of the session");
+    }
+    drop(stop_saving);
+    saver.await.expect("saving the state does not panic");
+    engine.stop_threads();
+    tracing::info!("signer stopped");
+    Ok(())
+}
