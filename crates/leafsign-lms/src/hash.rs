@@ -1,5 +1,7 @@
 //! One-at-a-time hashing, and the prefix that starts every hash input of RFC 8554.
 
+use alloc::vec::Vec;
+
 use sha2::digest::{ExtendableOutput, FixedOutput, Update};
 
 use crate::HashFamily;
@@ -36,6 +38,16 @@ pub(crate) fn pad_node(bytes: &[u8]) -> Node {
         node[..24].copy_from_slice(bytes);
         node
     })
+}
+
+/// Appends `bytes` to `output`. Hash values are copied inline, not by a call of `memcpy`.
+#[inline(always)]
+pub(crate) fn append_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    match bytes.len() {
+        32 => output.extend_from_slice(&bytes[..32]),
+        24 => output.extend_from_slice(&bytes[..24]),
+        _ => output.extend_from_slice(bytes),
+    }
 }
 
 /// Returns the hash of the concatenation of `parts`.

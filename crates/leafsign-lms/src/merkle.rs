@@ -3,7 +3,7 @@
 use alloc::{vec, vec::Vec};
 
 use crate::backend::HashBatch;
-use crate::hash::{D_INTR, encode_prefix};
+use crate::hash::{D_INTR, append_bytes, encode_prefix};
 use crate::{Backend, TreeParams};
 
 /// A complete binary tree that is part of one LMS tree.
@@ -57,7 +57,7 @@ impl MerkleTree {
     pub(crate) fn append_path(&self, index: u32, output: &mut Vec<u8>) {
         let mut node_index = self.count_bottom_nodes() + index as usize;
         while node_index > 1 {
-            output.extend_from_slice(self.get_node(node_index ^ 1));
+            append_bytes(output, self.get_node(node_index ^ 1));
             node_index /= 2;
         }
     }

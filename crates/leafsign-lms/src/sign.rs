@@ -2,8 +2,8 @@
 
 use alloc::vec::Vec;
 
-use crate::backend::Chain;
-use crate::hash::{DERIVE_STEP, encode_prefix};
+use crate::backend::{ChainBatch, for_each_group};
+use crate::hash::{DERIVE_STEP, append_bytes};
 use crate::message::{DigestContext, split_digits};
 use crate::{Backend, Checkpoints, HashFamily, Message, SignError, Subtree, TreeSecret};
 use crate::{TreeSummary, verify_lms};
@@ -55,8 +55,8 @@ impl Backend {
     /// [`sign_batch`] on this back end.
     pub fn sign_batch(self, jobs: &[SignJob]) -> Vec<Result<Vec<u8>, SignError>> {
         let mut results = alloc::vec![Ok(Vec::new()); jobs.len()];
-        let get_family = |job: &SignJob| job.secret.params().hash();
-        crate::backend::for_each_group(jobs, get_family, |family, indices| {
+        let get_params = |job: &SignJob| job.secret.params();
+        for_each_group(jobs, get_params, |family, indices| {
             self.sign_group(family, jobs, indices, &mut results);
         });
         results
@@ -69,18 +69,16 @@ impl Backend {
         indices: &[usize],
         results: &mut [Result<Vec<u8>, SignError>],
     ) {
-        // The exact capacity prevents a reallocation, which would leave secrets in freed memory.
         let chain_count = indices.iter().map(|&index| jobs[index].secret.params().chain_count());
-        let mut chains = Vec::with_capacity(chain_count.sum());
+        let mut chains = ChainBatch::new(self, family, chain_count.sum());
         for &index in indices {
             results[index] = jobs[index].start_signature(&mut chains);
         }
         // Every secret start value is overwritten here by a value that the signature publishes.
-        self.advance_chains(family, &mut chains);
-        let mut chains = chains.iter();
+        let mut values = chains.finish();
         for &index in indices {
             if let Ok(signature) = &mut results[index] {
-                jobs[index].finish_signature(&mut chains, signature);
+                jobs[index].finish_signature(&mut values, signature);
             }
         }
     }
@@ -88,7 +86,7 @@ impl Backend {
 
 impl SignJob<'_> {
     /// Returns the signature up to the randomizer, and appends the leaf's chains to `chains`.
-    fn start_signature(&self, chains: &mut Vec<Chain>) -> Result<Vec<u8>, SignError> {
+    fn start_signature(&self, chains: &mut ChainBatch) -> Result<Vec<u8>, SignError> {
         self.check_inputs()?;
         let (params, leaf_index) = (self.secret.params(), self.leaf_index);
         let context = DigestContext::for_signing(self.secret, leaf_index);
@@ -96,16 +94,14 @@ impl SignJob<'_> {
             .message
             .compute_digest(&context)
             .ok_or(SignError::DigestMismatch { leaf_index })?;
-        for (chain_index, digit) in (0..).zip(split_digits(params, &digest)) {
-            let prefix = encode_prefix(&self.secret.identifier(), leaf_index, chain_index);
-            chains.push(match &self.subtree.checkpoints {
-                Some(table) => {
-                    let (step, value) = table.find_checkpoint(leaf_index, chain_index, digit);
-                    Chain::new(prefix, step, (digit - step).into(), value)
-                }
-                None => Chain::new(prefix, DERIVE_STEP, u16::from(digit) + 1, *self.secret.seed()),
-            });
-        }
+        let starts = split_digits(params, &digest).enumerate().map(|(chain_index, digit)| {
+            let step_count = u16::from(digit) + 1;
+            let (distance, value) = (self.subtree.checkpoints.as_ref())
+                .and_then(|table| table.find_checkpoint(leaf_index, chain_index, step_count))
+                .unwrap_or((0, self.secret.seed()));
+            (DERIVE_STEP.wrapping_add(distance as u8), step_count - distance, *value)
+        });
+        chains.push_leaf(&self.secret.identifier(), leaf_index, starts);
         let mut signature = Vec::with_capacity(params.signature_len());
         signature.extend(leaf_index.to_be_bytes());
         signature.extend(params.ots_type().to_be_bytes());
@@ -113,12 +109,14 @@ impl SignJob<'_> {
         Ok(signature)
     }
 
-    /// Appends the leaf's chain values, taken from `chains`, and its authentication path.
-    fn finish_signature(&self, chains: &mut core::slice::Iter<Chain>, signature: &mut Vec<u8>) {
+    /// Appends the leaf's chain values, taken from `values`, and its authentication path.
+    fn finish_signature<'a>(
+        &self,
+        values: impl Iterator<Item = &'a [u8]>,
+        signature: &mut Vec<u8>,
+    ) {
         let params = self.secret.params();
-        for chain in chains.take(params.chain_count()) {
-            signature.extend_from_slice(&chain.value[..params.hash().output_len()]);
-        }
+        values.take(params.chain_count()).for_each(|value| append_bytes(signature, value));
         signature.extend(params.lms_type().to_be_bytes());
         self.subtree.tree.append_path(self.leaf_index % params.subtree_leaf_count(), signature);
         self.summary.tree.append_path(self.subtree.index(), signature);

@@ -13,7 +13,7 @@ use crate::{Backend, TreeError, TreeParams, TreeSecret};
 pub enum Checkpoints {
     /// None: a signature recomputes half of its leaf on average.
     None,
-    /// The value at every multiple of this many steps, rounded up to a power of two of at most 2^w.
+    /// One per this many steps of each chain, rounded up to a power of two of at most 2^w.
     Every(u16),
 }
 
@@ -125,7 +125,7 @@ impl Backend {
             batch.push(&encode_prefix(&identifier, number, D_LEAF), [&ots_key[..node_len]]);
         }
         let mut leaf_hashes = Vec::with_capacity(ots_keys.len() * node_len);
-        batch.finish().iter().for_each(|node| leaf_hashes.extend_from_slice(&node[..node_len]));
+        batch.finish().for_each(|node| leaf_hashes.extend_from_slice(&node[..node_len]));
         let tree = MerkleTree::build(self, params, identifier, root_number, &leaf_hashes);
         Subtree { tree, checkpoints, index: subtree_index }
     }

@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::{vec, vec::Vec};
 use core::ops::Range;
 
-use crate::backend::{Chain, HashBatch, for_each_group};
+use crate::backend::{ChainBatch, HashBatch, for_each_group};
 use crate::hash::{D_INTR, D_LEAF, D_PBLC, Node, encode_prefix, pad_node};
 use crate::message::{DigestContext, split_digits};
 use crate::{Backend, HashFamily, HssPublicKey, HssSignature, LmsPublicKey, LmsSignature};
@@ -101,8 +101,8 @@ impl Backend {
 
     fn check_claims(self, claims: &[Claim]) -> Vec<Result<(), VerifyError>> {
         let mut results = vec![Err(VerifyError::RootMismatch); claims.len()];
-        let get_family = |claim: &Claim| claim.signature.params().hash();
-        for_each_group(claims, get_family, |family, indices| {
+        let get_params = |claim: &Claim| claim.signature.params();
+        for_each_group(claims, get_params, |family, indices| {
             let group: Vec<&Claim> = indices.iter().map(|&index| &claims[index]).collect();
             let mut batch = HashBatch::new(self, family);
             let ots_keys = self.recover_ots_keys(family, &group, &mut batch);
@@ -125,29 +125,20 @@ impl Backend {
     ) -> Vec<Node> {
         let node_len = family.output_len();
         let chain_count = claims.iter().map(|claim| claim.signature.params().chain_count()).sum();
-        let mut chains = Vec::with_capacity(chain_count);
+        let mut chains = ChainBatch::new(self, family, chain_count);
         for Claim { public_key, signature, digest } in claims {
-            let params = signature.params();
-            let values = signature.chain_values().chunks_exact(node_len);
-            for ((chain_index, digit), value) in (0..).zip(split_digits(params, digest)).zip(values)
-            {
-                let prefix =
-                    encode_prefix(&public_key.identifier(), signature.leaf_index(), chain_index);
-                chains.push(Chain::new(
-                    prefix,
-                    digit,
-                    (params.max_digit() - digit).into(),
-                    pad_node(value),
-                ));
-            }
+            let max_digit = signature.params().max_digit();
+            let starts = split_digits(signature.params(), digest)
+                .zip(signature.chain_values().chunks_exact(node_len))
+                .map(|(digit, value)| (digit, (max_digit - digit).into(), pad_node(value)));
+            chains.push_leaf(&public_key.identifier(), signature.leaf_index(), starts);
         }
-        self.advance_chains(family, &mut chains);
-        let mut chain_ends = chains.iter().map(|chain| &chain.value[..node_len]);
+        let mut chain_ends = chains.finish();
         for Claim { public_key, signature, .. } in claims {
             let prefix = encode_prefix(&public_key.identifier(), signature.leaf_index(), D_PBLC);
             batch.push(&prefix, chain_ends.by_ref().take(signature.params().chain_count()));
         }
-        batch.finish()
+        batch.finish().collect()
     }
 }
 
