@@ -1,0 +1,39 @@
+# Cold start on top of an unmodified Raft library
+
+## Problem
+Every incarnation of a replica has a new Raft ID, so when a majority restarts, no Raft quorum exists and the library
+cannot help. Something must choose a log, prove it complete or skip past it, and hand the result back to Raft.
+
+## Options
+1. **A separate epoch number beside Raft, and a new Raft cluster per epoch.** Logs of different epochs then need their own
+   comparison, truncation and transfer. Not built.
+2. **Form the new group at once in a sealed state, and take the way out by ordinary log commands.** Attractive: no
+   speculative replay. Rejected on paper: with two replicas restored from old disks and the good third one a few seconds
+   late, the new group's log outranks the good one, and a recovery that should cost nothing loses bindings.
+3. **Epoch as the high part of the Raft term** (chosen). The library lets the term be any ordered type. A promise is a saved
+   vote in term (epoch, 0). The founder appends one entry that carries the new membership; the library's own election,
+   conflict handling and replication do the rest. If only a minority promised, the old group sees a higher vote and
+   elects a leader in (epoch, 1), so nobody is stranded.
+
+The founder must know the sessions and ceilings at the end of its log without committing it. It replays the tail on a
+copy of the state over an in-memory overlay of the archive. Ceilings depend on frontiers, so a scan without replay is
+not enough.
+
+## Marks
+The first plan was a quorum check by the leader whenever it hears an unknown mark. Checking the mark inside the state
+machine is simpler: the commit of the entry is the quorum check, the seal is replicated for free, and no batch can bind
+between the evidence and the seal.
+
+## Snapshots
+Installing a library snapshot purges the log while the state machine copies gigabytes; a crash in between leaves a disk
+whose last log ID promises entries that it does not hold. So library snapshots carry no data. A lagging replica stops
+Raft, copies the archive suffix, saves the checkpoint, and restarts Raft under the same ID. Giving the ID up there was
+considered and rejected: with one other replica down, a long partition would have sealed the ledger.
+
+## Wrong guesses, found by the model before the code ran
+- Every promiser became a voter of the new epoch. An emptied disk can have forgotten a later promise and then helps an
+  older attempt commit. Now only counted disks vote, unless a restore skips past everything.
+- "At least one open session" was evaluated over the union of states. A session opened only in the uncommitted tail was
+  never waited for by the lost history, so it cannot be the sole voucher.
+
+journal/model.md has the traces.
