@@ -9,6 +9,7 @@ mod key;
 mod ledger;
 mod recover;
 mod sign;
+mod signer;
 mod team;
 mod token;
 mod verify;
@@ -41,6 +42,8 @@ pub enum Command {
     Recover(recover::Args),
     /// Run a ledger replica
     Ledger(ledger::Args),
+    /// Run a signer
+    Signer(signer::Args),
     /// Print a shell completion script
     Completions(completions::Args),
 }
@@ -61,6 +64,7 @@ impl Command {
             Self::Cluster(args) => cluster::run(args, options),
             Self::Recover(args) => recover::run(args, options),
             Self::Ledger(args) => ledger::run(args, options),
+            Self::Signer(args) => signer::run(args, options),
             Self::Completions(args) => completions::run(args, options),
         }
     }

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use leafsign_client::ClientConfig;
+use leafsign_signer::SignerConfig;
 use leafsign_transport::config::{load_toml, read_text};
 use leafsign_transport::{Role, TlsFiles};
 use serde::Serialize;
@@ -157,7 +158,7 @@ fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
     table.extend(node.settings.clone());
     let contents = format!("{HEADER}{}", toml::to_string(&table)?);
     match node.role {
-        Role::Signer => Ok(()),
+        Role::Signer => table.try_into::<SignerConfig>().map(drop),
         _ => table.try_into::<LedgerConfig>().map(drop),
     }
     .map_err(flatten_error)

@@ -60,7 +60,6 @@ pub fn render_metrics(
     add_gauge("connections", "Authenticated incoming links", host.get_connection_count() as u64);
     add_gauge("connected_signers", "Signers that it hears", count_signers(|s| s.is_connected));
     add_gauge("archive_bytes", "Size of the permanent records", status.archive_len);
-    add_gauge("certificate_expiry_timestamp_seconds", "End of its validity", expiry.as_secs());
     if let Some(mark) = status.applied {
         add_gauge("applied_index", "Index of the last applied entry", mark.position.index);
         add_gauge("term", "Raft term of that entry, within its epoch", mark.position.term.number);
@@ -70,6 +69,12 @@ pub fn render_metrics(
         let backup_time = status.last_backup_time_ms.unwrap_or(0) / 1000;
         add_gauge("backup_timestamp_seconds", "End of the latest backup, or 0", backup_time);
     }
+    let help = "Unix time at which the node's certificate expires";
+    registry.register(
+        "certificate_expiry_timestamp_seconds",
+        help,
+        ConstGauge::new(expiry.as_secs()),
+    );
     for (name, help, get_value) in KEY_METRICS {
         let gauges = KeyGauges::default();
         for key in keys {
