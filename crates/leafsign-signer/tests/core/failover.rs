@@ -1,0 +1,165 @@
+//! The choice of the home replica, resending, sessions and outages.
+
+use std::time::Duration;
+
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::signer::*;
+use leafsign_protocol::*;
+use leafsign_signer::core::{CallId, Input};
+
+use crate::harness::*;
+
+#[test]
+fn changes_home_only_for_a_clearly_nearer_replica() {
+    let mut harness = Harness::start();
+    harness.replicas[0].round_trip = Duration::from_millis(35);
+    harness.advance_ms(8000);
+    assert_eq!(harness.core.get_metrics().home, Some(Slot(0)));
+    harness.replicas[2].round_trip = Duration::from_millis(5);
+    harness.advance_ms(200);
+    assert_eq!(harness.core.get_metrics().home, Some(Slot(2)));
+}
+
+#[test]
+fn resends_to_the_next_nearest_replica_when_the_home_fails() {
+    for (readiness, delay_ms) in [(None, 500), (Some(Readiness::NotReady), 110)] {
+        let mut harness = Harness::start();
+        harness.request(1, 5..6);
+        harness.take_batch();
+        harness.replicas[0].readiness = readiness;
+        harness.advance_ms(delay_ms);
+        let batch = harness.take_batch();
+        assert_eq!(batch.slot, Slot(1));
+        harness.bind(&batch);
+        assert_eq!(harness.sign_all().len(), 1);
+    }
+}
+
+#[test]
+fn a_refusal_after_a_declined_copy_is_definite() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let sequence = harness.take_batch().sequence;
+    harness.deliver(Slot(0), ReplicaMessage::Declined { sequence });
+    let batch = harness.take_batch();
+    assert_eq!(batch.slot, Slot(1));
+    harness.refuse(&batch, &Refusal::KeyFrozen);
+    assert_eq!(harness.problems[&5].code, ErrorCode::KeyFrozen);
+}
+
+#[test]
+fn a_transient_refusal_after_a_lost_copy_is_an_unknown_outcome() {
+    for (refusal, expected_code) in [
+        (Refusal::KeyFrozen, ErrorCode::Unavailable),
+        (Refusal::Unauthenticated, ErrorCode::Unavailable),
+        (Refusal::KeyRateExceeded { max_rate: 1 }, ErrorCode::Unavailable),
+        (Refusal::RequestIdConflict, ErrorCode::RequestIdConflict),
+    ] {
+        let mut harness = Harness::start();
+        harness.request(1, 5..6);
+        harness.take_batch();
+        harness.advance_ms(1400);
+        let batch = harness.take_batch();
+        harness.refuse(&batch, &refusal);
+        assert_eq!(harness.problems[&5].code, expected_code, "{refusal:?}");
+    }
+}
+
+#[test]
+fn holds_requests_through_an_election() {
+    let mut harness = Harness::start();
+    set_readiness(&mut harness, Some(Readiness::NotReady));
+    harness.advance_ms(200);
+    harness.request(1, 5..6);
+    harness.advance_ms(3000);
+    assert!(harness.core.check_ready().is_err());
+    assert!(harness.take_batches().is_empty());
+
+    set_readiness(&mut harness, Some(Readiness::Ready));
+    harness.advance_ms(200);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert_eq!(harness.sign_all().len(), 1);
+}
+
+#[test]
+fn refuses_waiting_and_new_requests_after_five_seconds_without_a_majority() {
+    let mut harness = Harness::start();
+    set_readiness(&mut harness, None);
+    harness.request(1, 5..6);
+    harness.advance_ms(4900);
+    assert!(harness.problems.is_empty());
+    harness.advance_ms(700);
+    harness.request(1, 6..7);
+    assert_eq!([5, 6].map(|id| harness.problems[&id].code), [ErrorCode::Unavailable; 2]);
+    assert_eq!(harness.core.get_metrics().queue_depth, 0);
+}
+
+#[test]
+fn reports_the_reason_of_a_sealed_ledger() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    set_readiness(&mut harness, Some(Readiness::Sealed("run recover".into())));
+    harness.advance_ms(300);
+    harness.request(1, 6..7);
+    for problem in [&harness.problems[&5], &harness.problems[&6]] {
+        assert_eq!(
+            (problem.code, problem.detail.as_str()),
+            (ErrorCode::LedgerSealed, "run recover")
+        );
+    }
+}
+
+#[test]
+fn reopens_the_same_session_after_a_stale_token_and_submits_again() {
+    for outcome in [Outcome::StaleFencingToken, Outcome::SessionPending] {
+        let mut harness = Harness::start();
+        harness.request(1, 5..6);
+        let batch = harness.take_batch();
+        harness.answer(batch.slot, batch.sequence, outcome);
+        harness.advance_ms(30);
+        assert_eq!(harness.open_session(), batch.session_id);
+        assert_eq!(harness.take_batch().requests, batch.requests);
+    }
+}
+
+#[test]
+fn reopens_an_idle_session_that_the_home_keeps_denying() {
+    let mut harness = Harness::start();
+    harness.replicas[0].is_session_open = false;
+    harness.advance_ms(400);
+    assert!(harness.take_commands().is_empty());
+    harness.advance_ms(300);
+    assert_eq!(harness.open_session(), SessionId(1));
+}
+
+#[test]
+fn resends_an_admin_request_with_the_same_operation_id() {
+    let mut harness = Harness::start();
+    let (token_hash, request) = (TokenHash([1; 32]), AdminRequest::ListTeams);
+    harness.handle_input(Input::Admin {
+        connection_id: 0,
+        call_id: CallId(1),
+        token_hash,
+        request,
+    });
+    harness.advance_ms(1400);
+    let [
+        (_, _, SignerCommand::Admin { operation_id: first_id, .. }),
+        (slot, sequence, SignerCommand::Admin { operation_id, .. }),
+    ] = harness.take_commands()[..]
+    else {
+        panic!("expected two copies");
+    };
+    assert_eq!(first_id, operation_id);
+
+    let result = Err(Refusal::Unauthenticated);
+    harness.answer(slot, sequence, Outcome::Admin { operation_id: 999, result: result.clone() });
+    assert!(harness.problems.is_empty());
+    harness.answer(slot, sequence, Outcome::Admin { operation_id, result });
+    assert_eq!(harness.problems[&1].code, ErrorCode::Unauthenticated);
+}
+
+fn set_readiness(harness: &mut Harness, readiness: Option<Readiness>) {
+    harness.replicas.iter_mut().for_each(|replica| replica.readiness = readiness.clone());
+}

@@ -1,0 +1,7 @@
+//! The signer's core against scripted replicas.
+
+mod failover;
+mod harness;
+mod queues;
+mod safety;
+mod trees;

@@ -1,0 +1,88 @@
+//! Batching, admission and fairness.
+
+use leafsign_protocol::*;
+use leafsign_signer::core::{CallId, Input};
+
+use crate::harness::*;
+
+#[test]
+fn sends_a_lone_request_at_once_and_batches_a_burst() {
+    let mut harness = Harness::start();
+    (0..50).for_each(|call_id| harness.request(1, call_id..call_id + 1));
+    assert_eq!(harness.take_batch().requests.len(), 1);
+    harness.advance_ms(1);
+    assert_eq!(harness.take_batch().requests.len(), 49);
+}
+
+#[test]
+fn a_flooding_team_neither_locks_out_nor_precedes_another() {
+    let mut harness = Harness::start();
+    harness.sign_once(1, 0);
+    harness.sign_once(2, 1);
+    harness.request(1, 2..1000);
+    assert_eq!(harness.problems.len(), 998 - 500);
+    let flood = harness.take_batch();
+    harness.bind(&flood);
+
+    harness.request(2, 1000..1001);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    let signatures = harness.sign_all();
+    let index = signatures.iter().position(|(call_id, _)| *call_id == 1000).unwrap();
+    assert_eq!(signatures.len(), 501);
+    assert!(index < 200, "the other team's request finished at index {index}");
+}
+
+#[test]
+fn sheds_single_requests_of_a_team_whose_queue_is_slow() {
+    let mut harness = Harness::start();
+    harness.sign_once(1, 0);
+    harness.sign_once(2, 1);
+    harness.request(1, 2..300);
+    let flood = harness.take_batch();
+    harness.bind(&flood);
+    harness.advance_ms(250);
+    harness.request(1, 300..301);
+    harness.request(2, 301..302);
+    assert_eq!(harness.problems.keys().collect::<Vec<_>>(), [&300]);
+}
+
+#[test]
+fn a_flood_of_unknown_tokens_locks_out_neither_a_team_nor_a_new_token() {
+    let mut harness = Harness::start();
+    harness.sign_once(1, 0);
+    for call_id in 10_000..20_000u64 {
+        let mut request = create_request(0, call_id);
+        request.token_hash = TokenHash::from_token(&call_id.to_string());
+        let (connection_id, calls) = (100 + call_id % 20, vec![(CallId(call_id), request)]);
+        harness.handle_input(Input::Sign { connection_id, calls });
+    }
+    assert!(harness.problems.len() > 9000);
+    harness.request(1, 1..400);
+    harness.request(2, 400..410);
+    assert!(harness.problems.keys().all(|&call_id| call_id >= 10_000));
+}
+
+#[test]
+fn probes_with_one_request_while_a_tree_is_not_ready() {
+    let mut harness = Harness::start();
+    harness.request(1, 0..100);
+    let mut batch = harness.take_batch();
+    for _ in 0..400 {
+        harness.refuse(&batch, &Refusal::TreeNotReady);
+        harness.advance_ms(20);
+        batch = harness
+            .take_batches()
+            .into_iter()
+            .reduce(|first, probe| {
+                harness.refuse(&first, &Refusal::TreeNotReady);
+                probe
+            })
+            .unwrap();
+        assert_eq!(batch.requests.len(), 1);
+    }
+    harness.bind(&batch);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert_eq!(harness.sign_all().len(), 100);
+}

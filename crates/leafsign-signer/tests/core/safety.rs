@@ -1,0 +1,204 @@
+//! No signature without a matching binding, and no vouch that a signature contradicts.
+
+use std::io::Cursor;
+use std::time::Duration;
+
+use leafsign_protocol::signer::*;
+use leafsign_protocol::*;
+use leafsign_signer::core::{Input, SavedState, SavedStateError};
+use leafsign_signer::jobs::{SignJobError, sign_messages, sign_stream};
+
+use crate::harness::*;
+
+#[test]
+fn signs_only_after_the_binding_and_raises_the_mark_first() {
+    let mut harness = Harness::start();
+    harness.request(1, 40..41);
+    let batch = harness.take_batch();
+    assert!(harness.sign_all().is_empty());
+
+    harness.mark = create_mark(1, 9);
+    harness.bind(&batch);
+    assert_eq!(harness.core.get_saved_state().mark, Some(create_mark(1, 9)));
+    let [(40, signature)] = &harness.sign_all()[..] else { panic!("expected one signature") };
+    assert_eq!(signature.leaf_index, 3 * 1024 + 40);
+    assert_eq!(harness.core.get_metrics().queue_depth, 0);
+}
+
+#[test]
+fn ignores_a_result_that_differs_from_the_request_in_any_field() {
+    let edits: [fn(&mut SignRequest); 4] = [
+        |request| request.token_hash.0[31] ^= 1,
+        |request| request.key_name = "other".into(),
+        |request| request.request_id = "6".into(),
+        |request| request.message_digest.0[31] ^= 1,
+    ];
+    for edit in edits {
+        let mut harness = Harness::start();
+        harness.request(1, 5..6);
+        let mut clones_batch = harness.take_batch();
+        edit(&mut clones_batch.requests[0]);
+        harness.bind(&clones_batch);
+        assert!(harness.sign_all().is_empty());
+        assert_eq!(harness.take_batch().requests, [create_request(1, 5)]);
+    }
+}
+
+#[test]
+fn a_memory_copy_produces_the_same_signature() {
+    let mut original = Harness::start();
+    original.request(1, 5..6);
+    let batch = original.take_batch();
+    original.bind(&batch);
+    let mut copy = original.clone();
+    assert_eq!(original.sign_all()[0], copy.sign_all()[0]);
+}
+
+#[test]
+fn refuses_to_sign_a_message_other_than_the_bound_one() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..7);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    harness.run_tree_work();
+    let (jobs, message) = (&harness.sign_jobs, 5u64.to_be_bytes());
+
+    let results = sign_messages(&[(&jobs[0], &message), (&jobs[1], &message)]);
+    assert!(matches!(results[1], Err(SignJobError::WrongMessage)));
+    let streamed = sign_stream(&jobs[0], &mut Cursor::new(message)).unwrap();
+    assert_eq!(results[0].as_ref().unwrap(), &streamed);
+    let result = sign_stream(&jobs[1], &mut Cursor::new(message));
+    assert!(matches!(result, Err(SignJobError::WrongMessage)));
+}
+
+#[test]
+fn a_gap_in_either_clock_replaces_the_session_and_discards_replies() {
+    for (wall_step_ms, monotonic_step_ms) in [(10_001, 0), (-10_001, 0), (0, 10_001)] {
+        let mut harness = Harness::start();
+        harness.request(1, 5..6);
+        let batch = harness.take_batch();
+        harness.time.wall_ms = harness.time.wall_ms.strict_add_signed(wall_step_ms);
+        harness.time.monotonic += Duration::from_millis(monotonic_step_ms);
+
+        harness.bind(&batch);
+        assert!(harness.sign_all().is_empty());
+        harness.advance_ms(5);
+        assert_ne!(harness.open_session(), batch.session_id);
+    }
+}
+
+#[test]
+fn checks_the_clocks_before_vouching() {
+    let mut harness = Harness::start();
+    let session_id = harness.core.get_session_id();
+    harness.time.wall_ms += 10_001;
+    harness.deliver(Slot(0), ReplicaMessage::RequestVouch { epoch: create_epoch(2) });
+    assert_ne!(take_vouches(&mut harness)[0].session_id, session_id);
+}
+
+#[test]
+fn uses_no_earlier_reply_and_no_lower_epoch_after_a_vouch() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let batch = harness.take_batch();
+    harness.deliver(Slot(0), ReplicaMessage::RequestVouch { epoch: create_epoch(5) });
+    assert_eq!(take_vouches(&mut harness)[0].mark, Some(create_mark(1, 1)));
+
+    // A lost history can have a higher epoch than the attempt, if its clocks were ahead.
+    harness.mark = create_mark(9, 2);
+    harness.bind(&batch);
+    harness.mark = create_mark(4, 2);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert!(harness.sign_all().is_empty());
+    assert_eq!(harness.core.get_saved_state().mark, Some(create_mark(1, 1)));
+
+    harness.deliver(Slot(0), ReplicaMessage::RequestVouch { epoch: create_epoch(4) });
+    assert!(take_vouches(&mut harness).is_empty());
+    harness.mark = create_mark(5, 2);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert_eq!(harness.sign_all().len(), 1);
+}
+
+#[test]
+fn a_later_epoch_replaces_only_the_mark_that_it_was_checked_against() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let early_batch = harness.take_batch();
+    harness.advance_ms(2);
+    harness.mark = create_mark(1, 8);
+    harness.sign_once(1, 6);
+
+    harness.mark = create_mark(2, 3);
+    harness.bind(&early_batch);
+    assert!(harness.sign_all().is_empty());
+    assert_eq!(harness.core.get_saved_state().mark, Some(create_mark(1, 8)));
+}
+
+#[test]
+fn ignores_a_result_from_an_epoch_below_its_mark() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let batch = harness.take_batch();
+    harness.mark = create_mark(2, 3);
+    harness.advance_ms(200);
+    harness.mark = create_mark(1, 9);
+    harness.bind(&batch);
+    assert!(harness.sign_all().is_empty());
+}
+
+#[test]
+fn ignores_a_replica_whose_clock_is_behind() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let batch = harness.take_batch();
+    harness.replicas[0].clock_lag_ms = 10_001;
+    harness.bind(&batch);
+    assert!(harness.sign_all().is_empty());
+    harness.advance_ms(600);
+    assert_eq!(harness.take_batch().slot, Slot(1));
+    assert_eq!(harness.warnings.len(), 1);
+}
+
+#[test]
+fn closes_the_session_only_after_the_last_signature() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let batch = harness.take_batch();
+    harness.handle_input(Input::Shutdown);
+    harness.request(1, 6..7);
+    assert_eq!(harness.problems[&6].code, ErrorCode::Unavailable);
+    harness.bind(&batch);
+    harness.run_tree_work();
+    assert!(harness.take_commands().is_empty());
+
+    assert_eq!(harness.sign_all().len(), 1);
+    let [(slot, sequence, SignerCommand::CloseSession { .. })] = harness.take_commands()[..] else {
+        panic!("expected CloseSession");
+    };
+    assert!(!harness.core.is_closed());
+    harness.answer(slot, sequence, Outcome::SessionClosed);
+    assert!(harness.core.is_closed());
+}
+
+#[test]
+fn saved_state_round_trips_and_detects_any_damage() {
+    let state = Harness::start().core.get_saved_state();
+    let bytes = state.encode();
+    assert!(state.mark.is_some());
+    assert_eq!(SavedState::decode(&bytes), Ok(state));
+    for index in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[index] ^= 1;
+        assert_eq!(SavedState::decode(&damaged), Err(SavedStateError::Checksum));
+        assert_eq!(SavedState::decode(&bytes[..index]), Err(SavedStateError::Checksum));
+    }
+}
+
+fn take_vouches(harness: &mut Harness) -> Vec<SignerEvidence> {
+    harness.take_sent(|_, message| match message {
+        SignerMessage::Vouch { evidence, .. } => Some(evidence.clone()),
+        _ => None,
+    })
+}

@@ -1,0 +1,107 @@
+//! Tree material, prefetching, disputes and tree jobs.
+
+use leafsign_lms::TreeSecret;
+use leafsign_protocol::signer::*;
+use leafsign_protocol::*;
+use leafsign_signer::core::{Input, Priority};
+
+use crate::harness::*;
+
+#[test]
+fn rejects_uncertified_material_and_asks_another_replica() {
+    let edits: [fn(&mut TreeMaterial); 3] = [
+        |material| material.summary_nodes = vec![0; material.summary_nodes.len()].into(),
+        |material| material.summary_nodes.truncate(32),
+        |material| material.certificate = None,
+    ];
+    for edit in edits {
+        let mut harness = Harness::start();
+        let valid_material = harness.material.clone();
+        edit(&mut harness.material);
+        harness.request(1, 5..6);
+        let batch = harness.take_batch();
+        harness.bind(&batch);
+        assert!(harness.sign_all().is_empty());
+
+        harness.material = valid_material;
+        harness.advance_ms(100);
+        assert!(matches!(harness.sent[..], [(Slot(1), SignerMessage::FetchTree { .. })]));
+        assert_eq!(harness.sign_all().len(), 1);
+    }
+}
+
+#[test]
+fn a_prefetched_subtree_serves_the_next_request_without_a_job() {
+    let mut harness = Harness::start();
+    harness.request(1, 31..32);
+    let batch = harness.take_batch();
+    harness.bind_with_hints(&batch, vec![LeaseHint { tree_id: TREE_ID, leaves: 32..1024 }]);
+    harness.sign_all();
+    assert!((1..=2).contains(&harness.core.get_metrics().prefetched_subtree_count));
+
+    harness.request(1, 32..33);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert_eq!((harness.jobs.len(), harness.sign_jobs.len()), (0, 1));
+}
+
+/// Returns a signer that has reported subtree 1, for which call 40 waits.
+fn start_dispute() -> Harness {
+    let mut harness = Harness::start();
+    harness.material = create_material(|nodes| nodes[32] ^= 1);
+    harness.sign_once(1, 0);
+    harness.request(1, 40..41);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert!(harness.sign_all().is_empty());
+    let report = harness.sent.pop();
+    assert!(matches!(report, Some((_, SignerMessage::ReportSubtree { subtree_index: 1, .. }))));
+    harness
+}
+
+fn deliver_verdict(harness: &mut Harness, is_summary_correct: bool) {
+    let verdict =
+        ReplicaMessage::SubtreeVerdict { tree_id: TREE_ID, subtree_index: 1, is_summary_correct };
+    harness.deliver(Slot(0), verdict);
+}
+
+#[test]
+fn resubmits_the_requests_of_a_subtree_whose_summary_is_wrong() {
+    let mut harness = start_dispute();
+    deliver_verdict(&mut harness, false);
+    assert_eq!(harness.take_batch().requests, [create_request(1, 40)]);
+    assert!(harness.core.check_ready().is_ok());
+}
+
+#[test]
+fn leaves_service_when_the_summary_is_correct() {
+    let mut harness = start_dispute();
+    deliver_verdict(&mut harness, true);
+    harness.request(1, 1..2);
+    assert!([40, 1].iter().all(|id| harness.problems[id].detail.contains("out of service")));
+    harness.advance_ms(100);
+    assert_eq!(harness.last_heartbeat.unwrap().job_capacity, 0);
+}
+
+#[test]
+fn finishes_a_tree_job_although_its_idle_slices_never_run() {
+    let mut harness = Harness::start();
+    let job_id = TreeJobId { tree_id: TREE_ID, first_subtree: 4 };
+    let seed = harness.material.seed.clone();
+    let expected_roots = TreeSecret::from(&seed).compute_subtree_roots(4..32);
+    harness.new_jobs.push(TreeJob { job_id, subtree_count: 28, seed, is_urgent: false });
+    harness.advance_ms(200);
+    assert_eq!(harness.last_heartbeat.as_ref().unwrap().jobs, [job_id]);
+    let starved_jobs = std::mem::take(&mut harness.jobs);
+    assert!(starved_jobs.len() > 1 && starved_jobs.iter().all(|job| job.1 == Priority::Build));
+
+    harness.advance_ms(2200);
+    harness.run_tree_work();
+    starved_jobs
+        .into_iter()
+        .for_each(|(job, _)| harness.handle_input(Input::JobFinished(job.run())));
+    let [(_, SignerMessage::SubmitJob { subtree_roots, .. })] = &harness.sent[..] else {
+        panic!("expected one SubmitJob");
+    };
+    assert_eq!(subtree_roots[..], expected_roots);
+}
