@@ -29,7 +29,7 @@ const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct Engine {
     state: Mutex<State>,
-    links: Vec<Link>,
+    pub links: Vec<Link>,
     pool: Pool<SignTask>,
     /// Tells the timer task that `State::timer_deadline` has become earlier.
     timer_reset: Notify,

@@ -1,10 +1,12 @@
 //! The life of a signer process: start, serve, drain, close the session.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use leafsign_transport::config::follow_ledger_addresses;
 use leafsign_transport::{
     Credentials, CredentialsError, bind_listener, serve_metrics, wait_for_termination,
 };
@@ -35,7 +37,8 @@ pub enum SignerError {
 }
 
 /// Runs a signer until SIGTERM or SIGINT, then finishes its open requests and returns.
-pub fn run(config: SignerConfig) -> Result<(), SignerError> {
+/// `config_path` is the source of `config`; changes to its `ledgers` take effect at once.
+pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> {
     config.check_values()?;
     let credentials = Credentials::load(&config.tls)?;
     // HTTP and TLS take a fraction of the time that hashing takes.
@@ -46,18 +49,24 @@ pub fn run(config: SignerConfig) -> Result<(), SignerError> {
         .enable_all()
         .build()
         .map_err(SignerError::Thread)?;
-    let result = runtime.block_on(serve(config, credentials));
+    let result = runtime.block_on(serve(config, config_path, credentials));
     runtime.shutdown_background();
     result
 }
 
-async fn serve(config: SignerConfig, credentials: Arc<Credentials>) -> Result<(), SignerError> {
+async fn serve(
+    config: SignerConfig,
+    config_path: &Path,
+    credentials: Arc<Credentials>,
+) -> Result<(), SignerError> {
     let termination = wait_for_termination();
     let listener = bind_listener(&config.listen)
         .map_err(|cause| SignerError::Listen { field: "listen", cause })?;
     let mut state_file = StateFile::open(&config.data_dir);
     let engine = Engine::start(&config, &credentials, state_file.get_state())
         .map_err(SignerError::Thread)?;
+    let (follower, config_path) = (engine.clone(), config_path.to_owned());
+    tokio::spawn(async move { follow_ledger_addresses(&config_path, &follower.links).await });
     let metrics = Arc::new(Metrics::new(engine.clone(), credentials.clone()));
     if let Some(listen) = &config.metrics_listen {
         let metrics = metrics.clone();

@@ -46,6 +46,9 @@ pub struct Args {
     /// Revoke all admin tokens, since a restore can undo revocations, and print a new one
     #[arg(long)]
     replace_admin_tokens: bool,
+    /// Show what each key would lose, and change nothing
+    #[arg(long, conflicts_with = "nothing_lost")]
+    dry_run: bool,
     /// Accept the skipped leaves without asking
     #[arg(long)]
     yes: bool,
@@ -107,6 +110,13 @@ async fn recover_restored(
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
     let shown_plan = expect_reply!(reply, RestorePlan)?;
+    if args.dry_run {
+        let document = serde_json::json!({
+            "last_entry_time_ms": shown_plan.last_entry_time_ms,
+            "losses": shown_plan.losses,
+        });
+        return print_result(options, &document, |_| format_plan(&shown_plan)).map(drop);
+    }
     if !args.yes {
         eprintln!("{}", format_plan(&shown_plan));
         ensure!(std::io::stdin().is_terminal(), "nothing was changed; pass --yes to accept this");

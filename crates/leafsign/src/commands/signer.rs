@@ -23,6 +23,6 @@ pub fn run(_args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let credentials = Credentials::load(&config.tls).with_context(name_file)?;
     check_role(&credentials, Role::Signer).with_context(name_file)?;
     drop(credentials);
-    leafsign_signer::run(config).with_context(name_file)?;
+    leafsign_signer::run(config, config_path).with_context(name_file)?;
     Ok(ExitCode::SUCCESS)
 }
