@@ -17,6 +17,9 @@ pub trait Host: Send + Sync + 'static {
     fn send_frame(&self, to: Address, frame: Bytes);
     /// Runs `job` where it may block.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Called after each applied entry, with the state locked.
+    #[cfg(feature = "simulation")]
+    fn observe_entry(&self, _: crate::simulation::AppliedEntry<'_>) {}
 }
 
 impl dyn Host {

@@ -26,5 +26,7 @@ mod vault;
 pub use config::{ReplicaConfig, Timing};
 pub use error::ReplicaError;
 pub use host::Host;
+#[cfg(feature = "simulation")]
+pub use replica::simulation;
 pub use replica::{Replica, ReplicaMetrics};
 pub use vault::KeyEncryptionKey;

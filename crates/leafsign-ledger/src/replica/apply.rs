@@ -42,6 +42,8 @@ impl Node {
             }
         })?;
         archive.flush()?;
+        #[cfg(feature = "simulation")]
+        self.host.observe_entry(super::simulation::AppliedEntry { mark, payload, state });
         self.publish_state(&machine)?;
         self.applied.lock().applied_at = Some(self.host.get_monotonic_time());
         MutexGuard::unlock_fair(machine);

@@ -6,6 +6,7 @@ use leafsign_protocol::{ReplicaId, Slot};
 
 use crate::Host;
 
+#[derive(Clone)]
 pub struct Identity {
     id: ReplicaId,
     max_pause_ms: u64,

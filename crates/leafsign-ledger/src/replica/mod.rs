@@ -20,6 +20,8 @@ mod operator;
 mod peers;
 mod proposals;
 mod signers;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod status;
 mod tree_jobs;
 mod trees;
@@ -28,7 +30,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_protocol::{Address, decode};
+use tokio::sync::mpsc;
 
+use self::lifecycle::Task;
 pub(crate) use self::messages::{PeerMessage, Request, Response};
 pub(crate) use self::node::Node;
 pub use self::status::ReplicaMetrics;
@@ -52,19 +56,8 @@ impl Replica {
         host: Arc<dyn Host>,
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Self, ReplicaError> {
-        if let Some(description) = config.find_error() {
-            return Err(ReplicaError::InvalidConfig(description));
-        }
-        let mut options = config.storage.clone();
-        host.fill_random(&mut options.hash_seed);
-        let disk = host.run_blocking(move || Disk::open(file_system, &options)).await?;
-        let (node, tasks) = Node::new(config, host, disk);
-        node.publish_state(&node.disk.machine.lock())?;
-        node.spawn_service(LogSyncer::run(node.clone()));
-        node.spawn_service(node.clone().send_heartbeats());
-        node.spawn_service(node.clone().save_checkpoints());
-        node.spawn_service(lifecycle::run(node.clone(), tasks));
-        Ok(Self { node })
+        let (node, tasks) = Self::open_node(config, host, file_system).await?;
+        Ok(Self::spawn_services(node, tasks))
     }
 
     /// Handles one frame. `from` must come from the peer's certificate.
@@ -111,5 +104,29 @@ impl Replica {
             let _ = self.node.access_disk(mark_damaged).await;
         }
         error
+    }
+
+    async fn open_node(
+        config: ReplicaConfig,
+        host: Arc<dyn Host>,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Result<(Arc<Node>, mpsc::Receiver<Task>), ReplicaError> {
+        if let Some(description) = config.find_error() {
+            return Err(ReplicaError::InvalidConfig(description));
+        }
+        let mut options = config.storage.clone();
+        host.fill_random(&mut options.hash_seed);
+        let disk = host.run_blocking(move || Disk::open(file_system, &options)).await?;
+        let (node, tasks) = Node::new(config, host, disk);
+        node.publish_state(&node.disk.machine.lock())?;
+        Ok((node, tasks))
+    }
+
+    fn spawn_services(node: Arc<Node>, tasks: mpsc::Receiver<Task>) -> Self {
+        node.spawn_service(LogSyncer::run(node.clone()));
+        node.spawn_service(node.clone().send_heartbeats());
+        node.spawn_service(node.clone().save_checkpoints());
+        node.spawn_service(lifecycle::run(node.clone(), tasks));
+        Self { node }
     }
 }

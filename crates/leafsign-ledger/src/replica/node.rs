@@ -53,7 +53,7 @@ pub struct Node {
     pub(super) searches: Semaphore,
     pub(super) seal: Mutex<Seal>,
     pub(super) is_draining: AtomicBool,
-    identity: Mutex<Identity>,
+    pub(super) identity: Mutex<Identity>,
     tasks: mpsc::Sender<Task>,
     services: Mutex<Vec<AbortHandle>>,
     failure: watch::Sender<Option<ReplicaError>>,

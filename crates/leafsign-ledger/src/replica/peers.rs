@@ -18,12 +18,13 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The round trip is the minimum of this many samples, which ignores queueing.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 30;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peers {
     counter: u64,
     peers: BTreeMap<Slot, Peer>,
 }
 
+#[derive(Clone)]
 pub struct Peer {
     pub heartbeat: PeerHeartbeat,
     is_clock_skewed: bool,

@@ -27,12 +27,22 @@ impl MemoryFileSystem {
         Self(Arc::new(Mutex::new(disk)))
     }
 
+    /// Returns an independent copy that holds only what has been synced.
+    pub fn copy_synced(&self) -> Self {
+        let copy = self.deep_copy();
+        copy.revert_unsynced(0, &mut Rng::with_seed(0));
+        copy
+    }
+
     /// Keeps, drops or tears each unsynced write, and keeps or drops each unsynced directory
     /// change, as `seed` decides. Open files fail afterwards, and injected faults are cleared.
     pub fn lose_power(&self, seed: u64) {
-        let disk = &mut *self.0.lock();
         let mut rng = Rng::with_seed(seed);
-        let keep_percent = [0, 50, 90, 100][rng.usize(..4)];
+        self.revert_unsynced([0, 50, 90, 100][rng.usize(..4)], &mut rng);
+    }
+
+    fn revert_unsynced(&self, keep_percent: u32, rng: &mut Rng) {
+        let disk = &mut *self.0.lock();
         for change in std::mem::take(&mut disk.unsynced_changes) {
             if rng.u32(..100) < keep_percent {
                 change.apply_to(&mut disk.synced_entries);
@@ -41,7 +51,7 @@ impl MemoryFileSystem {
         disk.entries = disk.synced_entries.clone();
         for inode in disk.inodes.values_mut() {
             for mut write in std::mem::take(&mut inode.unsynced_writes) {
-                if rng.u32(..100) < keep_percent || write.tear(&mut rng, keep_percent) {
+                if rng.u32(..100) < keep_percent || write.tear(rng, keep_percent) {
                     write.apply_to(&mut inode.synced_data);
                 }
             }

@@ -1,0 +1,108 @@
+//! What a simulator needs beyond [`Host`]: a view of committed entries, and memory snapshots.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId, decode};
+
+use super::Replica;
+use super::identity::Identity;
+use super::peers::Peers;
+use crate::disk::Disk;
+use crate::recovery::Evidence;
+pub use crate::state::EpochCause;
+use crate::state::{Command, LedgerState, Payload};
+use crate::storage::{FileSystem, StorageOptions};
+use crate::{Host, ReplicaConfig, ReplicaError};
+
+/// A committed entry and the state after it.
+pub struct AppliedEntry<'a> {
+    pub mark: Mark,
+    pub(super) payload: &'a Payload,
+    pub(super) state: &'a LedgerState,
+}
+
+/// The part of a replica's memory that a restart would lose and that safety depends on.
+#[derive(Clone)]
+pub struct MemoryImage {
+    identity: Identity,
+    peers: Peers,
+    evidence: Evidence,
+    group_id: Option<leafsign_protocol::ReplicaId>,
+}
+
+/// Returns whether the data directory holds the entry at `position`. It may modify the directory.
+pub fn is_entry_stored(
+    file_system: Arc<dyn FileSystem>,
+    position: LogPosition,
+) -> Result<bool, ReplicaError> {
+    let disk = Disk::open(file_system, &StorageOptions::default())?;
+    let applied = disk.machine.lock().state.history.get_position(position.index);
+    Ok(applied == Some(position) || disk.log.lock().contains(position)?)
+}
+
+impl AppliedEntry<'_> {
+    pub fn get_parent(&self) -> Option<LogPosition> {
+        self.state.history.get_position(self.mark.position.index.checked_sub(1)?)
+    }
+
+    /// Returns how the epoch began, if this is its first entry.
+    pub fn get_epoch_cause(&self) -> Option<&EpochCause> {
+        self.payload.epoch_start.as_ref().map(|start| &start.cause)
+    }
+
+    pub fn get_last_restore(&self) -> Option<Epoch> {
+        self.state.get_last_restore()
+    }
+
+    pub fn list_sessions(&self) -> impl Iterator<Item = (SessionId, FencingToken)> {
+        self.state.sessions.iter().map(|(id, session)| (id, session.fencing_token))
+    }
+
+    /// Returns each key's name and public key.
+    pub fn list_keys(&self) -> impl Iterator<Item = (&str, &Bytes)> {
+        self.state.keys.values().map(|key| (key.name.as_str(), &key.public_key))
+    }
+
+    /// Returns the top-tree signatures in this entry.
+    pub fn list_certificates(&self) -> impl Iterator<Item = (TreeId, Bytes)> {
+        let proposals = self.payload.tick.iter().flat_map(|tick| &tick.proposals);
+        proposals.filter_map(|proposal| match decode(&proposal.command) {
+            Ok(Command::StoreCertificate { tree_id, certificate }) => Some((tree_id, certificate)),
+            _ => None,
+        })
+    }
+}
+
+impl Replica {
+    /// Returns the memory half of a snapshot; a copy of the data directory is the other half.
+    pub fn copy_memory(&self) -> MemoryImage {
+        let node = &self.node;
+        MemoryImage {
+            peers: node.peers.lock().clone(),
+            evidence: node.signers.lock().evidence,
+            group_id: node.get_group().map(|group| group.id),
+            identity: node.identity.lock().clone(),
+        }
+    }
+
+    /// Resumes a snapshot with its Raft ID, clock readings and heartbeat counter.
+    ///
+    /// A Raft instance cannot be copied, so a new one starts from the disk under the old ID,
+    /// without asking any peer. A leader therefore resumes as a follower.
+    pub async fn resume(
+        config: ReplicaConfig,
+        host: Arc<dyn Host>,
+        file_system: Arc<dyn FileSystem>,
+        image: MemoryImage,
+    ) -> Result<Self, ReplicaError> {
+        let (node, tasks) = Self::open_node(config, host, file_system).await?;
+        *node.identity.lock() = image.identity;
+        *node.peers.lock() = image.peers;
+        node.signers.lock().evidence = image.evidence;
+        if let Some(id) = image.group_id {
+            node.start_group(id).await?;
+        }
+        Ok(Self::spawn_services(node, tasks))
+    }
+}

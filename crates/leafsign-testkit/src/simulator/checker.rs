@@ -1,0 +1,301 @@
+//! Checks the answers that clients and the operator get against the promises.
+//!
+//! The true [`History`] only decides whether a stated limit applies, and whether a cold start kept
+//! every returned signature.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use leafsign_ledger::simulation::EpochCause;
+use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
+use leafsign_protocol::operator::Receipt;
+use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::{LogPosition, MessageDigest, SessionId, TreeId};
+use leafsign_signer::jobs::Signature;
+
+use super::history::{Entry, History};
+use super::report::{Counters, Limit, Property, Violation, ensure, increment_counter};
+use super::signer::Answer;
+use super::workload::{Call, Request};
+
+#[derive(Default)]
+pub struct Checker {
+    pub history: History,
+    pub counters: Counters,
+    pub limit: Option<Limit>,
+    /// Sessions whose process was cloned or reverted, so that one copy can miss what another saw.
+    pub copied_sessions: BTreeSet<SessionId>,
+    pub has_faulty_builder: bool,
+    /// By public key. A name has several keys if a rollback lost one and its order was repeated.
+    keys: BTreeMap<Bytes, KeyRecord>,
+    /// A hash of the signature by each (tree identifier, leaf index), at every level.
+    leaf_signatures: BTreeMap<([u8; 16], u32), MessageDigest>,
+    certificates: BTreeMap<TreeId, MessageDigest>,
+    /// The distinct signatures of each request ID, each with its entry.
+    signatures: BTreeMap<String, Vec<(MessageDigest, LogPosition)>>,
+    /// Each acknowledged revocation: the token's ID, the time of the reply, and its entry.
+    revocations: Vec<(String, u64, LogPosition)>,
+    /// The request IDs that were sent for each key name.
+    request_ids: BTreeMap<String, BTreeSet<String>>,
+}
+
+struct KeyRecord {
+    name: String,
+    /// When each leaf was first returned.
+    leaves: BTreeMap<u64, u64>,
+}
+
+impl Checker {
+    pub fn count_event(&mut self, name: &str) {
+        increment_counter(&mut self.counters, name);
+    }
+
+    pub fn enter_limit(&mut self, limit: Limit) {
+        tracing::warn!(?limit, "a limit of the design applies from now on");
+        if self.limit.is_none() {
+            self.limit = Some(limit);
+            self.count_event(&format!("limit.entered.{limit:?}"));
+        }
+    }
+
+    pub fn record_call(&mut self, call: &Call) {
+        if let Request::Sign(request, _) = &call.request {
+            let request_ids = self.request_ids.entry(request.key_name.to_string()).or_default();
+            request_ids.insert(request.request_id.to_string());
+        }
+    }
+
+    /// Checks an entry that a replica applied, and returns whether it commits a restore.
+    pub fn check_entry(&mut self, now_ms: u64, entry: Entry) -> Result<bool, Violation> {
+        let position = entry.mark.position;
+        if !self.history.insert_entry(now_ms, entry)? {
+            return Ok(false);
+        }
+        let entry = self.history.get_entry(position);
+        for (name, public_key) in &entry.keys {
+            let create_record = || KeyRecord { name: name.clone(), leaves: BTreeMap::new() };
+            self.keys.entry(public_key.clone()).or_insert_with(create_record);
+        }
+        // A certificate that no client sees is still a signature by a top leaf.
+        for (tree_id, certificate) in &entry.certificates {
+            let digest = MessageDigest::from_message(certificate);
+            let first_digest = *self.certificates.entry(*tree_id).or_insert(digest);
+            ensure(first_digest == digest, Property::LeafUniqueness, || {
+                format!("the top leaf of {tree_id:?} certified two different roots")
+            })?;
+        }
+        let Some(cause) = entry.epoch_cause.clone() else { return Ok(false) };
+        let name = match &cause {
+            EpochCause::Bootstrap { .. } => "cold_start.bootstrap",
+            EpochCause::Vouched { .. } => "cold_start.automatic",
+            EpochCause::NothingLost => "cold_start.nothing_lost",
+            EpochCause::Restored { .. } => "cold_start.restored",
+        };
+        tracing::info!(%position, "{name} is committed");
+        self.count_event(name);
+        if let EpochCause::Restored { receipt, .. } = &cause {
+            self.check_receipt(receipt)?;
+            return Ok(true);
+        }
+        let entries = self.signatures.values().flatten().map(|(_, binding_entry)| *binding_entry);
+        for binding_entry in entries.collect::<BTreeSet<_>>() {
+            self.check_binding_survives(binding_entry, position)?;
+        }
+        Ok(false)
+    }
+
+    pub fn check_answer(
+        &mut self,
+        now_ms: u64,
+        call: &Call,
+        answer: &Answer,
+    ) -> Result<(), Violation> {
+        match (&call.request, answer) {
+            (Request::Sign(request, _), Answer::Signature(signature, position)) => {
+                for epoch_start in self.history.epoch_starts.clone() {
+                    self.check_binding_survives(*position, epoch_start)?;
+                }
+                self.check_signature(now_ms, call, request, signature)?;
+                self.check_token(call, request, *position)?;
+                self.check_retry(request, signature, *position)
+            }
+            (_, Answer::SigningError(error)) => {
+                ensure(false, Property::Stability, || format!("{call:?} failed: {error}"))
+            }
+            (_, Answer::Refusal(problem)) => {
+                self.count_event(&format!("refusal.{:?}", problem.code));
+                Ok(())
+            }
+            (_, Answer::Admin(AdminReply::Key(status), position)) => {
+                self.check_status(call, status, *position)
+            }
+            (Request::Admin(AdminRequest::RevokeToken { id, .. }), Answer::Admin(_, position)) => {
+                self.count_event("revocations");
+                self.revocations.push((id.clone(), now_ms, *position));
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that the signature verifies and shares no leaf with another.
+    fn check_signature(
+        &mut self,
+        now_ms: u64,
+        call: &Call,
+        request: &SignRequest,
+        signature: &Signature,
+    ) -> Result<(), Violation> {
+        self.count_event("signatures");
+        let key = self.keys.iter_mut().find(|(public_key, record)| {
+            record.name == request.key_name
+                && verify_hss(public_key, call.get_message(), &signature.bytes).is_ok()
+        });
+        let Some((public_key, record)) = key else {
+            let description = format!("the signature of {} does not verify", request.request_id);
+            return Err(Violation { property: Property::Durability, description });
+        };
+        let public_key = HssPublicKey::parse(public_key).expect("the signature verified");
+        let parsed = HssSignature::parse(&public_key, &signature.bytes).expect("it verified");
+        let leaf = parsed.compute_key_leaf_index().expect("a simulated key is small");
+        record.leaves.entry(leaf).or_insert(now_ms);
+        for level in parsed.levels() {
+            let leaf_index = level.signature.leaf_index();
+            let digest = MessageDigest::from_message(level.signature.as_bytes());
+            let entry = self.leaf_signatures.entry((level.public_key.identifier(), leaf_index));
+            ensure(*entry.or_insert(digest) == digest, Property::LeafUniqueness, || {
+                format!(
+                    "{} reuses leaf {leaf_index} of a tree of key {} (key leaf {leaf})",
+                    request.request_id, request.key_name
+                )
+            })?;
+        }
+        Ok(())
+    }
+
+    fn check_retry(
+        &mut self,
+        request: &SignRequest,
+        signature: &Signature,
+        position: LogPosition,
+    ) -> Result<(), Violation> {
+        let digest = MessageDigest::from_message(&signature.bytes);
+        let earlier_signatures = self.signatures.entry(request.request_id.to_string()).or_default();
+        if earlier_signatures.iter().any(|(earlier_digest, _)| *earlier_digest == digest) {
+            increment_counter(&mut self.counters, "identical_retries");
+            return Ok(());
+        }
+        let earlier_entries: Vec<_> = earlier_signatures.iter().map(|(_, entry)| *entry).collect();
+        earlier_signatures.push((digest, position));
+        for earlier in earlier_entries {
+            ensure(self.is_separated_by_restore(earlier, position), Property::Idempotence, || {
+                format!("{} got two different signatures", request.request_id)
+            })?;
+            self.count_event("exemption.BindingLostInRestore");
+        }
+        Ok(())
+    }
+
+    fn check_token(
+        &mut self,
+        call: &Call,
+        request: &SignRequest,
+        position: LogPosition,
+    ) -> Result<(), Violation> {
+        let token_id = request.token_hash.to_token_id();
+        let is_earlier = |(id, revoked_at_ms, _): &&(String, u64, LogPosition)| {
+            *id == token_id && *revoked_at_ms <= call.started_at_ms
+        };
+        let revocations: Vec<_> = self.revocations.iter().filter(is_earlier).cloned().collect();
+        for (_, _, revocation) in revocations {
+            ensure(
+                self.is_separated_by_restore(revocation, position),
+                Property::Revocation,
+                || format!("{} was signed after token {token_id} was revoked", request.request_id),
+            )?;
+            self.count_event("exemption.RevocationLostInRestore");
+        }
+        Ok(())
+    }
+
+    /// Checks that a cold start without a skip kept the entry of a returned signature.
+    fn check_binding_survives(
+        &mut self,
+        binding_entry: LogPosition,
+        epoch_start: LogPosition,
+    ) -> Result<(), Violation> {
+        let start = self.history.get_entry(epoch_start);
+        let epoch = binding_entry.term.epoch;
+        if epoch >= epoch_start.term.epoch
+            || Some(epoch) < start.last_restore
+            || self.history.is_ancestor(binding_entry, epoch_start)
+        {
+            return Ok(());
+        }
+        if let Some(EpochCause::Vouched { vouchers }) = &start.epoch_cause
+            && (self.history.were_closed_elsewhere(vouchers, epoch_start)
+                || !vouchers.is_disjoint(&self.copied_sessions))
+        {
+            self.enter_limit(Limit::CutOffVouchers);
+        }
+        ensure(false, Property::Durability, || {
+            format!("the cold start at {epoch_start} lost a signature's entry at {binding_entry}")
+        })
+    }
+
+    fn check_receipt(&self, receipt: &Receipt) -> Result<(), Violation> {
+        for line in &receipt.keys {
+            let record = self.find_key(&line.public_key);
+            let highest_leaf = record.leaves.keys().next_back().copied();
+            ensure(highest_leaf < Some(line.ceiling), Property::Accounting, || {
+                format!(
+                    "a restore resumes key {} at leaf {}, but leaf {highest_leaf:?} is used",
+                    record.name, line.ceiling
+                )
+            })?;
+        }
+        Ok(())
+    }
+
+    fn check_status(
+        &mut self,
+        call: &Call,
+        status: &KeyStatus,
+        position: LogPosition,
+    ) -> Result<(), Violation> {
+        self.count_event("status_reads");
+        let returned_times = self.find_key(&status.public_key).leaves.values();
+        let used_count =
+            returned_times.filter(|at_ms| **at_ms <= call.started_at_ms).count() as u64;
+        let request_count = self.request_ids.get(&status.name).map_or(0, BTreeSet::len) as u64;
+        let is_restored = self.history.get_entry(position).last_restore.is_some();
+        let KeyStatus { capacity, spent, skipped, leased, remaining, .. } = *status;
+        let is_correct = spent + skipped + leased + remaining == capacity
+            && skipped == status.skipped_by_restore + status.skipped_by_faulty_tree
+            && spent + status.skipped_by_restore >= used_count
+            && (is_restored || status.skipped_by_restore == 0)
+            && (self.has_faulty_builder || status.skipped_by_faulty_tree == 0);
+        ensure(is_correct, Property::Accounting, || {
+            format!("clients hold {used_count} leaves, but the status is {status:?}")
+        })?;
+        if status.skipped_by_faulty_tree > 0 {
+            self.count_event("status_reads_with_faulty_tree");
+        }
+        ensure(spent <= request_count, Property::Idempotence, || {
+            format!("{request_count} requests spent {spent} leaves of key {}", status.name)
+        })
+    }
+
+    /// Returns whether the entries are on different branches, with a restore since their fork.
+    fn is_separated_by_restore(&self, first: LogPosition, second: LogPosition) -> bool {
+        let history = &self.history;
+        !history.is_ancestor(first, second)
+            && !history.is_ancestor(second, first)
+            && history.get_entry(first).last_restore != history.get_entry(second).last_restore
+    }
+
+    fn find_key(&self, hex_public_key: &str) -> &KeyRecord {
+        &self.keys[&hex::decode(hex_public_key).expect("a public key is hexadecimal")[..]]
+    }
+}

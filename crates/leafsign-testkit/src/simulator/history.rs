@@ -1,0 +1,109 @@
+//! The tree of all entries that any replica ever applied. A rollback starts a new branch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use leafsign_ledger::simulation::{AppliedEntry, EpochCause};
+use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId};
+
+use super::report::{Property, Violation, ensure};
+
+pub struct Entry {
+    pub mark: Mark,
+    pub epoch_cause: Option<EpochCause>,
+    pub last_restore: Option<Epoch>,
+    /// The sessions that are open after the entry.
+    pub sessions: Vec<(SessionId, FencingToken)>,
+    /// Each key's name and public key.
+    pub keys: Vec<(String, Bytes)>,
+    pub certificates: Vec<(TreeId, Bytes)>,
+    parent: Option<LogPosition>,
+}
+
+#[derive(Default)]
+pub struct History {
+    entries: BTreeMap<LogPosition, Entry>,
+    /// All entries, each with the time at which a replica first applied it, in that order.
+    pub timeline: Vec<(u64, LogPosition)>,
+    /// The first entry of each epoch.
+    pub epoch_starts: Vec<LogPosition>,
+    /// Whether an applied entry was abandoned since the last restore.
+    pub has_unrestored_branch: bool,
+    /// Each entry that closed a session.
+    closings: Vec<(SessionId, LogPosition)>,
+}
+
+impl From<AppliedEntry<'_>> for Entry {
+    fn from(entry: AppliedEntry<'_>) -> Self {
+        Self {
+            mark: entry.mark,
+            epoch_cause: entry.get_epoch_cause().cloned(),
+            last_restore: entry.get_last_restore(),
+            sessions: entry.list_sessions().collect(),
+            keys: entry.list_keys().map(|(name, key)| (name.to_owned(), key.clone())).collect(),
+            certificates: entry.list_certificates().collect(),
+            parent: entry.get_parent(),
+        }
+    }
+}
+
+impl Entry {
+    pub fn has_session(&self, session_id: SessionId) -> bool {
+        self.sessions.iter().any(|(id, _)| *id == session_id)
+    }
+}
+
+impl History {
+    /// Adds `entry`, and returns whether it is new.
+    pub fn insert_entry(&mut self, now_ms: u64, entry: Entry) -> Result<bool, Violation> {
+        let position = entry.mark.position;
+        if let Some(known) = self.entries.get(&position) {
+            ensure(known.mark == entry.mark, Property::Consensus, || {
+                format!("two different entries were applied at {position}")
+            })?;
+            return Ok(false);
+        }
+        if let Some(parent) = self.get_parent(&entry) {
+            let closed = parent.sessions.iter().filter(|(id, _)| !entry.has_session(*id));
+            let closings: Vec<_> = closed.map(|(id, _)| (*id, position)).collect();
+            self.closings.extend(closings);
+        }
+        self.has_unrestored_branch |= entry.parent != self.timeline.last().map(|(_, last)| *last);
+        if let Some(cause) = &entry.epoch_cause {
+            self.epoch_starts.push(position);
+            self.has_unrestored_branch &= !matches!(cause, EpochCause::Restored { .. });
+        }
+        self.timeline.push((now_ms, position));
+        self.entries.insert(position, entry);
+        Ok(true)
+    }
+
+    /// Returns an entry that has been applied.
+    pub fn get_entry(&self, position: LogPosition) -> &Entry {
+        &self.entries[&position]
+    }
+
+    pub fn get_parent(&self, entry: &Entry) -> Option<&Entry> {
+        Some(self.get_entry(entry.parent?))
+    }
+
+    /// Returns when a new entry was last applied.
+    pub fn get_activity_time_ms(&self) -> u64 {
+        self.timeline.last().map_or(0, |(applied_at_ms, _)| *applied_at_ms)
+    }
+
+    /// Returns whether `ancestor` is `descendant` or precedes it on its branch.
+    pub fn is_ancestor(&self, ancestor: LogPosition, descendant: LogPosition) -> bool {
+        let mut branch =
+            std::iter::successors(Some(descendant), |child| self.entries[child].parent);
+        branch.find(|position| position.index <= ancestor.index) == Some(ancestor)
+    }
+
+    /// Returns whether entries outside the branch of `head` closed all of `sessions`.
+    pub fn were_closed_elsewhere(&self, sessions: &BTreeSet<SessionId>, head: LogPosition) -> bool {
+        sessions.iter().all(|session_id| {
+            let mut closings = self.closings.iter().filter(|(id, _)| id == session_id);
+            closings.any(|(_, position)| !self.is_ancestor(*position, head))
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! The parameters of one run. Each seed draws its own, so that the seeds cover many configurations.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use leafsign_ledger::{KeyEncryptionKey, ReplicaConfig, Timing};
+use leafsign_protocol::Slot;
+use leafsign_signer::core::CoreConfig;
+
+/// Unix time in milliseconds at which every run starts.
+pub const START_TIME_MS: u64 = 1_800_000_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub replica_count: u8,
+    pub signer_count: usize,
+    pub follower_commit: bool,
+    pub timing: Timing,
+    pub log_retention_len: u64,
+    pub log_segment_len: u64,
+    pub min_lease_len: u64,
+    /// Simulated time between two exchanges of frames; also the lowest latency of a link.
+    pub step_ms: u64,
+    pub max_latency_ms: u64,
+    /// Longest delay of a blocking job, such as an fsync.
+    pub max_job_delay_ms: u64,
+    /// Levels of the main key, which has enough leaves for many restores.
+    pub key_params: &'static str,
+    pub max_rate: u64,
+    pub requests_per_second: u64,
+    /// Percentage of binding replies at which the replicas' disks are searched for the entry (P2).
+    pub durability_check_percent: u8,
+}
+
+impl Settings {
+    pub fn generate(rng: &mut Rng) -> Self {
+        Self {
+            replica_count: choose(rng, &[3, 3, 5]),
+            signer_count: rng.usize(1..=3),
+            follower_commit: rng.u8(..3) > 0,
+            timing: Timing {
+                max_pause_ms: choose(rng, &[1000, 2000]),
+                max_clock_error_ms: choose(rng, &[500, 1000]),
+                session_timeout_ms: choose(rng, &[1000, 2500]),
+                checkpoint_interval_ms: choose(rng, &[200, 1000, 10_000]),
+                ..Timing::default()
+            },
+            log_retention_len: choose(rng, &[0, 2 << 10, 1 << 20]),
+            log_segment_len: choose(rng, &[2 << 10, 16 << 10]),
+            min_lease_len: choose(rng, &[0, 0, 16]),
+            step_ms: choose(rng, &[2, 5, 5, 8]),
+            max_latency_ms: choose(rng, &[0, 10, 70]),
+            max_job_delay_ms: choose(rng, &[0, 3, 20]),
+            key_params: choose(rng, &["h10w2/h5w2", "h5w2/h10w2"]),
+            max_rate: choose(rng, &[10, 40]),
+            requests_per_second: choose(rng, &[3, 10, 30]),
+            durability_check_percent: 4,
+        }
+    }
+
+    pub fn get_majority_count(&self) -> usize {
+        usize::from(self.replica_count / 2 + 1)
+    }
+
+    /// Returns the largest error of a correct clock. Two correct clocks agree, latency included.
+    pub fn get_max_clock_offset_ms(&self) -> i64 {
+        self.timing.max_clock_error_ms as i64 / 4
+    }
+
+    pub fn create_replica_config(&self, slot: Slot) -> ReplicaConfig {
+        let mut config =
+            ReplicaConfig::new(slot, self.replica_count, KeyEncryptionKey::new(&[7; 32]));
+        config.timing = self.timing;
+        config.follower_commit = self.follower_commit;
+        config.log_retention_len = self.log_retention_len;
+        config.storage.log_segment_len = self.log_segment_len;
+        config
+    }
+
+    pub fn create_signer_config(&self, signer_index: usize) -> CoreConfig {
+        CoreConfig {
+            max_pause: Duration::from_millis(self.timing.max_pause_ms),
+            max_clock_error: Duration::from_millis(self.timing.max_clock_error_ms),
+            min_lease_len: self.min_lease_len,
+            ..CoreConfig::new(&format!("signer-{signer_index}"), self.replica_count, 1)
+        }
+    }
+}
+
+/// Returns one of `options`, which must not be empty.
+pub fn choose<T: Clone>(rng: &mut Rng, options: &[T]) -> T {
+    options[rng.usize(..options.len())].clone()
+}

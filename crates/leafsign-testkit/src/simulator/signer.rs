@@ -1,0 +1,199 @@
+//! A machine that runs the production signer core. A clone of the process is a memory snapshot.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use fastrand::Rng;
+use leafsign_protocol::admin::AdminReply;
+use leafsign_protocol::http::Problem;
+use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignerMessage};
+use leafsign_protocol::{ConnectionId, LogPosition, SessionId, Slot, TreeId};
+use leafsign_signer::core::{Action, CallId, Context, Core, Input, SavedState, Time};
+use leafsign_signer::jobs::{SignJobError, Signature, sign_messages};
+
+use super::clock::Clock;
+use super::settings::Settings;
+use super::workload::Call;
+
+const SAVE_INTERVAL_MS: u64 = 1000;
+
+#[derive(Default)]
+pub struct SignerMachine {
+    pub clock: Clock,
+    pub saved: SavedState,
+    /// The process does not run, or start, before this time.
+    pub suspended_until_ms: u64,
+    /// The machine of a clone is removed when its process ends.
+    pub is_clone: bool,
+    pub process: Option<SignerProcess>,
+}
+
+#[derive(Clone)]
+pub struct SignerProcess {
+    pub core: Core,
+    pub connection: ConnectionId,
+    inbox: Vec<Input>,
+    calls: BTreeMap<CallId, Call>,
+    /// The latest entry whose reply named each leaf.
+    binding_entries: BTreeMap<(TreeId, u32), LogPosition>,
+    /// `Action::Run` and `Action::Sign`, each with the time at which it finishes.
+    jobs: Vec<(u64, Action)>,
+}
+
+/// What a process did during one step.
+pub enum SignerEvent {
+    Sent(Slot, SignerMessage),
+    Answered(Call, Answer),
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// The signature, and the entry that its binding came from.
+    Signature(Signature, LogPosition),
+    /// The reply, and the entry that it came from.
+    Admin(AdminReply, LogPosition),
+    Refusal(Problem),
+    SigningError(SignJobError),
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Signature(signature, entry) => {
+                write!(formatter, "leaf {} at {entry}", signature.leaf_index)
+            }
+            other => write!(formatter, "{other:?}"),
+        }
+    }
+}
+
+impl SignerMachine {
+    pub fn start_process(&mut self, settings: &Settings, index: usize, now_ms: u64, rng: &mut Rng) {
+        let config = settings.create_signer_config(index);
+        self.process = Some(SignerProcess {
+            core: Core::new(config, self.saved, SessionId(rng.u128(..)), self.read_clocks(now_ms)),
+            connection: ConnectionId(rng.u64(..)),
+            inbox: Vec::new(),
+            calls: BTreeMap::new(),
+            binding_entries: BTreeMap::new(),
+            jobs: Vec::new(),
+        });
+    }
+
+    pub fn get_session_id(&self) -> Option<SessionId> {
+        self.process.as_ref().map(|process| process.core.get_session_id())
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        self.process.as_ref().is_some_and(|process| process.connection == connection)
+    }
+
+    /// Queues an input for the next step; it is lost if there is no process.
+    pub fn receive_input(&mut self, input: Input) {
+        if let Some(process) = &mut self.process {
+            process.inbox.push(input);
+        }
+    }
+
+    pub fn receive_call(&mut self, call: Call) {
+        self.receive_input(call.to_input());
+        if let Some(process) = &mut self.process {
+            process.calls.insert(call.id, call);
+        }
+    }
+
+    /// Handles the queued inputs, the finished jobs and the timeout.
+    pub fn run_step(
+        &mut self,
+        settings: &Settings,
+        now_ms: u64,
+        rng: &mut Rng,
+    ) -> Vec<SignerEvent> {
+        let time = self.read_clocks(now_ms);
+        let mut events = Vec::new();
+        let Some(process) = &mut self.process else { return events };
+        let mut inputs = std::mem::take(&mut process.inbox);
+        inputs.extend(process.finish_jobs(now_ms, &mut events));
+        if time.monotonic >= process.core.get_next_deadline() {
+            inputs.push(Input::Timeout);
+        }
+        for input in inputs {
+            let reply_entry = process.record_reply(&input);
+            let mut actions = Vec::new();
+            let generate_random = &mut || rng.u128(..);
+            process
+                .core
+                .handle_input(input, &mut Context { time, generate_random, actions: &mut actions });
+            for action in actions {
+                match action {
+                    Action::Send { slot, message } => events.push(SignerEvent::Sent(slot, message)),
+                    Action::Reply { call_id, reply } => {
+                        let entry = reply_entry.expect("only an applied submission has a reply");
+                        events.push(process.answer_call(call_id, Answer::Admin(reply, entry)));
+                    }
+                    Action::Refuse { call_id, problem } => {
+                        events.push(process.answer_call(call_id, Answer::Refusal(problem)));
+                    }
+                    Action::Warn(warning) => tracing::warn!("{warning}"),
+                    job @ (Action::Run { .. } | Action::Sign(_)) => {
+                        process.jobs.push((now_ms + rng.u64(..=settings.max_job_delay_ms), job));
+                    }
+                }
+            }
+        }
+        if process.core.is_closed() || now_ms % SAVE_INTERVAL_MS < settings.step_ms {
+            self.saved = process.core.get_saved_state();
+        }
+        self.process.take_if(|process| process.core.is_closed());
+        events
+    }
+
+    fn read_clocks(&self, now_ms: u64) -> Time {
+        Time {
+            wall_ms: self.clock.get_wall_time_ms(now_ms),
+            monotonic: self.clock.get_monotonic_time(now_ms),
+        }
+    }
+}
+
+impl SignerProcess {
+    /// Returns the entry that `input` is a reply from, if it is one, and notes its bindings.
+    fn record_reply(&mut self, input: &Input) -> Option<LogPosition> {
+        let Input::Frame { frame, .. } = input else { return None };
+        let ReplicaMessage::Applied { mark, outcome, .. } = &frame.message else { return None };
+        if let Outcome::Signed { results, .. } = outcome {
+            for leaf in results.iter().filter_map(|result| result.result.as_ref().ok()) {
+                let entry =
+                    self.binding_entries.entry((leaf.tree_id, leaf.leaf_index)).or_default();
+                *entry = mark.position.max(*entry);
+            }
+        }
+        Some(mark.position)
+    }
+
+    fn finish_jobs(&mut self, now_ms: u64, events: &mut Vec<SignerEvent>) -> Vec<Input> {
+        let jobs: Vec<_> = self.jobs.extract_if(.., |(end_ms, _)| *end_ms <= now_ms).collect();
+        let finish_job = |(_, action)| match action {
+            Action::Run { job, .. } => Input::JobFinished(job.run()),
+            Action::Sign(job) => {
+                let message = self.calls[&job.get_call_id()].get_message();
+                let result = sign_messages(&[(&job, message)]).swap_remove(0);
+                let error = result.as_ref().err().cloned();
+                let leaf = job.get_binding().get_leaf();
+                let entry = self.binding_entries[&(leaf.tree_id, leaf.leaf_index)];
+                let answer = result.map_or_else(Answer::SigningError, |signature| {
+                    Answer::Signature(signature, entry)
+                });
+                events.push(self.answer_call(job.get_call_id(), answer));
+                Input::SignJobsFinished(vec![job.into_receipt(error)])
+            }
+            _ => unreachable!("only Run and Sign are queued as jobs"),
+        };
+        jobs.into_iter().map(finish_job).collect()
+    }
+
+    fn answer_call(&mut self, call_id: CallId, answer: Answer) -> SignerEvent {
+        let call = self.calls.remove(&call_id).expect("the core answers each call once");
+        SignerEvent::Answered(call, answer)
+    }
+}

@@ -1,0 +1,185 @@
+//! The clients: new requests, retries on any signer, reused request IDs, status reads and tokens.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use fastrand::Rng;
+use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, KeySpec};
+use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::{ErrorCode, MessageDigest, TokenHash};
+use leafsign_signer::core::{CallId, Input};
+
+use super::settings::{Settings, choose};
+use super::signer::Answer;
+
+pub const ADMIN_TOKEN: TokenHash = TokenHash([1; 32]);
+pub const TEAM: &str = "builders";
+pub const MAIN_KEY: &str = "main";
+const MAX_EXTRA_KEY_COUNT: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub id: CallId,
+    pub started_at_ms: u64,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Sign(SignRequest, String),
+    Admin(AdminRequest),
+}
+
+#[derive(Default)]
+pub struct Workload {
+    pub is_running: bool,
+    /// The calls that a scenario waits for, with their answers.
+    pub awaited_answers: BTreeMap<CallId, Option<Answer>>,
+    pub sign_requests: Vec<Request>,
+    /// Requests whose outcome is unknown.
+    unfinished_requests: Vec<Request>,
+    extra_key_names: Vec<String>,
+    ordered_key_count: usize,
+    tokens: Vec<TokenHash>,
+    call_count: u64,
+}
+
+/// Returns the request that creates a key with the cheapest hash family.
+pub fn create_key_request(name: &str, params: &str, max_rate: u64) -> AdminRequest {
+    let params =
+        KeyParams::parse(params, HashFamily::Sha256_192).expect("params is a valid constant");
+    AdminRequest::CreateKey(KeySpec { name: name.into(), params, max_rate: Some(max_rate) })
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Sign(request, message) => {
+                write!(formatter, "sign {message} with {}", request.key_name)
+            }
+            Self::Admin(request) => write!(formatter, "{request:?}"),
+        }
+    }
+}
+
+impl Call {
+    pub fn to_input(&self) -> Input {
+        let (connection_id, call_id) = (0, self.id);
+        match self.request.clone() {
+            Request::Sign(request, _) => {
+                Input::Sign { connection_id, calls: vec![(call_id, request)] }
+            }
+            Request::Admin(request) => {
+                Input::Admin { connection_id, call_id, token_hash: ADMIN_TOKEN, request }
+            }
+        }
+    }
+
+    /// Returns the message of a sign request.
+    pub fn get_message(&self) -> &[u8] {
+        match &self.request {
+            Request::Sign(_, message) => message.as_bytes(),
+            Request::Admin(_) => unreachable!("an admin request has no message"),
+        }
+    }
+}
+
+impl Workload {
+    pub fn create_call(&mut self, now_ms: u64, request: Request) -> Call {
+        self.call_count += 1;
+        Call { id: CallId(self.call_count), started_at_ms: now_ms, request }
+    }
+
+    /// Returns a request with a new ID and message.
+    pub fn create_sign_request(&mut self, key_name: &str, token_hash: TokenHash) -> Request {
+        let request_id = format!("request-{}", self.sign_requests.len());
+        let message = format!("message of {request_id}");
+        let request = SignRequest {
+            token_hash,
+            key_name: key_name.into(),
+            request_id: request_id.into(),
+            message_digest: MessageDigest::from_message(message.as_bytes()),
+        };
+        self.sign_requests.push(Request::Sign(request.clone(), message.clone()));
+        Request::Sign(request, message)
+    }
+
+    /// Returns the requests that arrive during one step.
+    pub fn generate_requests(&mut self, settings: &Settings, rng: &mut Rng) -> Vec<Request> {
+        if !self.is_running || rng.u64(..1000) >= settings.requests_per_second * settings.step_ms {
+            return Vec::new();
+        }
+        let request_count = if rng.u8(..40) == 0 { rng.usize(2..30) } else { 1 };
+        (0..request_count).map(|_| self.generate_request(settings, rng)).collect()
+    }
+
+    pub fn record_answer(&mut self, call: Call, answer: Answer) {
+        match (&call.request, &answer) {
+            (Request::Sign(..), Answer::Refusal(problem))
+                if matches!(problem.code, ErrorCode::Unavailable | ErrorCode::LedgerSealed) =>
+            {
+                self.unfinished_requests.push(call.request.clone());
+            }
+            (
+                Request::Admin(AdminRequest::CreateKey(_)),
+                Answer::Admin(AdminReply::Key(key), _),
+            ) => {
+                self.extra_key_names.extend((key.name != MAIN_KEY).then(|| key.name.clone()));
+            }
+            _ => {}
+        }
+        if let Some(awaited) = self.awaited_answers.get_mut(&call.id) {
+            awaited.get_or_insert(answer);
+        }
+    }
+
+    fn generate_request(&mut self, settings: &Settings, rng: &mut Rng) -> Request {
+        let is_extra_key = !self.extra_key_names.is_empty() && rng.u8(..3) == 0;
+        let key_name =
+            if is_extra_key { choose(rng, &self.extra_key_names) } else { MAIN_KEY.into() };
+        match rng.u16(..1000) {
+            0..120 if !self.unfinished_requests.is_empty() => {
+                self.unfinished_requests.swap_remove(rng.usize(..self.unfinished_requests.len()))
+            }
+            120..220 if !self.sign_requests.is_empty() => choose(rng, &self.sign_requests),
+            // A recent request may still be in flight on another signer.
+            220..300 if self.sign_requests.len() >= 4 => {
+                choose(rng, &self.sign_requests[self.sign_requests.len() - 4..])
+            }
+            300..320 if !self.sign_requests.is_empty() => {
+                change_message(choose(rng, &self.sign_requests))
+            }
+            320..380 => Request::Admin(AdminRequest::GetKey { name: key_name }),
+            380..400 => {
+                let token_hash = TokenHash::from_token(&format!("token-{}", self.tokens.len()));
+                self.tokens.push(token_hash);
+                let (team, expires_in_seconds) = (TEAM.into(), None);
+                Request::Admin(AdminRequest::CreateToken { team, token_hash, expires_in_seconds })
+            }
+            400..415 if !self.tokens.is_empty() => {
+                let id = choose(rng, &self.tokens).to_token_id();
+                Request::Admin(AdminRequest::RevokeToken { team: TEAM.into(), id })
+            }
+            415..420 if self.ordered_key_count < MAX_EXTRA_KEY_COUNT => {
+                self.ordered_key_count += 1;
+                let params = choose(rng, &["h5w2", "h5w2", "h5w1", "h10w2", "h5w2/h10w2"]);
+                let name = format!("extra-{}", self.ordered_key_count);
+                Request::Admin(create_key_request(&name, params, settings.max_rate))
+            }
+            420..620 if !self.tokens.is_empty() => {
+                self.create_sign_request(MAIN_KEY, choose(rng, &self.tokens))
+            }
+            _ => self.create_sign_request(&key_name, ADMIN_TOKEN),
+        }
+    }
+}
+
+/// Returns `request` with the same ID and another message.
+fn change_message(mut request: Request) -> Request {
+    if let Request::Sign(request, message) = &mut request {
+        message.push_str(", changed");
+        request.message_digest = MessageDigest::from_message(message.as_bytes());
+    }
+    request
+}
