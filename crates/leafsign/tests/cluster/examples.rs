@@ -1,0 +1,67 @@
+//! Runs the files in `examples/`.
+
+use sha2::{Digest, Sha256};
+
+use crate::signing_fixture::{Fixture, verify_outside};
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+
+#[test]
+fn curl_example_signs_digest() {
+    let fixture = Fixture::start("h5w4");
+    let config = fixture.load_config();
+    fixture.write_file("an image", "image");
+    let script = format!(
+        "LEAFSIGN_URL={} LEAFSIGN_CA_FILE='{}' LEAFSIGN_TOKEN={} '{EXAMPLES}/sign-with-curl.sh'",
+        config.endpoints[0],
+        config.ca_file.display(),
+        config.token
+    );
+    fixture.assert_failure(&format!("{script} absent 'an image'"), 1, "not_found");
+    assert!(!fixture.get_path("an image.sig").exists());
+    fixture.run_shell(&format!("{script} key 'an image'"));
+    verify_outside(
+        &fixture.get_public_key("key"),
+        &Sha256::digest("image"),
+        &fixture.read_file("an image.sig"),
+    );
+}
+
+#[test]
+fn python_example_fails_over() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("echo image > image; leafsign key public key --output key.pub");
+    fixture.cluster.signer(0).kill();
+    fixture.run_shell(&format!(
+        "python3 '{EXAMPLES}/sign_with_python.py' --config \"$LEAFSIGN_CONFIG\" --key key --public-key key.pub image
+        leafsign verify --public-key key.pub --prehash sha256 image"
+    ));
+}
+
+#[test]
+fn workflow_example_signs_release_and_can_be_rerun() {
+    let fixture = Fixture::start("h5w4");
+    let config = fixture.load_config();
+    fixture.write_file("signing/ca.pem", std::fs::read(&config.ca_file).unwrap());
+    fixture.write_file(
+        "signing/client.toml",
+        format!("endpoints = {:?}\nca_file = \"ca.pem\"\n", config.endpoints),
+    );
+    fixture.run_shell(
+        "leafsign key create firmware --params h5w8/h5w8; leafsign team create ci --key firmware
+        leafsign key public firmware --format pem --output signing/firmware.pem
+        mkdir dist; echo boot > dist/boot.bin; echo app > dist/app.bin",
+    );
+    let workflow = std::fs::read_to_string(format!("{EXAMPLES}/github-actions.yml")).unwrap();
+    let step = workflow.lines().find_map(|line| {
+        line.trim().strip_prefix("run: ").filter(|run| run.starts_with("leafsign"))
+    });
+    let step = step.unwrap();
+    fixture.assert_failure(step, 1, "LEAFSIGN_TOKEN");
+    fixture
+        .run_shell(&format!("export LEAFSIGN_TOKEN=$(leafsign token create ci); {step}; {step}"));
+    fixture.run_shell(
+        "for file in dist/*.bin; do leafsign verify --public-key signing/firmware.pem $file; done",
+    );
+    assert_eq!(fixture.run_json("team status ci")["spent"], 2);
+}

@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""Signs the SHA-256 digest of a file through the HTTP API, with failover, and writes FILE.sig.
+
+Needs Python 3.11 and, for verification, `pip install pyhsslms`.
+"""
+
+import argparse
+import hashlib
+import http.client
+import os
+import ssl
+import sys
+import time
+import tomllib
+import urllib.error
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+import pyhsslms  # type: ignore[import-untyped]
+
+ATTEMPT_TIMEOUT_SECONDS = 2
+ROUND_COUNT = 5
+
+
+def request_signature(config_path: Path, key: str, message: bytes) -> bytes:
+    """Tries each endpoint in turn. The request ID derives from `message`, so retries are safe."""
+    config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
+    context = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
+    token = os.environ.get("LEAFSIGN_TOKEN") or config["token"]
+    last_error = ""
+    for _ in range(ROUND_COUNT):
+        retry_after_seconds = 1
+        for endpoint in config["endpoints"]:
+            url = f"{endpoint}/v1/keys/{urllib.parse.quote(key, safe='')}/sign"
+            request = urllib.request.Request(url, message, {"Authorization": f"Bearer {token}"})
+            try:
+                with urllib.request.urlopen(
+                    request, timeout=ATTEMPT_TIMEOUT_SECONDS, context=context
+                ) as response:
+                    return bytes(response.read())
+            except urllib.error.HTTPError as error:
+                last_error = error.read().decode()
+                if error.code not in (429, 503):
+                    sys.exit(f"refused: {last_error}")
+                retry_after_seconds = int(error.headers.get("Retry-After", "1"))
+            except (OSError, http.client.HTTPException) as error:
+                last_error = f"{endpoint}: {error}"
+        time.sleep(retry_after_seconds)
+    sys.exit(f"no signer completed the request: {last_error}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--config", type=Path, required=True, help="the client file")
+    parser.add_argument("--key", required=True)
+    parser.add_argument("--public-key", type=Path, required=True, help="the raw HSS public key")
+    parser.add_argument("file", type=Path)
+    args = parser.parse_args()
+
+    public_key = pyhsslms.HssPublicKey.deserialize(args.public_key.read_bytes())
+    with args.file.open("rb") as file:
+        digest = hashlib.file_digest(file, "sha256").digest()
+    signature = request_signature(args.config, args.key, digest)
+    if not public_key.verify(digest, signature):
+        sys.exit(f"the signature does not verify against {args.public_key}")
+    Path(f"{args.file}.sig").write_bytes(signature)
+
+
+if __name__ == "__main__":
+    main()
