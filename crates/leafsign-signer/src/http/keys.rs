@@ -14,7 +14,7 @@ use leafsign_protocol::admin::{AdminRequest, KeyPage, KeySpec, KeyState, KeyStat
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
 use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::http::{CreateKeyBody, DEFAULT_PARAMS};
-use leafsign_protocol::limits::{MAX_PAGE_LEN, check_name};
+use leafsign_protocol::limits::{MAX_AUDIT_PAGE_LEN, MAX_PAGE_LEN, check_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -98,7 +98,7 @@ async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Js
     responses((status = OK, description = "One page, in name order", body = KeyPage), ApiError)
 )]
 async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Json<KeyPage>> {
-    let limit = check_page_len(query.limit)?;
+    let limit = check_page_len(query.limit, MAX_PAGE_LEN)?;
     Ok(Json(call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys)))
 }
 
@@ -164,7 +164,7 @@ async fn search_audit(
     caller: Caller,
     Query(query): Query<AuditQuery>,
 ) -> ApiResult<Json<AuditPage>> {
-    check_page_len(query.limit)?;
+    check_page_len(query.limit, MAX_AUDIT_PAGE_LEN)?;
     Ok(Json(call_ledger!(caller, AdminRequest::SearchAudit(query), Audit)))
 }
 
@@ -173,11 +173,10 @@ async fn fetch_key(caller: &Caller, name: String) -> ApiResult<KeyStatus> {
     Ok(*call_ledger!(caller, AdminRequest::GetKey { name }, Key))
 }
 
-fn check_page_len(limit: Option<u32>) -> ApiResult<u32> {
-    match limit.unwrap_or(MAX_PAGE_LEN) {
-        limit @ 1..=MAX_PAGE_LEN => Ok(limit),
-        limit => {
-            Err(report_invalid(format_args!("limit {limit} is invalid: use 1 to {MAX_PAGE_LEN}")))
-        }
+fn check_page_len(limit: Option<u32>, max_len: u32) -> ApiResult<u32> {
+    let limit = limit.unwrap_or(max_len);
+    if !(1..=max_len).contains(&limit) {
+        return Err(report_invalid(format_args!("limit {limit} is invalid: use 1 to {max_len}")));
     }
+    Ok(limit)
 }
