@@ -77,7 +77,8 @@ impl Connection {
     pub async fn send_request(&self, request: &Request) -> Result<Response<Bytes>, TransportError> {
         let mut sender = self.get_handshake().await?;
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(self.authority.clone());
-        let mut outgoing = http::Request::new(request.body.create_body());
+        let attempt = Arc::new(());
+        let mut outgoing = http::Request::new(request.body.create_body(Arc::downgrade(&attempt)));
         *outgoing.uri_mut() =
             uri.path_and_query(request.path.clone()).build().expect("all parts are parsed");
         *outgoing.method_mut() = request.method.clone();

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
@@ -145,19 +145,29 @@ impl Message {
         }
     }
 
-    pub(crate) fn create_body(&self) -> RequestBody {
+    /// The upload of a file stops once `attempt` is dropped, such as after an early refusal.
+    pub(crate) fn create_body(&self, attempt: Weak<()>) -> RequestBody {
         let file = match self {
             Self::Bytes(bytes) => return Either::Left(Full::new(bytes.clone())),
             Self::File(file) => file.clone(),
         };
-        let frames = futures_util::stream::try_unfold((file, 0), |(file, offset)| async move {
-            if offset >= file.get_len() {
-                return Ok(None);
-            }
-            let reader = file.clone();
-            let chunk = crate::signing::run_blocking(move || reader.read_chunk(offset)).await?;
-            Ok(Some((Frame::data(chunk), (file, offset + CHUNK_LEN))))
-        });
+        let frames = futures_util::stream::try_unfold(
+            (file, 0, attempt),
+            |(file, offset, attempt)| async move {
+                if offset >= file.get_len() {
+                    return Ok(None);
+                }
+                if attempt.strong_count() == 0 {
+                    return Err(Error::File {
+                        path: file.path.clone(),
+                        cause: "upload cancelled".into(),
+                    });
+                }
+                let reader = file.clone();
+                let chunk = crate::signing::run_blocking(move || reader.read_chunk(offset)).await?;
+                Ok(Some((Frame::data(chunk), (file, offset + CHUNK_LEN, attempt))))
+            },
+        );
         Either::Right(StreamBody::new(frames).boxed_unsync())
     }
 }

@@ -42,7 +42,7 @@ const CONNECTION_WINDOW_LEN: u32 = 4 << 20;
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// How long a closing connection may take to finish its requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long the unread body of a refused HTTP/1.1 request is discarded.
+/// How long the unread body of a refused request is discarded.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 
@@ -205,7 +205,7 @@ impl Connection {
         self.active_at_us.store((started_at - server.started_at).as_micros() as u64, Relaxed);
         let operation = classify_path(request.uri().path());
         let is_http1 = request.version() < Version::HTTP_2;
-        let lingers = is_http1 && !request.headers().contains_key(EXPECT);
+        let lingers = !is_http1 || !request.headers().contains_key(EXPECT);
         request.extensions_mut().insert(ConnectionNumber(self.number));
         let request = request.map(|body| RequestBody { body: Some(body), lingers });
 
@@ -235,6 +235,7 @@ fn classify_path(path: &str) -> Option<&'static str> {
 
 /// A body that is read to its end even if the request is refused first. Closing a socket with
 /// unread data resets it, and an HTTP/1.1 client that is still sending would lose the response.
+/// In HTTP/2 the stream would be reset, on which curl 7.88 discards the response too.
 struct RequestBody {
     body: Option<Incoming>,
     lingers: bool,

@@ -48,6 +48,16 @@ fn retry_on_another_signer_is_identical_and_other_message_conflicts() {
 }
 
 #[test]
+fn curl_gets_refusals_that_precede_end_of_upload() {
+    let fixture = Fixture::start("h5w4");
+    for len in [32, 100_000, 30_000_000] {
+        for (key, status) in [("-invalid", 400), ("absent", 404)] {
+            assert_eq!(fixture.post_message(0, key, "id", &vec![0; len]).get_error().0, status);
+        }
+    }
+}
+
+#[test]
 fn signs_after_leader_is_killed() {
     let fixture = Fixture::start("h5w4/h5w4");
     let mut signatures = fixture.sign_batch_on(0, "before", 50);

@@ -126,7 +126,15 @@ impl Fixture {
     ) -> Reply {
         let mut command = Command::new("curl");
         command
-            .args(["--silent", "--show-error", "--max-time", "60", "--data-binary", "@-", "--cacert"])
+            .args([
+                "--silent",
+                "--show-error",
+                "--max-time",
+                "60",
+                "--data-binary",
+                "@-",
+                "--cacert",
+            ])
             .arg(self.cluster.ca_path());
         command.args(["--write-out", "%{stderr}%{http_code} %header{retry-after}"]);
         command
