@@ -1,6 +1,6 @@
 //! AVX2 kernels: 8 SHA-256 lanes or 4 Keccak lanes per vector.
 
-use core::arch::x86_64::*;
+use core::arch::{asm, x86_64::*};
 use core::mem::transmute;
 
 use super::super::keccak::{self, KeccakWords};
@@ -8,12 +8,8 @@ use super::super::{Chain, Inputs, Kernel};
 use super::sha256::{self, Sha256Words};
 use crate::hash::Node;
 
-pub(super) const fn make_sha256_kernel<const GROUPS: usize, const N: usize>() -> Kernel {
-    Kernel {
-        lane_count: 8 * GROUPS,
-        advance_chains: advance_sha256::<GROUPS, N>,
-        hash_inputs: hash_sha256::<GROUPS>,
-    }
+pub(super) const fn make_sha256_kernel<const N: usize>() -> Kernel {
+    Kernel { lane_count: 8, advance_chains: advance_sha256::<N>, hash_inputs: hash_sha256 }
 }
 
 pub(super) const fn make_shake_kernel<const N: usize>() -> Kernel {
@@ -21,13 +17,13 @@ pub(super) const fn make_shake_kernel<const N: usize>() -> Kernel {
 }
 
 #[target_feature(enable = "avx2")]
-fn advance_sha256<const GROUPS: usize, const N: usize>(chains: &mut [Chain], step_count: u32) {
-    sha256::advance_chains::<_, 8, GROUPS, N>(Vector(_mm256_setzero_si256()), chains, step_count);
+fn advance_sha256<const N: usize>(chains: &mut [Chain], step_count: u32) {
+    sha256::advance_chains::<_, 8, N>(Vector(_mm256_setzero_si256()), chains, step_count);
 }
 
 #[target_feature(enable = "avx2")]
-fn hash_sha256<const GROUPS: usize>(inputs: Inputs, outputs: &mut [Node]) {
-    sha256::hash_inputs::<_, 8, GROUPS>(Vector(_mm256_setzero_si256()), inputs, outputs);
+fn hash_sha256(inputs: Inputs, outputs: &mut [Node]) {
+    sha256::hash_inputs(Vector(_mm256_setzero_si256()), inputs, outputs);
 }
 
 #[target_feature(enable = "avx2")]
@@ -48,6 +44,8 @@ impl Sha256Words<8> for Vector {
         fn splat(self, word: u32) -> Self { Self(_mm256_set1_epi32(word as i32)) }
         fn add(self, other: Self) -> Self { Self(_mm256_add_epi32(self.0, other.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
+        fn subtract(self, other: Self) -> Self { Self(_mm256_sub_epi32(self.0, other.0)) }
+        fn insert_barrier(self) -> Self { Self(insert_barrier(self.0)) }
         fn shift_right(self, bit_count: u32) -> Self {
             Self(_mm256_srlv_epi32(self.0, _mm256_set1_epi32(bit_count as i32)))
         }
@@ -64,21 +62,32 @@ impl Sha256Words<8> for Vector {
             let differences = (_mm256_xor_si256(self.0, second.0), _mm256_xor_si256(second.0, third.0));
             Self(_mm256_xor_si256(_mm256_and_si256(differences.0, differences.1), second.0))
         }
-        fn load_blocks(self, blocks: [&[u8; 64]; 8]) -> [Self; 16] {
-            let mut halves = [[self; 8]; 2];
-            for (lane, block) in blocks.into_iter().enumerate() {
-                [halves[0][lane].0, halves[1][lane].0] = transmute::<[u8; 64], [__m256i; 2]>(*block);
-            }
-            transmute::<[[Self; 8]; 2], [Self; 16]>([transpose_words(halves[0]), transpose_words(halves[1])])
-        }
     }
 
     #[inline(always)]
-    fn store_blocks(words: [Self; 16]) -> [[u8; 64]; 8] {
+    fn load_blocks<'a>(self, get_block: impl Fn(usize) -> &'a [u8; 64]) -> [Self; 16] {
+        let (mut first, mut second) = ([self; 8], [self; 8]);
+        for lane in 0..8 {
+            // SAFETY: both types are 64 bytes of plain integers.
+            [first[lane].0, second[lane].0] =
+                unsafe { transmute::<[u8; 64], [__m256i; 2]>(*get_block(lane)) };
+        }
+        let mut words = [self; 16];
+        words[..8].copy_from_slice(&transpose_words(first));
+        words[8..].copy_from_slice(&transpose_words(second));
+        words
+    }
+
+    #[inline(always)]
+    fn store_blocks(words: &[Self; 16], mut set_block: impl FnMut(usize, [u8; 64])) {
         let halves = words.as_chunks().0;
         let (first, second) = (transpose_words(halves[0]), transpose_words(halves[1]));
-        // SAFETY: both types are 64 bytes of plain integers.
-        core::array::from_fn(|lane| unsafe { transmute([first[lane].0, second[lane].0]) })
+        for lane in 0..8 {
+            // SAFETY: both types are 64 bytes of plain integers.
+            set_block(lane, unsafe {
+                transmute::<[__m256i; 2], [u8; 64]>([first[lane].0, second[lane].0])
+            });
+        }
     }
 }
 
@@ -95,6 +104,16 @@ impl KeccakWords<4> for Vector {
             Self(_mm256_or_si256(high_bits, low_bits))
         }
     }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn insert_barrier(mut vector: __m256i) -> __m256i {
+    // SAFETY: the assembly is empty.
+    unsafe {
+        asm!("/* {} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags))
+    };
+    vector
 }
 
 /// Transposes an 8 x 8 matrix of words, and reverses the bytes of each word.

@@ -70,22 +70,23 @@ impl Extension {
                 sha_ni::make_kernel::<1, N>(),
                 sha_ni::make_kernel::<2, N>(),
                 sha_ni::make_kernel::<4, N>(),
-                avx512::make_sha256_kernel::<1, N>(),
-                avx512::make_sha256_kernel::<2, N>()
+                avx512::make_sha256_kernel::<N>(),
+                avx512::make_interleaved_sha256_kernel::<N>()
             ],
             (Self::Avx512, false) => {
-                list![avx512::make_sha256_kernel::<1, N>(), avx512::make_sha256_kernel::<2, N>()]
+                list![
+                    avx512::make_sha256_kernel::<N>(),
+                    avx512::make_interleaved_sha256_kernel::<N>()
+                ]
             }
             (Self::ShaNi, false) => list![
                 sha_ni::make_kernel::<1, N>(),
                 sha_ni::make_kernel::<2, N>(),
                 sha_ni::make_kernel::<4, N>()
             ],
-            (Self::Avx2, false) => list![
-                portable::make_sha256_kernel::<N>(),
-                avx2::make_sha256_kernel::<1, N>(),
-                avx2::make_sha256_kernel::<2, N>()
-            ],
+            (Self::Avx2, false) => {
+                list![portable::make_sha256_kernel::<N>(), avx2::make_sha256_kernel::<N>()]
+            }
             (Self::Avx512, true) => list![avx512::make_shake_kernel::<N>()],
             (_, true) if Self::Avx2.is_supported() => {
                 list![portable::make_shake_kernel::<N>(), avx2::make_shake_kernel::<N>()]

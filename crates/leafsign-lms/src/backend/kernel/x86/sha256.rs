@@ -1,8 +1,7 @@
 //! SHA-256 (FIPS 180-4) over any vector of 32-bit words, one hash per lane.
 //!
-//! `GROUPS` vectors run interleaved, to hide the latency of the round function. Every function is
-//! inlined into an entry point that enables the vector type's CPU features. Closures would not
-//! inherit those features, so the code uses plain loops.
+//! Every function is inlined into an entry point that enables the vector type's CPU features.
+//! Closures would not inherit those features, so the code uses plain loops.
 
 #![allow(clippy::needless_range_loop)]
 
@@ -24,90 +23,80 @@ pub(super) const ROUND_CONSTANTS: [u32; 64] = [
 /// One 32-bit word for each of `LANES` lanes. A value proves that the CPU supports its type, so
 /// new values are made from an existing one.
 pub(super) trait Sha256Words<const LANES: usize>: Copy {
+    /// Whether the type is several registers, whose independent instructions hide each other's
+    /// latency. Rounds then minimize the instruction count instead of the critical path.
+    const IS_INTERLEAVED: bool = false;
+
     fn splat(self, word: u32) -> Self;
     fn add(self, other: Self) -> Self;
+    fn subtract(self, other: Self) -> Self;
     fn xor(self, other: Self) -> Self;
     fn shift_right(self, bit_count: u32) -> Self;
     fn rotate_right(self, bit_count: u32) -> Self;
     /// Returns the bits of `if_set` where `self` is set, and those of `if_clear` elsewhere.
     fn select_bits(self, if_set: Self, if_clear: Self) -> Self;
     fn compute_majority(self, second: Self, third: Self) -> Self;
-    /// Transposes one block per lane into 16 vectors of big-endian words.
-    fn load_blocks(self, blocks: [&[u8; 64]; LANES]) -> [Self; 16];
+    /// Returns `self`, and prevents the compiler from reassociating sums across it.
+    fn insert_barrier(self) -> Self;
+    /// Transposes the block of each lane into 16 vectors of big-endian words.
+    fn load_blocks<'a>(self, get_block: impl Fn(usize) -> &'a [u8; 64]) -> [Self; 16];
     /// The inverse of `load_blocks`.
-    fn store_blocks(words: [Self; 16]) -> [[u8; 64]; LANES];
+    fn store_blocks(words: &[Self; 16], set_block: impl FnMut(usize, [u8; 64]));
+
+    /// Returns `(self + second) + third`, computed in that order.
+    #[inline(always)]
+    fn add_in_order(self, second: Self, third: Self) -> Self {
+        self.insert_barrier().add(second).insert_barrier().add(third).insert_barrier()
+    }
 }
 
 /// Implements `Kernel::advance_chains` for `N`-byte values.
 ///
-/// Words 0 to 4 of a block are the same in every step, and the padding words are constants. With
-/// the rounds unrolled, the compiler moves rounds 0 to 4 and their schedule terms out of the loop.
+/// Words 0 to 4 of a block are the same in every step, and the padding words are constants, so the
+/// compiler moves rounds 0 to 4 and their schedule terms out of the loop.
 #[inline(always)]
-pub(super) fn advance_chains<
-    V: Sha256Words<LANES>,
-    const LANES: usize,
-    const GROUPS: usize,
-    const N: usize,
->(
+pub(super) fn advance_chains<V: Sha256Words<LANES>, const LANES: usize, const N: usize>(
     zero: V,
     chains: &mut [Chain],
     step_count: u32,
 ) {
     // Word 5 ends with the step number and the first byte of the value; word `last` with padding.
-    let (groups, last) = (&mut chains.as_chunks_mut::<LANES>().0[..GROUPS], 5 + N / 4);
+    let (chains, last) = (&mut chains[..LANES], 5 + N / 4);
     let (step_mask, last_byte_mask) = (zero.splat(0xff00), zero.splat(0xff));
-    let mut blocks = [[zero; 16]; GROUPS];
-    for group in 0..GROUPS {
-        blocks[group] = zero.load_blocks(groups[group].each_ref().map(|chain| &chain.0));
-        blocks[group][last + 1..].fill(zero);
-        blocks[group][15] = zero.splat(8 * (VALUE_OFFSET + N) as u32);
+    let mut block = zero.load_blocks(|lane| &chains[lane].0);
+    if N == 24 {
+        (block[12], block[13]) = (zero, zero);
     }
+    (block[14], block[15]) = (zero, zero.splat(8 * (VALUE_OFFSET + N) as u32));
     for _ in 0..step_count {
-        let digests = compress_blocks([splat_iv(zero); GROUPS], blocks);
-        for group in 0..GROUPS {
-            let block = &mut blocks[group];
-            let mut high_bytes = step_mask.select_bits(block[5].add(zero.splat(0x100)), block[5]);
-            for index in 5..last {
-                let rotated = digests[group][index - 5].rotate_right(24);
-                block[index] = last_byte_mask.select_bits(rotated, high_bytes);
-                high_bytes = rotated;
-            }
-            block[last] =
-                last_byte_mask.select_bits(zero.splat(SHA256_PADDING_BYTE.into()), high_bytes);
+        let digest = compress_block(&splat_iv(zero), &block, V::IS_INTERLEAVED);
+        let mut high_bytes = step_mask.select_bits(block[5].add(zero.splat(0x100)), block[5]);
+        for index in 5..last {
+            let rotated = digest[index - 5].rotate_right(24);
+            block[index] = last_byte_mask.select_bits(rotated, high_bytes);
+            high_bytes = rotated;
         }
+        block[last] =
+            last_byte_mask.select_bits(zero.splat(SHA256_PADDING_BYTE.into()), high_bytes);
     }
-    for group in 0..GROUPS {
-        groups[group] = V::store_blocks(blocks[group]).map(Chain);
-    }
+    V::store_blocks(&block, |lane, bytes| chains[lane].0 = bytes);
 }
 
 /// Implements `Kernel::hash_inputs`.
 #[inline(always)]
-pub(super) fn hash_inputs<V: Sha256Words<LANES>, const LANES: usize, const GROUPS: usize>(
+pub(super) fn hash_inputs<V: Sha256Words<LANES>, const LANES: usize>(
     zero: V,
     inputs: Inputs,
     outputs: &mut [Node],
 ) {
-    let mut states = [splat_iv(zero); GROUPS];
+    let (outputs, mut state) = (&mut outputs[..LANES], splat_iv(zero));
     for offset in (0..inputs.padded_len).step_by(SHA256_BLOCK_LEN) {
-        let mut blocks = [[zero; 16]; GROUPS];
-        for group in 0..GROUPS {
-            let mut rows = [&[0; 64]; LANES];
-            for lane in 0..LANES {
-                rows[lane] = inputs.get_block(group * LANES + lane, offset);
-            }
-            blocks[group] = zero.load_blocks(rows);
-        }
-        states = compress_blocks(states, blocks);
+        state =
+            compress_block(&state, &zero.load_blocks(|lane| inputs.get_block(lane, offset)), false);
     }
-    for group in 0..GROUPS {
-        let mut words = [zero; 16];
-        words[..8].copy_from_slice(&states[group]);
-        let rows = V::store_blocks(words);
-        for lane in 0..LANES {
-            outputs[group * LANES + lane].copy_from_slice(&rows[lane][..32]);
-        }
-    }
+    let mut words = [zero; 16];
+    words[..8].copy_from_slice(&state);
+    V::store_blocks(&words, |lane, bytes| outputs[lane].copy_from_slice(&bytes[..32]));
 }
 
 #[inline(always)]
@@ -119,50 +108,79 @@ fn splat_iv<V: Sha256Words<LANES>, const LANES: usize>(zero: V) -> [V; 8] {
     state
 }
 
+/// `is_unrolled` doubles the code, and gains 5% where the instruction count is the limit.
 #[inline(always)]
-fn compress_blocks<V: Sha256Words<LANES>, const LANES: usize, const GROUPS: usize>(
-    initial_states: [[V; 8]; GROUPS],
-    mut schedules: [[V; 16]; GROUPS],
-) -> [[V; 8]; GROUPS] {
-    let mut states = initial_states;
-    macro_rules! apply_rounds {
-        ($($round:literal)*) => {$(
-            apply_round::<V, LANES, $round>(&mut states[0], &mut schedules[0]);
-            if GROUPS == 2 {
-                apply_round::<V, LANES, $round>(&mut states[GROUPS - 1], &mut schedules[GROUPS - 1]);
-            }
-        )*};
-    }
-    const { assert!(GROUPS == 1 || GROUPS == 2) };
-    apply_rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
-    apply_rounds!(32 33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58 59);
-    apply_rounds!(60 61 62 63);
-    for group in 0..GROUPS {
-        for index in 0..8 {
-            states[group][index] = states[group][index].add(initial_states[group][index]);
+fn compress_block<V: Sha256Words<LANES>, const LANES: usize>(
+    initial_state: &[V; 8],
+    block: &[V; 16],
+    is_unrolled: bool,
+) -> [V; 8] {
+    let (mut state, mut schedule) = (*initial_state, *block);
+    let constants: &[[u32; 16]] = ROUND_CONSTANTS.as_chunks().0;
+    apply_16_rounds::<V, LANES, false>(&mut state, &mut schedule, &constants[0]);
+    if is_unrolled {
+        apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, &constants[1]);
+        apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, &constants[2]);
+        apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, &constants[3]);
+    } else {
+        for constants in &constants[1..] {
+            apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, constants);
         }
     }
-    states
+    for index in 0..8 {
+        state[index] = state[index].add(initial_state[index]);
+    }
+    state
 }
 
 /// `schedule` holds the last 16 message words, word `t` at index `t % 16`.
 #[inline(always)]
-fn apply_round<V: Sha256Words<LANES>, const LANES: usize, const ROUND: usize>(
+fn apply_16_rounds<V: Sha256Words<LANES>, const LANES: usize, const EXTENDS_SCHEDULE: bool>(
     state: &mut [V; 8],
     schedule: &mut [V; 16],
+    constants: &[u32; 16],
 ) {
-    if ROUND >= 16 {
-        let (x, y) = (schedule[(ROUND + 1) % 16], schedule[(ROUND + 14) % 16]);
-        let sigma0 = x.rotate_right(7).xor(x.rotate_right(18)).xor(x.shift_right(3));
-        let sigma1 = y.rotate_right(17).xor(y.rotate_right(19)).xor(y.shift_right(10));
-        schedule[ROUND % 16] =
-            schedule[ROUND % 16].add(sigma0).add(schedule[(ROUND + 9) % 16]).add(sigma1);
+    macro_rules! apply_rounds {
+        ($($index:literal)*) => {$(
+            if EXTENDS_SCHEDULE {
+                extend_schedule(schedule, $index);
+            }
+            apply_round(state, schedule[$index], constants[$index]);
+        )*};
     }
+    apply_rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+}
+
+#[inline(always)]
+fn extend_schedule<V: Sha256Words<LANES>, const LANES: usize>(
+    schedule: &mut [V; 16],
+    index: usize,
+) {
+    let (x, y) = (schedule[(index + 1) % 16], schedule[(index + 14) % 16]);
+    let sigma0 = x.rotate_right(7).xor(x.rotate_right(18)).xor(x.shift_right(3));
+    let sigma1 = y.rotate_right(17).xor(y.rotate_right(19)).xor(y.shift_right(10));
+    schedule[index] = schedule[index].add(sigma0).add(schedule[(index + 9) % 16]).add(sigma1);
+}
+
+#[inline(always)]
+fn apply_round<V: Sha256Words<LANES>, const LANES: usize>(
+    state: &mut [V; 8],
+    word: V,
+    constant: u32,
+) {
     let [a, b, c, d, e, f, g, h] = *state;
-    let sum0 = a.rotate_right(2).xor(a.rotate_right(13)).xor(a.rotate_right(22));
+    let early_terms = word.add(word.splat(constant)).add(h);
     let sum1 = e.rotate_right(6).xor(e.rotate_right(11)).xor(e.rotate_right(25));
-    let word = schedule[ROUND % 16].add(a.splat(ROUND_CONSTANTS[ROUND]));
-    let t1 = h.add(word).add(e.select_bits(f, g)).add(sum1);
-    let t2 = sum0.add(a.compute_majority(b, c));
-    *state = [t1.add(t2), a, b, c, d.add(t1), e, f, g];
+    let choice = e.select_bits(f, g);
+    let sum0 = a.rotate_right(2).xor(a.rotate_right(13)).xor(a.rotate_right(22));
+    let majority = a.compute_majority(b, c);
+    let (next_a, next_e) = if V::IS_INTERLEAVED {
+        let t1 = early_terms.add(choice).add(sum1);
+        (t1.add(sum0.add(majority)), t1.add(d))
+    } else {
+        // One more instruction, but the critical path is 3 instructions per round instead of 4.
+        let next_e = early_terms.add(d).add_in_order(choice, sum1);
+        (next_e.subtract(d).add_in_order(majority, sum0), next_e)
+    };
+    *state = [next_a, a, b, c, next_e, e, f, g];
 }
