@@ -3,6 +3,7 @@
 mod follower_commit;
 mod log_store;
 mod network;
+mod runtime;
 mod state_machine;
 mod types;
 
@@ -23,9 +24,10 @@ use self::log_store::LogStore;
 pub use self::log_store::LogSyncer;
 use self::network::{IncomingRequest, Network};
 pub use self::network::{RaftRequest, RaftResponse};
+use self::runtime::Runtime;
 use self::state_machine::StateMachine;
 use self::types::{
-    Runtime, Types, to_leader_id, to_log_id, to_members, to_membership, to_position, to_vote,
+    Types, to_leader_id, to_log_id, to_members, to_membership, to_position, to_vote,
 };
 use crate::ReplicaError;
 use crate::disk::Vote;

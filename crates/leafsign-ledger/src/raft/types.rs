@@ -5,15 +5,12 @@ use std::fmt;
 use leafsign_protocol::{LogPosition, ReplicaId, Term};
 use openraft::alias::{EntryOf, LeaderIdOf, LogIdOf, MembershipOf, StoredMembershipOf, VoteOf};
 use openraft::entry::RaftPayload;
-use openraft::{EmptyNode, LogId, Membership, StoredMembership, TokioRuntime};
-use openraft_rt::deterministic_rng::DeterministicRng;
+use openraft::{EmptyNode, LogId, Membership, StoredMembership};
 use serde::{Deserialize, Serialize};
 
+use super::runtime::Runtime;
 use crate::disk::{LogEntry, Vote};
 use crate::state::{Members, Payload, Tick};
-
-/// The library draws its randomness from a seed that the host provides, so a simulation replays exactly.
-pub type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
     pub Types:
