@@ -220,7 +220,19 @@ impl RaftNetworkV2<Types> for Network {
             }
         });
         let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
-        Box::pin(std::future::ready(Ok(calls.buffered(MAX_PIPELINED_COUNT).boxed())))
+        // Each request continues the one before it, so a conflict after a success only shows that
+        // frames were reordered. The library would take it for a follower that lost entries.
+        let mut has_succeeded = false;
+        let results = calls.buffered(MAX_PIPELINED_COUNT).map(move |result| match result {
+            Ok(Err(AppendError::Conflict { .. })) if has_succeeded => {
+                Err(create_unreachable_error(network.target))
+            }
+            result => {
+                has_succeeded |= matches!(result, Ok(Ok(_)));
+                result
+            }
+        });
+        Box::pin(std::future::ready(Ok(results.boxed())))
     }
 
     async fn vote(
