@@ -1,5 +1,6 @@
 //! Periodic checkpoints and log compaction, and the reads that catch-up and backups make.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,9 @@ use crate::disk::Machine;
 use crate::state::Members;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Entries stay in the log for this many checks, whatever their size. A replica that has copied the
+/// archive needs a few round trips to resume from the log, or else it has to copy again, forever.
+const MIN_RETENTION_CHECK_COUNT: usize = 20;
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Archive growth that triggers a checkpoint, which bounds the replay after a restart.
 const MAX_UNSAVED_LEN: u64 = 64 << 20;
@@ -58,8 +62,12 @@ impl Node {
     pub(super) async fn save_checkpoints(self: Arc<Self>) -> Result<(), ReplicaError> {
         let interval = Duration::from_millis(self.config.timing.checkpoint_interval_ms);
         let mut saved_at = self.host.get_monotonic_time();
+        let mut applied_indexes = VecDeque::from([0; MIN_RETENTION_CHECK_COUNT]);
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
+            applied_indexes
+                .push_back(self.applied.lock().mark.map_or(0, |mark| mark.position.index));
+            let old_index = applied_indexes.pop_front().expect("an index was just added");
             let now = self.host.get_monotonic_time();
             let unsaved_len = self
                 .applied
@@ -78,7 +86,7 @@ impl Node {
                     .disk
                     .log
                     .lock()
-                    .find_purge_index(position.index, self.config.log_retention_len);
+                    .find_purge_index(position.index.min(old_index), self.config.log_retention_len);
                 if let Some(purge_index) = purge_index {
                     let _ = tokio::time::timeout(
                         COMPACTION_TIMEOUT,
