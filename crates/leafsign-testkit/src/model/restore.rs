@@ -24,6 +24,8 @@ pub struct RestoreModel {
     pub clock_error: u8,
     /// Whether the operator may pass `--stopped-at`, truthfully.
     pub allows_stopped_at: bool,
+    /// Whether the bound starts from `frontier + burst` instead of the ceiling.
+    pub assumes_full_burst: bool,
     /// The search starts after these actions.
     pub prefix: &'static [Action],
     pub mutant: Option<Mutant>,
@@ -40,6 +42,8 @@ pub struct Bounds {
     /// With zero, the key exists in every backup.
     pub key_creations: u8,
     pub backups: u8,
+    /// Cold starts from rolled-back disks that the signers vouch for.
+    pub vouched_rollbacks: u8,
     pub restores: u8,
 }
 
@@ -96,6 +100,10 @@ pub enum Action {
     SpendLeaves,
     CreateKey,
     BackUp,
+    /// Resumes from a copy without a skip, which vouchers allow if it lacks no signature.
+    VouchedRollback {
+        backup: usize,
+    },
     Restore {
         backup: usize,
         clock_offset: u8,
@@ -217,6 +225,9 @@ impl Model for RestoreModel {
                 if remaining.stale_ticks > 0 && log.uncommitted.is_none() {
                     actions.push(Action::StaleTick { backup, clock_offset });
                 }
+                if remaining.vouched_rollbacks > 0 && clock_offset == 0 {
+                    actions.push(Action::VouchedRollback { backup });
+                }
                 if remaining.restores > 0 {
                     actions.push(Action::Restore { backup, clock_offset, uses_stopped_at: false });
                     if self.allows_stopped_at {
@@ -319,6 +330,7 @@ impl State {
                 self.backups.push(Backup { log: self.log, monotonic_base: self.monotonic_base });
                 return Some(());
             }
+            Action::VouchedRollback { backup } => self.resume_log(self.backups[backup].log)?,
             Action::Restore { backup, clock_offset, uses_stopped_at } => {
                 self.remaining.restores -= 1;
                 let is_false = model.has_mutant(Mutant::AcceptsFalseStopTime);
@@ -371,22 +383,43 @@ impl State {
         Some(())
     }
 
+    fn resume_log(&mut self, log: Log) -> Option<()> {
+        let last = log.uncommitted.unwrap_or(log.committed);
+        let key = last.key?;
+        if self.used_leaves[key.index] >> key.frontier != 0
+            || last.restore_number != self.restore_count
+        {
+            return None;
+        }
+        self.remaining.vouched_rollbacks -= 1;
+        self.log = Log { committed: last, uncommitted: None };
+        self.monotonic_base = self.time;
+        // No signer holds a later mark, so no later certificate has left the ledger.
+        self.certified_trees[key.index] &= (1 << key.certified_tree_count) - 1;
+        Some(())
+    }
+
     /// `end_time` is the wall time after which no lost history ran.
     fn restore_backup(&mut self, model: &RestoreModel, log: Log, end_time: u8, wall_time: u8) {
         let margin = if model.has_mutant(Mutant::OmitsMargin) { 0 } else { model.clock_error };
         let extend_line =
             |line: Line| line.ceiling + (end_time + margin).saturating_sub(line.wall_time);
+        let extend_key = |key: Key| {
+            let ceiling =
+                if model.assumes_full_burst { key.frontier + BURST } else { key.line.ceiling };
+            extend_line(Line { ceiling, ..key.line })
+        };
         let mut last = log.uncommitted.unwrap_or(log.committed);
         let mut receipt = self.receipt;
         if model.has_mutant(Mutant::DropsLinesOfAbsentKeys) {
             receipt.lines = Default::default();
         }
         if let Some(key) = &mut last.key {
-            let committed_bound = log.committed.key.map_or(0, |key| extend_line(key.line));
+            let committed_bound = log.committed.key.map_or(0, extend_key);
             let log_bound = match model.mutant {
-                Some(Mutant::BoundsLastStateOnly) => extend_line(key.line),
+                Some(Mutant::BoundsLastStateOnly) => extend_key(*key),
                 Some(Mutant::BoundsCommittedStateOnly) => committed_bound.max(key.line.ceiling),
-                _ => committed_bound.max(extend_line(key.line)),
+                _ => committed_bound.max(extend_key(*key)),
             };
             let line_index = if model.has_mutant(Mutant::NamesKeysByName) { 0 } else { key.index };
             let is_contained = last.restore_number == self.receipt.restore_number;

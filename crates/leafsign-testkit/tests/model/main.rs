@@ -18,6 +18,11 @@ fn is_deep_run() -> bool {
     std::env::var("LEAFSIGN_MODEL_DEPTH").is_ok_and(|depth| depth == "deep")
 }
 
+fn get_random_search() -> Search {
+    let (state_count, thread_count) = if is_deep_run() { (30_000_000, 4) } else { (300_000, 1) };
+    Search::Random { seed: 1, state_count, thread_count }
+}
+
 /// Asserts that no report has a counterexample, and that each reachability property holds in one.
 fn assert_safe_and_reachable<M: Debug>(reports: impl IntoIterator<Item = (M, Report)>) {
     let (mut reached, mut unreached) = (BTreeSet::new(), BTreeSet::new());

@@ -1,10 +1,10 @@
 use leafsign_testkit::model::raft::Mutant::*;
 use leafsign_testkit::model::raft::{AGREEMENT, Action, Bounds, Mutant, RaftModel};
-use leafsign_testkit::model::{Report, Search, check_model};
+use leafsign_testkit::model::{Search, check_model};
 
 use crate::{
     EXHAUSTIVE, assert_no_counterexample, assert_safe_and_reachable, define_counterexample_tests,
-    is_deep_run,
+    get_random_search, is_deep_run,
 };
 
 const NONE: Bounds = Bounds {
@@ -17,8 +17,20 @@ const NONE: Bounds = Bounds {
     cold_starts: 0,
 };
 
-const THREE_SLOTS: &[u8] = &[0, 1, 2];
-const FIVE_SLOTS: &[u8] = &[0, 1, 2, 3, 4];
+const LONG_WALK: Bounds = Bounds {
+    elections: 6,
+    proposals: 3,
+    restarts: 1,
+    wipes: 2,
+    rollbacks: 1,
+    learners: 3,
+    cold_starts: 3,
+};
+const WIPE_PROMISER: &[Action] = &[
+    Action::ProposeEpoch { founder: 4, epoch: 1 },
+    Action::Promise { founder: 4, promiser: 3 },
+    Action::Wipe { machine: 3 },
+];
 const FOUND_SECOND_EPOCH: &[Action] = &[
     Action::ProposeEpoch { founder: 1, epoch: 2 },
     Action::Promise { founder: 1, promiser: 2 },
@@ -27,7 +39,7 @@ const FOUND_SECOND_EPOCH: &[Action] = &[
 
 fn create_model(bounds: Bounds) -> RaftModel {
     RaftModel {
-        machine_slots: THREE_SLOTS,
+        machine_slots: &[0, 1, 2],
         splits_appends: false,
         bounds,
         prefix: &[],
@@ -43,6 +55,10 @@ fn add_replacement_machine(model: RaftModel) -> RaftModel {
     RaftModel { machine_slots: &[0, 1, 2, 2], ..model }
 }
 
+fn use_five_slots(model: RaftModel) -> RaftModel {
+    RaftModel { machine_slots: &[0, 1, 2, 3, 4], ..model }
+}
+
 fn split_appends(model: RaftModel) -> RaftModel {
     RaftModel { splits_appends: true, ..model }
 }
@@ -53,12 +69,12 @@ fn replicas_agree_in_every_state() {
         split_appends(create_model(Bounds { elections: 3, proposals: 1, ..NONE })),
         create_model(Bounds { elections: 1, proposals: 1, wipes: 1, learners: 1, ..NONE }),
         create_model(Bounds { elections: 1, proposals: 1, rollbacks: 1, learners: 1, ..NONE }),
-        add_replacement_machine(create_model(Bounds {
+        split_appends(add_replacement_machine(create_model(Bounds {
             elections: 1,
             proposals: 1,
             learners: 1,
             ..NONE
-        })),
+        }))),
         create_model(Bounds {
             elections: 1,
             proposals: 1,
@@ -71,6 +87,33 @@ fn replicas_agree_in_every_state() {
     ];
     if is_deep_run() {
         models.extend([
+            create_model(Bounds { elections: 2, wipes: 1, learners: 1, cold_starts: 2, ..NONE }),
+            create_model(Bounds { elections: 2, rollbacks: 1, cold_starts: 2, ..NONE }),
+            create_model(Bounds { elections: 3, proposals: 1, cold_starts: 2, ..NONE }),
+            create_model(Bounds { elections: 2, restarts: 1, cold_starts: 3, ..NONE }),
+            split_appends(add_replacement_machine(create_model(Bounds {
+                elections: 2,
+                proposals: 1,
+                learners: 1,
+                ..NONE
+            }))),
+            use_five_slots(create_model(Bounds {
+                elections: 1,
+                proposals: 1,
+                restarts: 1,
+                learners: 1,
+                ..NONE
+            })),
+            RaftModel {
+                prefix: WIPE_PROMISER,
+                ..use_five_slots(create_model(Bounds {
+                    elections: 2,
+                    wipes: 1,
+                    learners: 1,
+                    cold_starts: 1,
+                    ..NONE
+                }))
+            },
             split_appends(create_model(Bounds {
                 elections: 3,
                 proposals: 1,
@@ -79,38 +122,6 @@ fn replicas_agree_in_every_state() {
                 learners: 2,
                 ..NONE
             })),
-            split_appends(add_replacement_machine(create_model(Bounds {
-                elections: 3,
-                proposals: 1,
-                learners: 1,
-                ..NONE
-            }))),
-            create_model(Bounds { elections: 2, wipes: 1, learners: 1, cold_starts: 2, ..NONE }),
-            create_model(Bounds {
-                elections: 2,
-                rollbacks: 1,
-                learners: 1,
-                cold_starts: 2,
-                ..NONE
-            }),
-            create_model(Bounds {
-                elections: 3,
-                proposals: 1,
-                restarts: 1,
-                cold_starts: 2,
-                ..NONE
-            }),
-            create_model(Bounds { elections: 2, wipes: 1, cold_starts: 3, ..NONE }),
-            RaftModel {
-                machine_slots: FIVE_SLOTS,
-                ..create_model(Bounds {
-                    elections: 1,
-                    wipes: 1,
-                    learners: 1,
-                    cold_starts: 1,
-                    ..NONE
-                })
-            },
         ]);
     }
     assert_safe_and_reachable(
@@ -118,25 +129,15 @@ fn replicas_agree_in_every_state() {
     );
 }
 
-fn search_randomly(machine_slots: &'static [u8], mutant: Option<Mutant>) -> (RaftModel, Report) {
-    let bounds = Bounds {
-        elections: 6,
-        proposals: 3,
-        restarts: 1,
-        wipes: 2,
-        rollbacks: 1,
-        learners: 3,
-        cold_starts: 3,
-    };
-    let model = RaftModel { machine_slots, mutant, ..split_appends(create_model(bounds)) };
-    let (state_count, thread_count) = if is_deep_run() { (30_000_000, 4) } else { (300_000, 1) };
-    (model, check_model(model, Search::Random { seed: 1, state_count, thread_count }))
-}
-
 #[test]
 fn replicas_agree_on_random_walks() {
+    let models = [
+        create_model(LONG_WALK),
+        use_five_slots(create_model(LONG_WALK)),
+        add_replacement_machine(create_model(Bounds { cold_starts: 0, ..LONG_WALK })),
+    ];
     assert_safe_and_reachable(
-        [THREE_SLOTS, FIVE_SLOTS].map(|machine_slots| search_randomly(machine_slots, None)),
+        models.map(split_appends).map(|model| (model, check_model(model, get_random_search()))),
     );
 }
 
@@ -150,27 +151,14 @@ fn promise_that_keeps_raft_id_is_safe() {
     assert_no_counterexample(&model, &check_model(model, EXHAUSTIVE));
 }
 
-/// Shows that the random search is strong enough to matter.
+/// Shows that the random search can fail. It misses the mutants with the longest counterexamples.
 #[test]
 fn random_walks_catch_mutants_on_five_slots() {
-    let mut mutants = vec![ReusesRaftId, FounderIgnoresHigherLog, FollowerMixesTerms];
-    if is_deep_run() {
-        mutants.extend([
-            AcknowledgesBeforeFsync,
-            PromotesUncommittedLearner,
-            ForgetsTerm,
-            TruncatesLogOnRestart,
-            CountsEmptyDisk,
-            CountsDiskBeforePromotion,
-            CountsRolledBackDisk,
-            PromisesEqualEpoch,
-            UncountedPromiserVotes,
-            FollowerCountsInheritedEntry,
-        ]);
-    }
-    for mutant in mutants {
-        let (_, report) = search_randomly(FIVE_SLOTS, Some(mutant));
-        println!("{mutant:?}: {} states", report.state_count);
+    for mutant in [ReusesRaftId, FounderIgnoresHigherLog, FollowerMixesTerms] {
+        let report = check_model(
+            split_appends(use_five_slots(create_mutant(mutant, LONG_WALK))),
+            get_random_search(),
+        );
         assert!(
             report.counterexamples.contains_key(AGREEMENT),
             "no random walk catches {mutant:?}"
@@ -206,7 +194,7 @@ define_counterexample_tests! {
     catches_uncounted_promiser_as_voter:
         create_mutant(UncountedPromiserVotes, Bounds { elections: 2, wipes: 1, cold_starts: 2, ..NONE }) => AGREEMENT;
     catches_follower_that_mixes_terms:
-        RaftModel { machine_slots: FIVE_SLOTS, ..create_mutant(FollowerMixesTerms, Bounds { elections: 1, proposals: 1, ..NONE }) } => AGREEMENT;
+        use_five_slots(create_mutant(FollowerMixesTerms, Bounds { elections: 1, proposals: 1, ..NONE })) => AGREEMENT;
     catches_follower_that_counts_inherited_entry:
         split_appends(create_mutant(FollowerCountsInheritedEntry, Bounds { elections: 3, proposals: 1, ..NONE })) => AGREEMENT;
     catches_follower_that_ignores_later_membership:

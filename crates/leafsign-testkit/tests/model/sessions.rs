@@ -5,7 +5,10 @@ use leafsign_testkit::model::sessions::{
 };
 use leafsign_testkit::model::{Search, check_model};
 
-use crate::{EXHAUSTIVE, assert_safe_and_reachable, define_counterexample_tests, is_deep_run};
+use crate::{
+    EXHAUSTIVE, assert_no_counterexample, assert_safe_and_reachable, define_counterexample_tests,
+    get_random_search, is_deep_run,
+};
 
 const SIGNING: Bounds = Bounds {
     openings: 2,
@@ -78,41 +81,41 @@ fn promises_hold_in_every_state() {
     ];
     if is_deep_run() {
         models.extend([
-            add_uncommitted_entries(create_model(
-                3,
-                Bounds { openings: 3, submissions: 1, expiries: 2, ..ROLLBACK },
-            )),
+            create_model(2, Bounds { submissions: 1, clones: 1, expiries: 1, ..ROLLBACK }),
             create_model(
                 2,
-                Bounds {
-                    openings: 3,
-                    submissions: 1,
-                    clones: 1,
-                    restarts: 1,
-                    expiries: 1,
-                    ..ROLLBACK
-                },
+                Bounds { openings: 3, submissions: 1, restarts: 1, expiries: 1, ..ROLLBACK },
             ),
-            add_uncommitted_entries(create_model(2, TWO_COPIES)),
             set_timing(
                 Timing::InvertedEpochs,
-                create_model(
-                    2,
-                    Bounds {
-                        openings: 3,
-                        submissions: 1,
-                        disk_copies: 2,
-                        expiries: 1,
-                        recoveries: 1,
-                        ..ROLLBACK
-                    },
-                ),
+                create_model(2, Bounds { submissions: 1, expiries: 1, recoveries: 1, ..ROLLBACK }),
             ),
+            create_model(3, Bounds { openings: 3, submissions: 1, expiries: 1, ..ROLLBACK }),
+            create_model(2, TWO_COPIES),
         ]);
     }
     assert_safe_and_reachable(
         models.into_iter().map(|model| (model, check_model(model, EXHAUSTIVE))),
     );
+}
+
+#[test]
+fn promises_hold_on_random_walks() {
+    let bounds = Bounds {
+        openings: 5,
+        submissions: 4,
+        expiries: 2,
+        restarts: 1,
+        shutdowns: 1,
+        clones: 1,
+        disk_copies: 3,
+        cold_starts: 3,
+        recoveries: 2,
+    };
+    for timing in [Timing::Ordered, Timing::InvertedEpochs] {
+        let model = set_timing(timing, add_uncommitted_entries(create_model(3, bounds)));
+        assert_no_counterexample(&model, &check_model(model, get_random_search()));
+    }
 }
 
 #[test]

@@ -163,6 +163,9 @@ impl Model for RaftModel {
             Property::sometimes("a second leader commits", |_, state: &State| {
                 state.committed.last().is_some_and(|entry| entry.term.number > 1)
             }),
+            Property::sometimes("a follower commits before its leader can", |_, state: &State| {
+                state.is_follower_ahead
+            }),
             Property::sometimes("a joint change finishes", |_, state: &State| {
                 state
                     .committed

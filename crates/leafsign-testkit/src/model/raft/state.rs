@@ -20,6 +20,8 @@ pub struct State {
     /// The longest log that any node can know to be committed.
     pub(super) committed: Arc<[Entry]>,
     pub(super) has_conflict: bool,
+    /// Whether in the last action a follower committed an entry that no leader could.
+    pub(super) is_follower_ahead: bool,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -81,6 +83,7 @@ impl State {
             remaining: model.bounds,
             committed: log,
             has_conflict: false,
+            is_follower_ahead: false,
         }
     }
 
@@ -396,7 +399,10 @@ impl State {
     /// Lets every machine count every acknowledgement at once, which commits at least as much as
     /// any order of delivery would.
     fn advance_commit(&mut self, model: &RaftModel) {
-        for index in 0..self.machines.len() {
+        self.is_follower_ahead = false;
+        let mut indexes: Vec<usize> = (0..self.machines.len()).collect();
+        indexes.sort_by_key(|index| self.machines[*index].role != Role::Leader);
+        for index in indexes {
             while let Some(len) = self.find_commit_len(model, &self.machines[index]) {
                 let log = &self.machines[index].disk.log[..len];
                 if !log.starts_with(&self.committed) {
@@ -404,6 +410,7 @@ impl State {
                     return;
                 }
                 self.committed = log.into();
+                self.is_follower_ahead |= self.machines[index].role != Role::Leader;
             }
         }
         let committed = &self.committed;
