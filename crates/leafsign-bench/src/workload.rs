@@ -12,6 +12,8 @@ use leafsign_protocol::admin::{KeyStatus, TeamSpec, TeamUpdate};
 use leafsign_protocol::http::CreateKeyBody;
 use serde::{Deserialize, Serialize};
 
+use crate::history::KeyInfo;
+
 const VERSION: u32 = 1;
 const MIN_TEAMS_PER_KEY: usize = 8;
 const TEAM_CONCURRENCY: usize = 64;
@@ -103,6 +105,19 @@ impl Workload {
         let teams = stream::iter(grants).enumerate().map(create_team).buffered(TEAM_CONCURRENCY);
         let teams = teams.try_collect().await?;
         Ok(Self { version: VERSION, keys, teams })
+    }
+
+    /// Returns the keys as a history's header lists them.
+    pub fn list_key_infos(&self) -> Vec<KeyInfo> {
+        let create_info = |key: &WorkloadKey| KeyInfo {
+            name: key.name.clone(),
+            public_key: key.public_key.clone(),
+        };
+        self.keys.iter().map(create_info).collect()
+    }
+
+    pub fn list_team_names(&self) -> Vec<String> {
+        self.teams.iter().map(|team| team.name.clone()).collect()
     }
 
     pub fn load(path: &Path) -> Result<Self> {

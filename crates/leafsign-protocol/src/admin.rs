@@ -113,6 +113,8 @@ pub struct KeyStatus {
     pub ready: bool,
     /// Unspent leaves in trees that are already built.
     pub built_leaves: u64,
+    /// How often a request had to wait because the next tree was not built yet.
+    pub tree_waits: u64,
     /// Leaves spent per hour, averaged over the last minutes.
     pub recent_leaves_per_hour: u64,
     /// Unix time in milliseconds at which the recent rate exhausts the key.

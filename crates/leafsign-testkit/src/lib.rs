@@ -1,5 +1,29 @@
 //! Model, simulator and fault runner for leafsign.
 
 pub mod cluster;
+pub mod faults;
 pub mod model;
 pub mod simulator;
+pub mod stand_ins;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use leafsign_signer::SignerConfig;
+use leafsign_transport::Credentials;
+use leafsign_transport::config::load_toml;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Returns the replicas' addresses and the certificate that a signer's configuration file names.
+pub fn load_signer_identity(path: &Path) -> anyhow::Result<(Vec<String>, Arc<Credentials>)> {
+    let mut config: SignerConfig = load_toml(path)?;
+    config.tls.resolve_paths(path);
+    Ok((config.ledgers, Credentials::load(&config.tls)?))
+}
+
+/// Raises the soft limit on open files to the hard one, since proxies and stand-ins need thousands.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .expect("the hard limit is allowed");
+}

@@ -9,6 +9,9 @@ use super::Fault;
 use crate::history::Header;
 use crate::report::{Figures, Report, Second};
 
+/// A fault also delays the requests that are in flight when it starts, so its window starts earlier.
+const WINDOW_LEAD_US: i64 = 250_000;
+
 /// Accumulates requests by their scheduled time. All times are Unix microseconds.
 pub struct LatencyTables {
     origin_us: i64,
@@ -44,8 +47,10 @@ impl LatencyTables {
         let labels =
             headers.clone().map(|header| (header.label.clone(), LabelTable::default())).collect();
         let origin_us = headers.map(|header| header.start_time_us).min().unwrap_or(0);
-        let mut starts: Vec<_> =
-            faults.iter().map(|fault| (fault.start_ms * 1000, fault.name.as_str())).collect();
+        let mut starts: Vec<_> = faults
+            .iter()
+            .map(|fault| (fault.start_ms * 1000 - WINDOW_LEAD_US, fault.name.as_str()))
+            .collect();
         starts.sort();
         if starts.first().is_some_and(|(start_us, _)| *start_us > origin_us) {
             starts.insert(0, (origin_us, "before any fault"));
@@ -138,6 +143,7 @@ impl LatencyTables {
             total.extra_attempt_count += table.total.extra_attempt_count;
             report.labels.push(compute_figures(label, &table.total, &[table], i64::MIN..i64::MAX));
             let seconds = table.seconds.iter().map(|(second, table)| table.to_second(*second));
+            let seconds = seconds.filter(|second| second.request_count > 0);
             report.seconds.insert(label.clone(), seconds.collect());
         }
         report.start_time_ms = self.origin_us / 1000;

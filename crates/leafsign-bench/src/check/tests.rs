@@ -171,7 +171,7 @@ fn accepts_correct_history_and_reports_its_figures() {
     assert_eq!((total.signatures_per_second, total.p99_ms.round()), (3.0, 20.0));
     assert_eq!(labels.iter().map(|label| label.longest_gap_ms).collect::<Vec<_>>(), [779, 679]);
     let windows = fault_windows.iter().map(|window| (window.request_count, window.skipped_leaves));
-    assert_eq!(windows.collect::<Vec<_>>(), [(3, 0), (1, 7)]);
+    assert_eq!(windows.collect::<Vec<_>>(), [(2, 0), (2, 7)]);
     assert_eq!(failures, BTreeMap::from([("timeout".into(), 1)]));
     assert_eq!((coverage.signatures, coverage.independently_verified, coverage.retries), (3, 2, 1));
     assert_eq!((coverage.isolated_attempts, coverage.ledger_lookups), (1, Some(2)));

@@ -25,10 +25,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use self::arrivals::{Arrivals, Call, RetryPool, draw_key};
 use self::recorder::{Completion, Recorder};
 use crate::history::{
-    Attempt, Header, HistoryWriter, KeyInfo, Request, StatusSample, derive_message,
-    format_request_id,
+    Attempt, Header, HistoryWriter, Request, StatusSample, derive_message, format_request_id,
 };
-use crate::workload::Workload;
+use crate::workload::{Workload, WorkloadKey};
 
 /// Requests in flight or awaiting verification, at about 5 KB each. Further arrivals fail at once.
 const MAX_PENDING_COUNT: usize = 300_000;
@@ -308,17 +307,14 @@ fn create_header(
     endpoints: Vec<String>,
     start_time: Timestamp,
 ) -> Header {
-    let keys = workload.keys.iter();
     Header {
         label: options.label.clone(),
         id_prefix: options.id_prefix.clone(),
         start_time_us: start_time.as_microsecond(),
         is_probe: options.is_probe,
         endpoints,
-        keys: keys
-            .map(|key| KeyInfo { name: key.name.clone(), public_key: key.public_key.clone() })
-            .collect(),
-        teams: workload.teams.iter().map(|team| team.name.clone()).collect(),
+        keys: workload.list_key_infos(),
+        teams: workload.list_team_names(),
     }
 }
 
@@ -335,7 +331,7 @@ async fn read_all_keys(
     let interval = start..Instant::now();
     let mut statuses: HashMap<_, _> =
         statuses.into_iter().map(|key| (key.name.clone(), key)).collect();
-    let create_reading = |(index, key): (usize, &crate::workload::WorkloadKey)| {
+    let create_reading = |(index, key): (usize, &WorkloadKey)| {
         let status = statuses.remove(&key.name).with_context(|| {
             format!(
                 "the workload's key {} does not exist, or the token is not an admin's",

@@ -104,7 +104,10 @@ impl LedgerState {
         let Some(leaf) = key.leaves.spend_leaf(lessee, key.get_usable_end()) else {
             return Err(ApplyError::Refused(match key.leaves.pacing.get_level(lessee.now_us) {
                 0 => Refusal::KeyRateExceeded { max_rate: key.leaves.pacing.rate },
-                _ => Refusal::TreeNotReady,
+                _ => {
+                    key.tree_wait_count += 1;
+                    Refusal::TreeNotReady
+                }
             }));
         };
         key.rate.count_leaf();

@@ -180,6 +180,15 @@ impl Cluster {
     /// Waits until every running node is ready, and the replicas know each other to be.
     #[track_caller]
     pub fn wait_until_ready(&self) {
+        self.wait_for_replicas();
+        self.wait_for_signers(
+            &self.signers.iter().filter(|node| node.is_running()).collect::<Vec<_>>(),
+        );
+    }
+
+    /// Waits until every running replica is ready, and knows the others to be.
+    #[track_caller]
+    pub fn wait_for_replicas(&self) {
         wait_until("every running replica is ready", || {
             for node in self.list_nodes() {
                 let status = node.get_exit_status();
@@ -192,8 +201,11 @@ impl Cluster {
             });
             (ready.count() == running_count).then_some(())
         });
-        let endpoints: Vec<_> =
-            self.signers.iter().filter(|node| node.is_running()).map(Node::endpoint).collect();
+    }
+
+    #[track_caller]
+    pub fn wait_for_signers(&self, signers: &[&Node]) {
+        let endpoints: Vec<_> = signers.iter().map(|node| node.endpoint()).collect();
         if !endpoints.is_empty() {
             wait_until("every running signer is ready", || {
                 (self.count_ready_endpoints(&endpoints) == endpoints.len()).then_some(())

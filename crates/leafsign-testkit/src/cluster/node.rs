@@ -132,7 +132,8 @@ impl Node {
         String::from_utf8_lossy(&std::fs::read(&self.log_path).unwrap_or_default()).into_owned()
     }
 
-    fn get_copy_path(&self, label: &str) -> PathBuf {
+    /// Returns the directory that [`Self::copy_data`] fills for `label`.
+    pub fn get_copy_path(&self, label: &str) -> PathBuf {
         self.data_dir.with_file_name(format!("{}@{label}", self.name))
     }
 

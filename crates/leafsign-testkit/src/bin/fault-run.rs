@@ -1,0 +1,97 @@
+//! Runs a cluster of real processes on loopback under load and faults, and checks the promises.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{Parser, Subcommand, ValueEnum};
+use leafsign_bench::report::Report;
+use leafsign_testkit::faults::schedule::{
+    FaultKind, Step, create_standard_schedule, draw_schedule,
+};
+use leafsign_testkit::faults::{FaultRun, RunConfig, scenarios};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+/// Exits with status 1 after a violation, a failed request or a skipped leaf.
+#[derive(Parser)]
+struct Args {
+    #[command(flatten)]
+    config: RunConfig,
+    #[command(subcommand)]
+    scenario: Scenario,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// No fault
+    Steady {
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+    },
+    /// The release-day fault schedule, of about 300 s
+    Schedule {
+        #[arg(long, default_value_t = 1.0)]
+        time_scale: f64,
+    },
+    /// Faults in a seeded order, with seeded durations
+    Random {
+        /// Every kind by default; a kind may be repeated
+        kinds: Vec<FaultKind>,
+        /// Seconds per fault
+        #[arg(long, default_value_t = 20)]
+        interval: u64,
+    },
+    /// A signer freezes while it holds at least 50,000 leaves
+    FrozenSigner {
+        #[arg(long, default_value_t = 30)]
+        seconds: u64,
+    },
+    /// Disk and memory snapshots of a signer boot beside the original
+    Snapshots,
+    /// Signers are killed and restarted
+    Churn {
+        #[arg(long, default_value_t = 1000)]
+        kills: usize,
+        #[arg(long, default_value_t = 200)]
+        interval_ms: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let Args { config, scenario } = Args::parse();
+    let report = match scenario {
+        Scenario::Steady { seconds } => run_schedule(config, &[], Duration::from_secs(seconds)),
+        Scenario::Schedule { time_scale } => run_schedule(
+            config,
+            &create_standard_schedule(time_scale),
+            Duration::from_secs_f64(10.0 * time_scale),
+        ),
+        Scenario::Random { kinds, interval } => {
+            let kinds = if kinds.is_empty() { FaultKind::value_variants() } else { &kinds };
+            let interval = Duration::from_secs(interval);
+            let steps = draw_schedule(kinds, interval, &mut StdRng::seed_from_u64(config.seed));
+            run_schedule(config, &steps, interval / 2)
+        }
+        Scenario::FrozenSigner { seconds } => {
+            scenarios::run_frozen_signer(config, Duration::from_secs(seconds))
+        }
+        Scenario::Snapshots => scenarios::run_signer_snapshots(config),
+        Scenario::Churn { kills, interval_ms } => {
+            let (report, wait_count) =
+                scenarios::run_signer_churn(config, kills, Duration::from_millis(interval_ms));
+            println!("{wait_count} requests waited for a tree");
+            report
+        }
+    };
+    println!("{report}");
+    let defect_count =
+        report.violations.count() + report.total.failed_count + report.total.skipped_leaves;
+    ExitCode::from(u8::from(defect_count > 0))
+}
+
+fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> Report {
+    let mut run = FaultRun::start_cluster(config);
+    run.start_load();
+    run.run_schedule(steps, recovery_time);
+    run.finish()
+}

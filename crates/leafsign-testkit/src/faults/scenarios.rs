@@ -1,0 +1,235 @@
+//! Three cases that a lease with a timeout gets wrong. Each asserts that its fault really happened.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use leafsign_bench::report::Report;
+use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use leafsign_transport::SystemClock;
+use leafsign_transport::config::load_toml;
+use rand::seq::IteratorRandom;
+
+use super::memory_copy::{self, CopyableSigner, Memory};
+use super::schedule::OLD_DISK;
+use super::{FaultRun, RunConfig};
+use crate::cluster::{Node, copy_directory, wait_until};
+
+pub const MIN_FROZEN_LEAVES: u64 = 50_000;
+const SNAPSHOT_AGE: Duration = Duration::from_secs(2 * 3600);
+/// Load before and after each fault.
+const STEADY_TIME: Duration = Duration::from_secs(3);
+/// Signatures that each copy of a signer must return.
+const COPY_SIGNATURE_COUNT: usize = 200;
+/// Separates the request IDs of the copies.
+const SEQUENCES_PER_COPY: u64 = 1 << 32;
+
+/// A signer freezes while it holds [`MIN_FROZEN_LEAVES`]. It wakes after `freeze_time`, or once
+/// other signers have spent some of those leaves if that is later.
+pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
+    let mut run = FaultRun::start_cluster(RunConfig { keys: 1, ..config });
+    edit_config(
+        run.cluster.signer(0),
+        [("min_lease_len", (MIN_FROZEN_LEAVES as i64 * 11 / 10).into())],
+    );
+    run.cluster.signer(0).restart();
+    run.cluster.wait_until_ready();
+    run.start_load();
+    let signer = run.cluster.signer(0);
+    sleep(STEADY_TIME);
+    wait_until("the signer holds its lease", || {
+        (run.get_leased(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10).then_some(())
+    });
+
+    run.record_fault("frozen signer", &[], || {
+        let wake_time = run.start.elapsed() + freeze_time;
+        signer.pause();
+        let (held_count, key) = (run.get_leased(&signer.name), run.list_keys().remove(0));
+        assert!(held_count >= MIN_FROZEN_LEAVES, "the frozen signer holds only {held_count} leaves");
+        wait_until("the lease has ended", || (run.get_leased(&signer.name) == 0).then_some(()));
+        // The others held only `key.leased - held_count` of the leaves below this frontier.
+        let (frontier, others_count) = (key.spent + key.leased, key.leased.saturating_sub(held_count));
+        let since_ms = SystemClock.get_wall_time_ms();
+        run.sleep_until(wake_time);
+        let taken_count = wait_until("other signers spend the frozen signer's leaves", || {
+            run.count_bindings_below(frontier, since_ms).checked_sub(others_count).filter(|count| *count > 0)
+        });
+        eprintln!("the frozen signer held {held_count} leaves; others spent at least {taken_count} of them");
+        signer.resume();
+    });
+    wait_until("the woken signer has a new lease", || {
+        (run.get_leased(&signer.name) > 0).then_some(())
+    });
+    sleep(STEADY_TIME);
+    run.finish()
+}
+
+/// Snapshots of a signer boot beside the original, after its leaves have gone to others: from its
+/// disk, and from its memory with the old clock and with a corrected one.
+pub fn run_signer_snapshots(config: RunConfig) -> Report {
+    let mut run = FaultRun::start_cluster(config);
+    run.start_load();
+    sleep(STEADY_TIME);
+    boot_disk_snapshot(&mut run);
+    resume_memory_snapshots(&mut run);
+    run.finish()
+}
+
+/// Kills and restarts a signer every `interval`, preferring those that are building a tree. Returns
+/// the report, and how many requests waited for a tree.
+pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration) -> (Report, u64) {
+    let mut run = FaultRun::start_cluster(config);
+    run.start_load();
+    sleep(STEADY_TIME);
+    let count_tree_waits =
+        |run: &FaultRun| run.list_keys().iter().map(|key| key.tree_waits).sum::<u64>();
+    let tree_waits_before = count_tree_waits(&run);
+    run.record_fault("signer churn", &[], || {
+        let (mut killed_count, mut builder_count) = (0, 0);
+        while killed_count < kill_count || builder_count == 0 {
+            assert!(
+                killed_count < 20 * kill_count,
+                "no signer was building a tree in {killed_count} kills"
+            );
+            let next_time = run.start.elapsed() + interval;
+            let mut candidates = run.get_leader_status().signers;
+            candidates.retain(|signer| signer.is_connected && signer.has_session);
+            let rng = &mut *run.rng.borrow_mut();
+            let builder = candidates.iter().filter(|signer| signer.tree_job_count > 0).choose(rng);
+            // Every other kill at most, since killing every builder would stop all building.
+            let builder = builder.filter(|_| killed_count % 2 == 0);
+            let victim = builder.or_else(|| candidates.iter().choose(rng));
+            if let Some(node) = victim
+                .and_then(|victim| run.cluster.signers.iter().find(|node| node.name == victim.name))
+            {
+                node.restart();
+                killed_count += 1;
+                builder_count += usize::from(builder.is_some());
+            }
+            run.sleep_until(next_time);
+        }
+        eprintln!(
+            "{killed_count} kills, of which {builder_count} hit a signer that held a tree job"
+        );
+    });
+    sleep(STEADY_TIME);
+    run.stop_load();
+    let tree_wait_count = count_tree_waits(&run) - tree_waits_before;
+
+    run.cluster.signers.iter().for_each(Node::restart);
+    wait_until("every lease has returned", || {
+        run.list_keys().iter().all(|key| key.leased == 0).then_some(())
+    });
+    for key in run.list_keys() {
+        assert_eq!(key.spent + key.remaining, key.capacity, "leaves of key {} are lost", key.name);
+    }
+    (run.finish(), tree_wait_count)
+}
+
+impl FaultRun {
+    fn get_leased(&self, signer_name: &str) -> u64 {
+        let signers = self.get_leader_status().signers.into_iter();
+        signers.filter(|signer| signer.name == signer_name).map(|signer| signer.leased).sum()
+    }
+
+    fn count_bindings_below(&self, frontier: u64, since_ms: u64) -> u64 {
+        let until_ms = Some(SystemClock.get_wall_time_ms());
+        let mut query = AuditQuery { since_ms: Some(since_ms), until_ms, ..AuditQuery::default() };
+        let is_below = |record: &&AuditRecord| matches!(record, AuditRecord::Binding { leaf_index, .. } if *leaf_index < frontier);
+        let mut count = 0;
+        loop {
+            let page = self.runtime.block_on(self.admin.search_audit(&query)).unwrap();
+            count += page.records.iter().filter(is_below).count() as u64;
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() {
+                return count;
+            }
+        }
+    }
+}
+
+/// The copy has the original's name, certificate and old disk, and other ports.
+fn boot_disk_snapshot(run: &mut FaultRun) {
+    let copy = run.cluster.create_node("signer-copy-0");
+    let original = run.cluster.signer(0);
+    copy_directory(original.config_path.parent().unwrap(), copy.config_path.parent().unwrap());
+    copy_directory(&original.get_copy_path(OLD_DISK), &copy.data_dir);
+    let settings = [
+        ("listen", copy.address.to_string()),
+        ("metrics_listen", copy.metrics_address.to_string()),
+        ("data_dir", copy.data_dir.display().to_string()),
+    ];
+    edit_config(&copy, settings.map(|(field, value)| (field, value.into())));
+    run.record_fault("disk snapshot boots", &[], || copy.start());
+    run.cluster.wait_for_signers(&[&copy]);
+    run.spawn_probe(copy.endpoint(), COPY_SIGNATURE_COUNT as f64 / STEADY_TIME.as_secs_f64());
+    run.cluster.signers.push(copy);
+    sleep(STEADY_TIME);
+}
+
+/// The original runs with its clock two hours behind, so its snapshot looks two hours old.
+fn resume_memory_snapshots(run: &mut FaultRun) {
+    let history_paths = [(); 4].map(|()| run.create_history_path());
+    let (run, _context) = (&*run, run.runtime.enter());
+    let resume_memory = |memory: &Memory, index: usize| {
+        let (config_path, first_sequence) =
+            (&run.cluster.signer(0).config_path, index as u64 * SEQUENCES_PER_COPY);
+        CopyableSigner::resume(
+            memory.clone(),
+            config_path,
+            &run.workload,
+            first_sequence,
+            &history_paths[index],
+        )
+    };
+    let mut original = resume_memory(&Memory::new(run.config.replicas, SNAPSHOT_AGE), 0);
+    original.serve_requests(COPY_SIGNATURE_COUNT);
+    let (snapshot, frame_count) = (original.memory.clone(), original.received_frames.len());
+    let in_flight = snapshot.list_pending_sequences();
+    assert!(
+        !in_flight.is_empty() && run.get_leased(memory_copy::NAME) > 0,
+        "the snapshot has no batch or no lease"
+    );
+    original.serve_requests(COPY_SIGNATURE_COUNT);
+    // They answer the same sequence numbers as the copies will use for other requests.
+    let later_frames = original.received_frames.split_off(frame_count);
+
+    let boot_copy = |original: &mut CopyableSigner,
+                     name: &str,
+                     index: usize,
+                     is_clock_corrected: bool| {
+        let mut copy = resume_memory(&snapshot, index);
+        copy.injected_frames.extend(later_frames.iter().cloned());
+        if is_clock_corrected {
+            copy.correct_clock();
+        }
+        run.record_fault(name, &[], || {
+            std::thread::scope(|scope| {
+                scope.spawn(|| original.serve_requests(COPY_SIGNATURE_COUNT));
+                copy.serve_requests(COPY_SIGNATURE_COUNT);
+            });
+        });
+        let is_same_session = copy.memory.get_session_id() == snapshot.get_session_id();
+        assert_eq!(is_same_session, !is_clock_corrected, "only a clock gap replaces the session");
+        let repeated_count =
+            in_flight.iter().filter(|sequence| copy.signed_sequences.contains(sequence)).count();
+        eprintln!(
+            "the copy signed {} requests, {repeated_count} of them from the snapshot",
+            copy.signed_sequences.len()
+        );
+        copy.finish();
+    };
+    boot_copy(&mut original, "memory copy, same token", 1, false);
+    wait_until("the snapshot's lease has ended", || {
+        (run.get_leased(memory_copy::NAME) == 0).then_some(())
+    });
+    sleep(STEADY_TIME);
+    boot_copy(&mut original, "memory copy, old clock", 2, false);
+    boot_copy(&mut original, "memory copy, corrected clock", 3, true);
+    original.finish();
+}
+
+fn edit_config<const N: usize>(node: &Node, settings: [(&str, toml::Value); N]) {
+    let mut config: toml::Table = load_toml(&node.config_path).unwrap();
+    config.extend(settings.map(|(field, value)| (field.to_owned(), value)));
+    std::fs::write(&node.config_path, config.to_string()).unwrap();
+}

@@ -1,0 +1,169 @@
+//! A stand-in's links, heartbeats, mark and tree jobs.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use leafsign_lms::TreeSecret;
+use leafsign_protocol::signer::{
+    HeartbeatReply, Outcome, Readiness, ReplicaFrame, ReplicaMessage, SignerCommand,
+    SignerEvidence, SignerHeartbeat, SignerMessage, Submission,
+};
+use leafsign_protocol::{Epoch, Mark, SessionId, Slot, decode, encode};
+use leafsign_signer::core::HEARTBEAT_INTERVAL;
+use leafsign_transport::{Link, SystemClock};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
+
+use super::StandInConfig;
+
+pub const RESEND_TIMEOUT: Duration = Duration::from_millis(1500);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Connection {
+    pub evidence: SignerEvidence,
+    /// Leaves of tree jobs to ask for in each heartbeat.
+    pub job_capacity: u32,
+    links: Vec<Link>,
+    frames: mpsc::UnboundedReceiver<(usize, Bytes)>,
+    heartbeats: Interval,
+    counter: u64,
+    /// When each replica last reported that it is ready.
+    ready_at: Vec<Option<Instant>>,
+    preferred_slot: usize,
+}
+
+impl Connection {
+    pub fn open(config: &StandInConfig, index: usize) -> Self {
+        let (sender, frames) = mpsc::unbounded_channel();
+        let connect_link = |(slot, address): (usize, &String)| {
+            let sender = sender.clone();
+            let on_frame = move |frame| drop(sender.send((slot, frame)));
+            Link::connect(address.clone(), Slot(slot as u8), config.credentials.clone(), on_frame)
+        };
+        let phase = HEARTBEAT_INTERVAL.mul_f64(rand::random());
+        let mut heartbeats = interval_at(Instant::now() + phase, HEARTBEAT_INTERVAL);
+        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        Self {
+            evidence: SignerEvidence {
+                name: format!("stand-in-{index}").into(),
+                session_id: SessionId(rand::random()),
+                wall_time_ms: 0,
+                mark: None,
+                last_restore: None,
+                mark_time_ms: 0,
+                min_epoch: Epoch::default(),
+            },
+            job_capacity: 0,
+            links: config.ledgers.iter().enumerate().map(connect_link).collect(),
+            frames,
+            heartbeats,
+            counter: 0,
+            ready_at: vec![None; config.ledgers.len()],
+            preferred_slot: config.home_slot.unwrap_or(index),
+        }
+    }
+
+    /// Returns the first ready replica from the preferred one.
+    pub fn find_home(&self) -> Option<usize> {
+        let mut slots =
+            (0..self.links.len()).map(|offset| (self.preferred_slot + offset) % self.links.len());
+        slots.find(|slot| self.ready_at[*slot].is_some_and(|time| time.elapsed() < SILENCE_TIMEOUT))
+    }
+
+    /// Sends `command` to the home replica, if there is one, and returns its sequence number.
+    pub fn submit_command(&mut self, command: SignerCommand) -> u64 {
+        self.counter += 1;
+        if let Some(home) = self.find_home() {
+            let submission = Submission { mark: self.evidence.mark, command };
+            self.links[home]
+                .send(encode(&SignerMessage::Submit { sequence: self.counter, submission }));
+        }
+        self.counter
+    }
+
+    /// Submits `command` until `accept` returns a value for its outcome.
+    pub async fn call<T>(
+        &mut self,
+        command: SignerCommand,
+        accept: impl Fn(Outcome) -> Option<T>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        while Instant::now() < deadline {
+            let delay =
+                if self.find_home().is_some() { RESEND_TIMEOUT } else { HEARTBEAT_INTERVAL };
+            let expected_sequence = self.submit_command(command.clone());
+            let receive_reply = async {
+                loop {
+                    match self.receive_outcome().await? {
+                        Some((sequence, outcome)) if sequence == expected_sequence => {
+                            return anyhow::Ok(outcome);
+                        }
+                        _ => {}
+                    }
+                }
+            };
+            if let Ok(outcome) = timeout(delay, receive_reply).await
+                && let Some(value) = accept(outcome?)
+            {
+                return Ok(value);
+            }
+        }
+        let errors: Vec<_> = self.links.iter().map(Link::get_last_error).collect();
+        bail!("the ledger did not complete a command in {CALL_TIMEOUT:?}; link errors: {errors:?}")
+    }
+
+    /// Handles one frame or heartbeat, and returns the outcome that it carried. It is cancel safe.
+    pub async fn receive_outcome(&mut self) -> Result<Option<(u64, Outcome)>> {
+        let (slot, frame) = tokio::select! {
+            biased;
+            _ = self.heartbeats.tick() => {
+                self.send_heartbeats();
+                return Ok(None);
+            }
+            Some(frame) = self.frames.recv() => frame,
+        };
+        match decode::<ReplicaFrame>(&frame)?.message {
+            ReplicaMessage::Applied { outcome: Outcome::Sealed(reason), .. } => bail!("{reason}"),
+            ReplicaMessage::Applied { sequence, mark, outcome } => {
+                self.raise_mark(mark);
+                return Ok(Some((sequence, outcome)));
+            }
+            ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat(slot, reply),
+            ReplicaMessage::Declined { .. } => self.ready_at[slot] = None,
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn send_heartbeats(&mut self) {
+        self.counter += 1;
+        self.evidence.wall_time_ms = SystemClock.get_wall_time_ms();
+        let frame = encode(&SignerMessage::Heartbeat(SignerHeartbeat {
+            counter: self.counter,
+            evidence: self.evidence.clone(),
+            jobs: Vec::new(),
+            job_capacity: self.job_capacity,
+        }));
+        self.links.iter().for_each(|link| link.send(frame.clone()));
+    }
+
+    fn handle_heartbeat(&mut self, slot: usize, reply: HeartbeatReply) {
+        self.ready_at[slot] = (reply.readiness == Readiness::Ready).then(Instant::now);
+        reply.mark.into_iter().for_each(|mark| self.raise_mark(mark));
+        for job in reply.new_jobs {
+            let node_len = TreeSecret::from(&job.seed).params().hash().output_len();
+            let subtree_roots = vec![0x5a; job.subtree_count as usize * node_len].into();
+            self.links[slot]
+                .send(encode(&SignerMessage::SubmitJob { job_id: job.job_id, subtree_roots }));
+        }
+    }
+
+    fn raise_mark(&mut self, mark: Mark) {
+        if self.evidence.mark.is_none_or(|own| own.position < mark.position) {
+            self.evidence.mark = Some(mark);
+            self.evidence.mark_time_ms = self.evidence.wall_time_ms;
+        }
+    }
+}
