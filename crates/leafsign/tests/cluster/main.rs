@@ -1,5 +1,8 @@
 //! Tests that run the `leafsign` binary as real processes on loopback.
 
+mod api;
+mod api_fixture;
+mod api_limits;
 mod bench;
 mod cases;
 mod commands;
