@@ -1,6 +1,7 @@
 //! The randomized message digest `Q` and its Winternitz digits (RFC 8554 sections 4.4 and 4.5).
 
 use crate::hash::{D_MESG, Hasher, Node, encode_prefix, pad_node};
+use crate::params::MAX_CHAIN_COUNT;
 use crate::{HashFamily, HssPublicKey, HssSignature, LmsPublicKey, LmsSignature};
 use crate::{TreeParams, TreeSecret, VerifyError};
 
@@ -133,15 +134,29 @@ impl DigestContext {
     }
 }
 
-/// Returns the `params.chain_count()` digits of `digest` and of its checksum.
-pub(crate) fn split_digits(params: TreeParams, digest: &Node) -> impl Iterator<Item = u8> + use<> {
-    let (digest, w, max_digit) = (*digest, usize::from(params.w()), params.max_digit());
-    let digit_count = 8 * params.hash().output_len() / w;
-    let digits = (0..digit_count)
-        .map(move |index| (digest[index * w / 8] >> (8 - w - index * w % 8)) & max_digit);
-    let checksum: u32 = digits.clone().map(|digit| u32::from(max_digit - digit)).sum();
-    let checksum_digits = (0..params.chain_count() - digit_count)
-        .rev()
-        .map(move |index| (checksum >> (index * w)) as u8 & max_digit);
-    digits.chain(checksum_digits)
+/// Returns the digits of `digest` and of its checksum in the first `params.chain_count()` bytes.
+pub(crate) fn split_digits(params: TreeParams, digest: &Node) -> [u8; MAX_CHAIN_COUNT] {
+    fn split_bytes<const DIGITS_PER_BYTE: usize>(digest: &Node, digits: &mut [u8]) {
+        let w = 8 / DIGITS_PER_BYTE;
+        for (byte, digits) in digest.iter().zip(digits.as_chunks_mut::<DIGITS_PER_BYTE>().0) {
+            *digits = core::array::from_fn(|index| byte << (index * w) >> (8 - w));
+        }
+    }
+
+    let (w, max_digit) = (params.w(), params.max_digit());
+    let mut all_digits = [0; MAX_CHAIN_COUNT];
+    let digit_count = (8 * params.hash().output_len()) >> w.trailing_zeros();
+    let (digits, checksum_digits) = all_digits[..params.chain_count()].split_at_mut(digit_count);
+    match w {
+        1 => split_bytes::<8>(digest, digits),
+        2 => split_bytes::<4>(digest, digits),
+        4 => split_bytes::<2>(digest, digits),
+        _ => split_bytes::<1>(digest, digits),
+    }
+    let mut checksum: u16 = digits.iter().map(|digit| u16::from(max_digit - digit)).sum();
+    for digit in checksum_digits.iter_mut().rev() {
+        *digit = checksum as u8 & max_digit;
+        checksum >>= w;
+    }
+    all_digits
 }

@@ -7,6 +7,8 @@ use crate::{ParamsError, VerifyError};
 
 const HEIGHTS: [u8; 5] = [5, 10, 15, 20, 25];
 const WIDTHS: [u8; 4] = [1, 2, 4, 8];
+/// The largest `p` of any parameter set.
+pub(crate) const MAX_CHAIN_COUNT: usize = count_chains(HashFamily::Sha256, 1);
 const FIRST_LMS_TYPE: u32 = 5;
 const FIRST_OTS_TYPE: u32 = 1;
 
@@ -266,11 +268,11 @@ pub(crate) fn decode_ots_type(ots_type: u32) -> Result<(HashFamily, u8), VerifyE
     decode_type(ots_type, FIRST_OTS_TYPE, &WIDTHS).ok_or(VerifyError::UnknownOtsType(ots_type))
 }
 
-/// Returns `p` of RFC 8554 appendix B: the digits of the digest and of its checksum.
+/// Returns `p`: the digits of the digest and of its checksum (RFC 8554 table 1, RFC 9858 table 1).
+#[inline]
 pub(crate) const fn count_chains(hash: HashFamily, w: u8) -> usize {
-    let digit_count = 8 * hash.output_len() / w as usize;
-    let checksum_bits = (digit_count * ((1 << w) - 1)).ilog2() + 1;
-    digit_count + checksum_bits.div_ceil(w as u32) as usize
+    let counts = if hash.output_len() == 32 { &[265, 133, 67, 34] } else { &[200, 101, 51, 26] };
+    counts[w.trailing_zeros() as usize]
 }
 
 /// Type codes are consecutive from `first_code`: each of `values` for each hash family in turn.

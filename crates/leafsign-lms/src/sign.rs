@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use crate::backend::{ChainBatch, for_each_group};
+use crate::backend::{ChainBatch, Secrecy, for_each_group};
 use crate::hash::{DERIVE_STEP, append_bytes};
 use crate::message::{DigestContext, split_digits};
 use crate::{Backend, Checkpoints, HashFamily, Message, SignError, Subtree, TreeSecret};
@@ -70,7 +70,7 @@ impl Backend {
         results: &mut [Result<Vec<u8>, SignError>],
     ) {
         let chain_count = indices.iter().map(|&index| jobs[index].secret.params().chain_count());
-        let mut chains = ChainBatch::new(self, family, chain_count.sum());
+        let mut chains = ChainBatch::new(self, family, chain_count.sum(), Secrecy::Secret);
         for &index in indices {
             results[index] = jobs[index].start_signature(&mut chains);
         }
@@ -94,12 +94,17 @@ impl SignJob<'_> {
             .message
             .compute_digest(&context)
             .ok_or(SignError::DigestMismatch { leaf_index })?;
-        let starts = split_digits(params, &digest).enumerate().map(|(chain_index, digit)| {
+        let digits = &split_digits(params, &digest)[..params.chain_count()];
+        let starts = digits.iter().enumerate().map(|(chain_index, &digit)| {
             let step_count = u16::from(digit) + 1;
             let (distance, value) = (self.subtree.checkpoints.as_ref())
                 .and_then(|table| table.find_checkpoint(leaf_index, chain_index, step_count))
                 .unwrap_or((0, self.secret.seed()));
-            (DERIVE_STEP.wrapping_add(distance as u8), step_count - distance, *value)
+            (
+                DERIVE_STEP.wrapping_add(distance as u8),
+                step_count - distance,
+                &value[..params.hash().output_len()],
+            )
         });
         chains.push_leaf(&self.secret.identifier(), leaf_index, starts);
         let mut signature = Vec::with_capacity(params.signature_len());

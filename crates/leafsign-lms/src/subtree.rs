@@ -20,7 +20,7 @@ pub enum Checkpoints {
 impl Checkpoints {
     /// Returns a spacing that makes signing nearly free, for a subtree whose leaves sign soon.
     pub fn recommend_for(params: TreeParams) -> Self {
-        Self::Every(if params.w() == 8 { 16 } else { 4 })
+        Self::Every(if params.w() == 8 { 32 } else { 4 })
     }
 }
 

@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::{vec, vec::Vec};
 use core::ops::Range;
 
-use crate::backend::{ChainBatch, HashBatch, for_each_group};
+use crate::backend::{ChainBatch, HashBatch, Secrecy, for_each_group};
 use crate::hash::{D_INTR, D_LEAF, D_PBLC, Node, encode_prefix, pad_node};
 use crate::message::{DigestContext, split_digits};
 use crate::{Backend, HashFamily, HssPublicKey, HssSignature, LmsPublicKey, LmsSignature};
@@ -125,12 +125,14 @@ impl Backend {
     ) -> Vec<Node> {
         let node_len = family.output_len();
         let chain_count = claims.iter().map(|claim| claim.signature.params().chain_count()).sum();
-        let mut chains = ChainBatch::new(self, family, chain_count);
+        let mut chains = ChainBatch::new(self, family, chain_count, Secrecy::Public);
         for Claim { public_key, signature, digest } in claims {
             let max_digit = signature.params().max_digit();
-            let starts = split_digits(signature.params(), digest)
+            let digits = split_digits(signature.params(), digest);
+            let starts = digits
+                .iter()
                 .zip(signature.chain_values().chunks_exact(node_len))
-                .map(|(digit, value)| (digit, (max_digit - digit).into(), pad_node(value)));
+                .map(|(&digit, value)| (digit, (max_digit - digit).into(), value));
             chains.push_leaf(&public_key.identifier(), signature.leaf_index(), starts);
         }
         let mut chain_ends = chains.finish();

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use super::HashBatch;
-use super::kernel::{Chain, Kernels, MAX_LANE_COUNT, SecretLanes};
+use super::kernel::{Chain, Kernels, Lanes, MAX_LANE_COUNT, Secrecy};
 use crate::hash::{D_PBLC, DERIVE_STEP, Node, encode_prefix};
 use crate::{Backend, TreeParams, TreeSecret};
 
@@ -23,7 +23,7 @@ impl Backend {
         let (family, node_len) = (params.hash(), params.hash().output_len());
         let kernel = Kernels::new(self, family).select(GROUP_LEN);
         let spacing_bits = checkpoints.as_ref().map_or(params.w(), |table| table.spacing_bits);
-        let mut lanes = SecretLanes::new();
+        let mut lanes = Lanes::new(Secrecy::Secret);
         let mut chain_ends: Vec<Node> = Vec::with_capacity(GROUP_LEN * params.chain_count());
         let mut batch = HashBatch::new(self, family);
         for group_start in (first_leaf..first_leaf + params.subtree_leaf_count()).step_by(GROUP_LEN)

@@ -17,6 +17,7 @@ use core::fmt;
 pub(crate) use chains::ChainBatch;
 pub(crate) use hashes::HashBatch;
 use kernel::InstructionSet;
+pub(crate) use kernel::Secrecy;
 pub(crate) use leaves::CheckpointTable;
 
 use crate::{HashFamily, TreeParams};

@@ -66,7 +66,7 @@ fn verifies_hss_signatures() {
 /// Checks each case alone, and all cases as one batch. A case without the field `valid` is valid.
 fn check_verification(
     file_name: &str,
-    verify: fn(Backend, &[VerifyJob]) -> Vec<Result<(), VerifyError>>,
+    verify: impl Fn(Backend, &[VerifyJob]) -> Vec<Result<(), VerifyError>>,
 ) {
     let cases = load_cases(file_name);
     let inputs: Vec<_> = cases.iter().map(read_signed_message).collect();
@@ -115,7 +115,8 @@ fn sign_level(level: &Value, message: &[u8], expected: &[u8]) -> Vec<u8> {
 fn load_cases(file_name: &str) -> Vec<Value> {
     let Some(directory) = std::env::var_os("LEAFSIGN_VECTORS") else {
         // The test harness captures `eprintln!`, but not direct writes.
-        writeln!(std::io::stderr(), "SKIPPED {file_name}: LEAFSIGN_VECTORS is not set").unwrap();
+        let notice = format!("SKIPPED {file_name}: LEAFSIGN_VECTORS is not set\n");
+        std::io::stderr().write_all(notice.as_bytes()).unwrap();
         return Vec::new();
     };
     let path = Path::new(&directory).join(file_name);

@@ -23,8 +23,9 @@ const SHA256_IV: [u32; 8] = [
 const STEP_OFFSET: usize = PREFIX_LEN;
 const VALUE_OFFSET: usize = STEP_OFFSET + 1;
 
-/// An upper bound on the stack frame of a kernel, which holds spilled chain values.
-const KERNEL_STACK_LEN: usize = 16 * 1024;
+/// Covers the stack frame of a kernel, which holds spilled chain values: 5.7 KiB at most when
+/// compiled with optimization.
+const KERNEL_STACK_LEN: usize = 8 * 1024;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum InstructionSet {
@@ -183,12 +184,12 @@ impl Chain {
 
     /// Moves to step `step` of chain `chain_index` in the same leaf.
     #[inline]
-    pub(super) fn restart(&mut self, family: HashFamily, chain_index: u16, step: u8, value: &Node) {
+    pub(super) fn restart(&mut self, family: HashFamily, chain_index: u16, step: u8, value: &[u8]) {
         self.0[STEP_OFFSET - 2..STEP_OFFSET].copy_from_slice(&chain_index.to_be_bytes());
         self.0[STEP_OFFSET] = step;
         match family.output_len() {
             24 => self.0[VALUE_OFFSET..][..24].copy_from_slice(&value[..24]),
-            _ => self.0[VALUE_OFFSET..][..32].copy_from_slice(value),
+            _ => self.0[VALUE_OFFSET..][..32].copy_from_slice(&value[..32]),
         }
     }
 
@@ -199,35 +200,44 @@ impl Chain {
     }
 }
 
-/// One chain per lane. Dropping it zeroizes the chains, and the stack that the kernels used.
-pub(super) struct SecretLanes([Chain; MAX_LANE_COUNT]);
+/// Whether chain values must be erased after use.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Secrecy {
+    Secret,
+    Public,
+}
 
-impl SecretLanes {
-    pub(super) fn new() -> Self {
-        Self([Chain([0; SHA256_BLOCK_LEN]); MAX_LANE_COUNT])
+/// One chain per lane. Dropping secret lanes zeroizes them, and the stack that the kernels used.
+pub(super) struct Lanes {
+    chains: [Chain; MAX_LANE_COUNT],
+    secrecy: Secrecy,
+}
+
+impl Lanes {
+    pub(super) fn new(secrecy: Secrecy) -> Self {
+        Self { chains: [Chain([0; SHA256_BLOCK_LEN]); MAX_LANE_COUNT], secrecy }
     }
 }
 
-impl Deref for SecretLanes {
+impl Deref for Lanes {
     type Target = [Chain; MAX_LANE_COUNT];
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.chains
     }
 }
 
-impl DerefMut for SecretLanes {
+impl DerefMut for Lanes {
     fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.0
+        &mut self.chains
     }
 }
 
-impl Drop for SecretLanes {
+impl Drop for Lanes {
     fn drop(&mut self) {
-        self.0.fill(Chain([0; SHA256_BLOCK_LEN]));
-        zeroize::optimization_barrier(&self.0);
-        // Only the vector kernels have large frames; small targets must not pay with stack space.
-        if InstructionSet::ALL.len() > 1 {
+        if self.secrecy == Secrecy::Secret {
+            self.chains.fill(Chain([0; SHA256_BLOCK_LEN]));
+            zeroize::optimization_barrier(&self.chains);
             zeroize::zeroize_stack::<KERNEL_STACK_LEN>();
         }
     }
