@@ -6,6 +6,7 @@
 mod builder;
 mod node;
 mod ports;
+mod process;
 
 use std::ffi::OsStr;
 use std::ops::Range;
@@ -21,6 +22,7 @@ use tempfile::TempDir;
 pub use self::builder::ClusterBuilder;
 pub use self::node::{Node, copy_directory};
 pub use self::ports::PortBlock;
+pub use self::process::Process;
 
 /// Long enough for a loaded machine; a passing test never waits this long.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
@@ -99,6 +101,10 @@ impl Cluster {
         self.directory().join("operator.toml")
     }
 
+    pub fn binary(&self) -> &Path {
+        &self.binary
+    }
+
     pub fn ca_path(&self) -> PathBuf {
         self.directory().join("ca.pem")
     }
@@ -139,6 +145,13 @@ impl Cluster {
     #[track_caller]
     pub fn run_command(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> String {
         expect_success(&mut self.create_command(args))
+    }
+
+    /// Starts `leafsign ARGS` in the background.
+    pub fn spawn_command(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Process {
+        let process = Process::new("a command", self.directory().join("commands.log"));
+        process.spawn(&mut self.create_command(args));
+        process
     }
 
     /// Like [`Self::run_command`], with an explicit `--operator-config`.

@@ -162,7 +162,7 @@ fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
         _ => table.try_into::<LedgerConfig>().map(drop),
     }
     .map_err(flatten_error)
-    .with_context(|| format!("the spec's settings for {}", node.name))?;
+    .with_context(|| format!("{}: the settings of {}", spec.path.display(), node.name))?;
     Ok(contents)
 }
 

@@ -21,6 +21,7 @@ const DEFAULT_DATA_ROOT: &str = "/var/lib/leafsign";
 
 /// A checked spec.
 pub struct Spec {
+    pub path: PathBuf,
     pub certificate_validity: Duration,
     /// In slot order.
     pub ledgers: Vec<Node>,
@@ -81,7 +82,7 @@ struct NodeFields {
 
 impl Spec {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        Self::from_file(load_toml(path)?).with_context(|| path.display().to_string())
+        Self::from_file(path, load_toml(path)?).with_context(|| path.display().to_string())
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {
@@ -92,7 +93,7 @@ impl Spec {
         self.ledgers.iter().map(|node| node.address.clone()).collect()
     }
 
-    fn from_file(file: SpecFile) -> anyhow::Result<Self> {
+    fn from_file(path: &Path, file: SpecFile) -> anyhow::Result<Self> {
         let ledger_count: usize = file.regions.iter().map(|region| region.ledgers.len()).sum();
         ensure!(
             [3, 5].contains(&ledger_count),
@@ -118,7 +119,13 @@ impl Spec {
         ensure!(!signers.is_empty(), "field `regions.signers`: list at least one signer");
         let days = file.certificate_days.map_or(DEFAULT_CERTIFICATE_DAYS, NonZeroU16::get);
         let certificate_validity = Duration::from_secs(u64::from(days) * 86_400);
-        let spec = Self { certificate_validity, ledgers, signers, regions: file.regions };
+        let spec = Self {
+            path: path.into(),
+            certificate_validity,
+            ledgers,
+            signers,
+            regions: file.regions,
+        };
         let (mut addresses, mut names) = (BTreeSet::new(), BTreeSet::new());
         for Node { address, name, .. } in spec.list_nodes() {
             ensure!(
@@ -152,6 +159,11 @@ impl Node {
             Value::String(host) => table.extend([("host".into(), host.as_str().into())]),
             Value::Table(fields) => table.extend(fields.clone()),
             _ => bail!("write \"HOST\", \"HOST:PORT\" or {{ host = \"HOST\", port = PORT }}"),
+        }
+        if let Some(field) =
+            ["slot", "ledgers"].into_iter().find(|field| table.contains_key(*field))
+        {
+            bail!("`{field}` follows from the spec; remove it");
         }
         let fields: NodeFields = table.try_into().map_err(super::flatten_error)?;
         let (host, own_port) = parse_host(&fields.host)?;

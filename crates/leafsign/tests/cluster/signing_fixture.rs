@@ -45,6 +45,11 @@ impl Fixture {
     }
 
     pub fn start_with(builder: ClusterBuilder<'_>, params: &str) -> Self {
+        Self::start_with_key(builder, &format!("--params {params} --max-rate 10000"))
+    }
+
+    /// Creates the key `key` with the command-line options `key_options`.
+    pub fn start_with_key(builder: ClusterBuilder<'_>, key_options: &str) -> Self {
         let cluster = builder.start();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -57,7 +62,7 @@ impl Fixture {
             runtime,
             directory: tempfile::tempdir().unwrap(),
         };
-        fixture.run_json(&format!("key create key --params {params} --max-rate 10000"));
+        fixture.run_json(&format!("key create key {key_options}"));
         fixture
     }
 

@@ -1,0 +1,115 @@
+//! A child process with a log file.
+
+use std::fs::OpenOptions;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{POLL_INTERVAL, WAIT_TIMEOUT, wait_until};
+
+/// Runs one command at a time. Dropping it ends the process and, during a panic, prints its log.
+pub struct Process {
+    name: String,
+    log_path: PathBuf,
+    child: Mutex<Option<Child>>,
+    has_graceful_drop: bool,
+}
+
+impl Process {
+    pub fn new(name: &str, log_path: PathBuf) -> Self {
+        Self { name: name.to_owned(), log_path, child: Mutex::default(), has_graceful_drop: false }
+    }
+
+    /// Makes a drop send SIGTERM first, so that the process can stop children of its own.
+    pub fn with_graceful_drop(mut self) -> Self {
+        self.has_graceful_drop = true;
+        self
+    }
+
+    /// Starts `command`, and appends its output to the log.
+    pub fn spawn(&self, command: &mut Command) {
+        assert!(!self.is_running(), "{} is already running", self.name);
+        let log = OpenOptions::new().create(true).append(true).open(&self.log_path).unwrap();
+        command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
+        *self.child.lock() = Some(command.spawn().expect("the command starts"));
+    }
+
+    /// Sends SIGKILL, if the process runs, and waits for it to end.
+    pub fn kill(&self) {
+        if let Some(mut child) = self.child.lock().take() {
+            child.kill().and_then(|()| child.wait()).expect("a child can be killed");
+        }
+    }
+
+    /// Sends SIGTERM, and waits for the process to end.
+    pub fn terminate(&self) -> ExitStatus {
+        self.send_signal(Signal::TERM);
+        self.wait_for_exit()
+    }
+
+    /// Freezes the process with SIGSTOP.
+    pub fn pause(&self) {
+        self.send_signal(Signal::STOP);
+    }
+
+    pub fn resume(&self) {
+        self.send_signal(Signal::CONT);
+    }
+
+    pub fn wait_for_exit(&self) -> ExitStatus {
+        wait_until(&format!("{} exits", self.name), || self.get_exit_status())
+    }
+
+    /// Returns how the process ended, unless it runs or [`Self::kill`] ended it.
+    pub fn get_exit_status(&self) -> Option<ExitStatus> {
+        self.child.lock().as_mut()?.try_wait().unwrap()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.get_pid().is_some()
+    }
+
+    pub fn get_pid(&self) -> Option<u32> {
+        get_running_pid(&mut self.child.lock())
+    }
+
+    /// Returns the output of all its processes so far.
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&std::fs::read(&self.log_path).unwrap_or_default()).into_owned()
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        // The lock keeps the process from being reaped, so its ID cannot name another.
+        let mut child = self.child.lock();
+        let pid = get_running_pid(&mut child).and_then(|pid| Pid::from_raw(pid as i32));
+        kill_process(pid.unwrap_or_else(|| panic!("{} is not running", self.name)), signal)
+            .unwrap();
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if self.has_graceful_drop && self.is_running() {
+            self.send_signal(Signal::TERM);
+            let start_time = Instant::now();
+            while self.is_running() && start_time.elapsed() < WAIT_TIMEOUT {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+        self.kill();
+        if std::thread::panicking() {
+            let log = self.read_log();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(40)..].join("\n");
+            eprintln!("--- end of the log of {} ---\n{tail}", self.name);
+        }
+    }
+}
+
+fn get_running_pid(child: &mut Option<Child>) -> Option<u32> {
+    let child = child.as_mut()?;
+    child.try_wait().unwrap().is_none().then(|| child.id())
+}

@@ -1,0 +1,109 @@
+//! `leafsign dev`.
+
+use std::path::Path;
+use std::process::Command;
+
+use leafsign_testkit::cluster::{PortBlock, Process, expect_failure, expect_success, wait_until};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde_json::Value;
+
+#[test]
+fn dev_signs_survives_a_node_and_starts_sealed_on_its_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let port_block = PortBlock::reserve(11);
+    let dev_args =
+        format!("dev --data-dir cluster --signers 2 --base-port {}", port_block.ports.start);
+    let dev = start_dev(path, &dev_args, "ready");
+    let nodes = read_nodes(path);
+    let names: Vec<_> = nodes.iter().map(|node| node["name"].as_str().unwrap()).collect();
+    assert_eq!(names, ["ledger-0", "ledger-1", "ledger-2", "signer-0", "signer-1"]);
+    assert_eq!(nodes[3]["endpoint"], format!("https://127.0.0.1:{}", port_block.ports.start + 1));
+    assert!(
+        expect_failure(&mut create_command(path, &dev_args), 1).contains("another `leafsign dev`")
+    );
+
+    let suggestions = dev.read_log();
+    let script: Vec<_> = suggestions.lines().filter(|line| line.starts_with("  ")).collect();
+    let output =
+        expect_success(Command::new("bash").args(["-ec", &script.join("\n")]).current_dir(path));
+    assert!(output.contains("ledger-2"), "{output}");
+    let signature = std::fs::read(path.join("hello.txt.sig")).unwrap();
+
+    // `dev` has not reaped its child before this signal, so the ID is still that node's.
+    kill_process(get_pid(&nodes[0]), Signal::KILL).unwrap();
+    wait_until("dev reports the exit", || dev.read_log().contains("ledger-0 exited").then_some(()));
+    let words: Vec<String> = serde_json::from_value(nodes[0]["command"].clone()).unwrap();
+    let restarted = Process::new("ledger-0", path.join("restarted.log"));
+    restarted.spawn(Command::new(&words[0]).args(&words[1..]));
+    expect_success(&mut create_command(path, "cluster status --wait"));
+    drop(restarted);
+    assert!(dev.terminate().success());
+    assert!(nodes.iter().all(|node| test_kill_process(get_pid(node)).is_err()));
+
+    let dev = start_dev(path, "dev --data-dir cluster", "sealed");
+    let log = dev.read_log();
+    assert!(
+        log.contains("cluster/operator.toml --nothing-lost") && !log.contains("\nready"),
+        "{log}"
+    );
+    expect_success(&mut create_command(path, "recover --nothing-lost"));
+    wait_for_line(&dev, "ready");
+    assert!(dev.terminate().success());
+
+    let dev = start_dev(path, "dev --data-dir cluster --nothing-lost", "ready");
+    std::fs::remove_file(path.join("hello.txt.sig")).unwrap();
+    expect_success(&mut create_command(path, "sign --key demo hello.txt"));
+    assert_eq!(std::fs::read(path.join("hello.txt.sig")).unwrap(), signature);
+    assert!(dev.terminate().success());
+
+    std::fs::remove_dir_all(path.join("cluster/data")).unwrap();
+    let dev = start_dev(path, "dev --data-dir cluster", "sealed");
+    assert!(dev.read_log().contains("no replica that answers holds a history"));
+}
+
+#[test]
+fn dev_names_a_port_that_is_taken() {
+    let directory = tempfile::tempdir().unwrap();
+    let port_block = PortBlock::reserve(13);
+    let taken_port = port_block.ports.start + 4;
+    let _listener = std::net::TcpListener::bind(("127.0.0.1", taken_port)).unwrap();
+    let args = format!("dev --base-port {}", port_block.ports.start);
+    let error = expect_failure(&mut create_command(directory.path(), &args), 1);
+    assert!(
+        error.contains(&format!("port {taken_port}")) && error.contains("--base-port"),
+        "{error}"
+    );
+}
+
+fn create_command(directory: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_leafsign"));
+    command.args(args.split(' ')).current_dir(directory).env_remove("LEAFSIGN_TOKEN");
+    command.env("LEAFSIGN_CONFIG", "cluster/client.toml");
+    command.env("LEAFSIGN_OPERATOR_CONFIG", "cluster/operator.toml");
+    command
+}
+
+fn start_dev(directory: &Path, args: &str, expected_prefix: &str) -> Process {
+    let log_path = directory.join("dev.log");
+    std::fs::write(&log_path, "").unwrap();
+    let dev = Process::new("dev", log_path).with_graceful_drop();
+    dev.spawn(&mut create_command(directory, args));
+    wait_for_line(&dev, expected_prefix);
+    dev
+}
+
+fn wait_for_line(dev: &Process, prefix: &str) {
+    wait_until(&format!("dev prints {prefix:?}"), || {
+        assert!(dev.is_running(), "dev exited");
+        dev.read_log().lines().any(|line| line.starts_with(prefix)).then_some(())
+    });
+}
+
+fn read_nodes(directory: &Path) -> Vec<Value> {
+    serde_json::from_slice(&std::fs::read(directory.join("cluster/nodes.json")).unwrap()).unwrap()
+}
+
+fn get_pid(node: &Value) -> Pid {
+    Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()
+}

@@ -1,0 +1,151 @@
+//! `cluster init`, and mistakes in the files that it reads and writes. No node runs.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use leafsign_client::ClientConfig;
+use leafsign_testkit::cluster::{expect_failure, expect_success};
+
+use crate::signing_fixture::create_builder;
+
+const MANUAL: &str = include_str!("../../../../docs/deployment.md");
+
+#[test]
+fn writes_the_manual_s_cluster_with_secrets_only_where_needed() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(&mut create_init(directory.path(), get_manual_spec()));
+    let output = directory.path().join("cluster");
+    let files = read_files(&output);
+    let key_encryption_key = &files[Path::new("authority/key-encryption.key")];
+    let mut holders = Vec::new();
+    for (path, contents) in &files {
+        if contents == key_encryption_key {
+            holders.push(path.parent().unwrap().to_str().unwrap());
+        }
+        if contents == key_encryption_key || contents.contains("PRIVATE KEY") {
+            let mode = output.join(path).metadata().unwrap().permissions().mode() & 0o777;
+            assert_eq!(mode, 0o600, "{}", path.display());
+        }
+    }
+    assert_eq!(holders, ["authority", "ledger-0", "ledger-1", "ledger-2"]);
+
+    let endpoints = ClientConfig::load(output.join("client-eu.toml")).unwrap().endpoints;
+    let networks: Vec<_> = endpoints.iter().map(|url| url.split('.').nth(1).unwrap()).collect();
+    assert_eq!(networks, ["3", "3", "2", "2", "1", "1"]);
+}
+
+#[test]
+fn rerun_keeps_secrets_and_certificates() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(&mut create_init(directory.path(), get_manual_spec()));
+    let output = directory.path().join("cluster");
+    let before = read_files(&output);
+    let windows_spec = format!("\u{feff}{}", get_manual_spec().replace('\n', "\r\n"));
+    expect_success(&mut create_init(directory.path(), &windows_spec));
+    for (path, contents) in read_files(&output) {
+        // The revocation list is signed anew.
+        assert!(contents == before[&path] || contents.contains("X509 CRL"), "{}", path.display());
+    }
+
+    std::fs::remove_dir_all(output.join("authority")).unwrap();
+    let error = expect_failure(&mut create_init(directory.path(), get_manual_spec()), 1);
+    assert!(error.contains("no authority directory"), "{error}");
+}
+
+#[test]
+fn names_the_field_and_the_fix_of_a_mistake_in_the_spec() {
+    let directory = tempfile::tempdir().unwrap();
+    for (original, mistake, expected) in [
+        ("signers =", "signer =", "unknown field `signer`, expected one of"),
+        (
+            "ledgers = [\"10.3.0.1\"]",
+            "",
+            "`regions.ledgers`: the regions list 2 ledgers; list 3 or 5",
+        ),
+        (
+            "\"10.2.0.11\"",
+            "\"https://x\"",
+            "`regions[1].signers[0]`: \"https://x\" is not a host; write",
+        ),
+        ("\"10.2.0.11\"", "\"10.1.0.11\"", "two nodes have the address 10.1.0.11:7101; give one"),
+        ("near = [\"us-east\"]", "near = [\"asia\"]", "`near` lists \"asia\"; use the `name` of"),
+        ("[signer]", "[signer]\nthread = 2", "unknown field `thread`, expected one of"),
+        ("[signer]", "[signer]\nport = 70000", "`port`"),
+        ("[ledger]", "[ledger]\ntiming.max_pause_ms = \"1s\"", "`timing.max_pause_ms`"),
+        ("[ledger]", "[ledger]\nslot = 1", "`slot` follows from the spec; remove it"),
+    ] {
+        let spec = get_manual_spec().replacen(original, mistake, 1);
+        let error = expect_failure(&mut create_init(directory.path(), &spec), 1);
+        assert!(error.contains("spec.toml") && error.contains(expected), "{mistake}: {error}");
+        assert!(!directory.path().join("cluster").exists(), "{mistake} left files behind");
+    }
+}
+
+#[test]
+fn names_the_field_and_the_fix_of_a_mistake_in_a_node_s_file() {
+    let cluster = create_builder().create_files();
+    for (role, original, mistake, expected) in [
+        ("ledger", "slot = 0", "slot = 3", "`slot`: it is 3; use 0 to 2"),
+        ("ledger", "slot = 0", "slot = \"0\"", "line 2: field `slot`: invalid type"),
+        ("ledger", "slot = 0", "", "missing field `slot`"),
+        ("ledger", "\nlisten", "\nlisen", "unknown field `lisen`, expected one of"),
+        ("ledger", "[tls]", "timing.max_pause_ms = 1\n[tls]", "timing.max_pause_ms is 1: use 500"),
+        ("ledger", "\"key-encryption.key\"", "\"ca.pem\"", "must hold 64 hexadecimal digits"),
+        ("ledger", "\"private.key\"", "\"../ledger-1/private.key\"", "`tls.key_file`"),
+        ("signer", "\"ca.pem\"", "\"absent.pem\"", "`tls.ca_file`"),
+        (
+            "signer",
+            "ledgers = [",
+            "ledgers = [\"a:1\", ",
+            "`ledgers`: it has 4 addresses; list 3 or 5",
+        ),
+        ("signer", "[tls]", "threads = 0\n[tls]", "field `threads`"),
+    ] {
+        let node_directory = cluster.directory().join(format!("{role}-0"));
+        let config = std::fs::read_to_string(node_directory.join("config.toml")).unwrap();
+        assert!(config.contains(original), "{original} is not in {config}");
+        std::fs::write(node_directory.join("edited.toml"), config.replacen(original, mistake, 1))
+            .unwrap();
+        let path = format!("{role}-0/edited.toml");
+        let error = expect_failure(&mut cluster.create_command([role, "--config", &path]), 1);
+        assert!(error.contains(&path) && error.contains(expected), "{mistake}: {error}");
+    }
+}
+
+#[test]
+fn recover_needs_exactly_one_complete_assertion() {
+    for args in [
+        "",
+        "--nothing-lost --restored",
+        "--nothing-lost --receipt-output r",
+        "--restored --receipt-output r",
+        "--restored --no-earlier-restore",
+        "--restored --no-earlier-restore --receipt q --receipt-output r",
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_leafsign"));
+        command.args(["recover", "--operator-config", "absent.toml"]).args(args.split_whitespace());
+        expect_failure(&mut command, 2);
+    }
+}
+
+fn get_manual_spec() -> &'static str {
+    MANUAL.split_once("```toml\n").unwrap().1.split_once("```").unwrap().0
+}
+
+fn create_init(directory: &Path, spec: &str) -> Command {
+    std::fs::write(directory.join("spec.toml"), spec).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_leafsign"));
+    command.args(["cluster", "init", "spec.toml", "--output-directory", "cluster"]);
+    command.current_dir(directory);
+    command
+}
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, String> {
+    let listing =
+        expect_success(Command::new("find").args([".", "-type", "f"]).current_dir(directory));
+    let read_file =
+        |name: &str| (name[2..].into(), std::fs::read_to_string(directory.join(name)).unwrap());
+    listing.lines().map(read_file).collect()
+}

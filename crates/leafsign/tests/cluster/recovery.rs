@@ -1,0 +1,287 @@
+//! The runbooks of docs/recovery.md, each after the failure that it is for.
+
+use leafsign_testkit::cluster::{Node, wait_until};
+
+use crate::recovery_fixture::{RecordedCluster, Runbook};
+
+const LOST_DATA: &str = "A replica lost its data";
+const LOST_MACHINE: &str = "A machine is lost";
+const MAJORITY_RESTART: &str = "Most replicas restarted";
+const FULL_RESTART: &str = "Everything restarted";
+const FIRST_RESTORE: &str = "Disks were rolled back";
+const LATER_RESTORE: &str = "A later restore";
+const BACKUP_RESTORE: &str = "Restore from a backup";
+const ROLLED_BACK: &str = "the ledger was rolled back";
+
+#[test]
+fn covers_every_runbook() {
+    let expected = [
+        LOST_DATA,
+        LOST_MACHINE,
+        MAJORITY_RESTART,
+        FULL_RESTART,
+        FIRST_RESTORE,
+        LATER_RESTORE,
+        BACKUP_RESTORE,
+    ];
+    assert_eq!(Runbook::list_titles(), expected);
+}
+
+#[test]
+fn replica_rejoins_from_an_empty_an_old_and_a_corrupt_disk() {
+    let mut recorded = RecordedCluster::start();
+    recorded.fixture.cluster.ledger(1).copy_data("old");
+    let damages: [fn(&Node); 3] = [Node::wipe_data, |node| node.restore_data("old"), corrupt_files];
+    // Each replica is damaged in turn, so in the end all data has passed through a rejoin.
+    for (slot, damage) in damages.into_iter().enumerate() {
+        recorded.fixture.cluster.ledger(slot).kill();
+        recorded.sign_round();
+        let node = recorded.fixture.cluster.ledger(slot);
+        damage(node);
+        node.start();
+        assert!(Runbook::open(LOST_DATA).run_step(&recorded, "").starts_with("ready"));
+    }
+    assert!(recorded.fixture.cluster.ledger(2).read_log().contains("damaged"));
+    recorded.fixture.cluster.ledger(0).kill();
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn replaces_a_machine_without_a_restart_and_refuses_the_old_one() {
+    let mut recorded = RecordedCluster::start();
+    let replace = "leafsign cluster replace spec.toml --node ledger-1";
+    recorded.assert_failure(replace, "ledger-1 still answers");
+    recorded.run_shell("cp -Rp ledger-1 old-machine");
+
+    let cluster = &mut recorded.fixture.cluster;
+    cluster.ledgers[1] = cluster.create_node("ledger-1");
+    cluster.ledger(1).wipe_data();
+    cluster.write_spec();
+    recorded
+        .assert_failure("leafsign cluster init spec.toml --output-directory .", "moves ledger-1");
+    let mut runbook = Runbook::open(LOST_MACHINE);
+    runbook.run_step(&recorded, "");
+    recorded.sign_round();
+
+    let cluster = &recorded.fixture.cluster;
+    let mut old_machine = Node::new(cluster.binary(), cluster.directory(), "ledger-old", [0, 0]);
+    old_machine.config_path = cluster.directory().join("old-machine/config.toml");
+    old_machine.start();
+    wait_until("the peers refuse the old certificate", || {
+        old_machine.read_log().contains("CertificateRevoked").then_some(())
+    });
+    drop(old_machine);
+
+    cluster.ledger(1).wipe_data();
+    cluster.ledger(1).start();
+    runbook.run_step(&recorded, "");
+    // The new machine is now part of every majority.
+    cluster.ledger(0).kill();
+    recorded.assert_nothing_lost();
+    let signer_log = recorded.fixture.cluster.signer(0).read_log();
+    assert!(signer_log.contains("link has a new address"));
+}
+
+#[test]
+fn resumes_by_itself_after_two_or_all_replicas_restart() {
+    let mut recorded = RecordedCluster::start();
+    for replica_count in [2, 3] {
+        let ledgers = &recorded.fixture.cluster.ledgers[..replica_count];
+        ledgers.iter().for_each(Node::kill);
+        ledgers.iter().for_each(Node::start);
+        Runbook::open(MAJORITY_RESTART).run_step(&recorded, "");
+        recorded.assert_nothing_lost();
+    }
+}
+
+#[test]
+fn stays_sealed_after_a_full_restart_until_nothing_lost() {
+    let mut recorded = RecordedCluster::start();
+    recorded.sign_round();
+    recorded.assert_failure("leafsign recover --nothing-lost", "not sealed");
+    let cluster = &recorded.fixture.cluster;
+    cluster.list_nodes().for_each(Node::kill);
+    recorded.assert_failure("leafsign cluster status", "no replica answers");
+    cluster.list_nodes().filter(|node| node.name != "ledger-2").for_each(Node::start);
+    recorded.wait_until_sealed("--nothing-lost");
+
+    let status = recorded.run_shell("leafsign cluster status");
+    let operator_path = cluster.operator_config_path();
+    let command =
+        format!("leafsign recover --operator-config {} --nothing-lost", operator_path.display());
+    assert!(status.contains(&command) && status.contains("missing: ledger-2"), "{status}");
+    recorded.assert_failure("leafsign cluster bootstrap", "already holds data");
+
+    cluster.ledger(2).start();
+    let output = Runbook::open(FULL_RESTART).run_step(&recorded, "");
+    assert!(output.starts_with("sealed") && output.contains("No leaf was skipped"), "{output}");
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn refuses_nothing_lost_when_signers_outlive_a_rollback() {
+    let mut recorded = RecordedCluster::start();
+    recorded.run_shell("leafsign team create builders --keys key");
+    recorded.fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("old"));
+    recorded.sign_round();
+    RecordedCluster::restore_nodes(&recorded.fixture.cluster.ledgers, "old");
+    recorded.wait_until_sealed(ROLLED_BACK);
+    recorded.assert_failure("leafsign recover --nothing-lost", ROLLED_BACK);
+
+    let restore = "leafsign recover --restored --no-earlier-restore --receipt-output";
+    recorded.assert_failure(&format!("{restore} receipt.json"), "pass --yes");
+    recorded.assert_failure(&format!("{restore} spec.toml --yes"), "never overwritten");
+    let early_stop = format!("{restore} receipt.json --yes --stopped-at 2020-01-01T00:00:00Z");
+    recorded.assert_failure(&early_stop, "--stopped-at");
+    assert!(!recorded.fixture.cluster.directory().join("receipt.json").exists());
+
+    let mut runbook = Runbook::open(FIRST_RESTORE);
+    assert!(runbook.run_step(&recorded, "").contains("SKIPPED"));
+    recorded.wait_until_sealed(ROLLED_BACK);
+    runbook.run_step(&recorded, "");
+    let is_suspended = || {
+        recorded
+            .fixture
+            .runtime
+            .block_on(recorded.fixture.client.get_team("builders"))
+            .unwrap()
+            .suspended
+    };
+    assert!(is_suspended());
+    runbook.run_step(&recorded, "");
+    assert!(!is_suspended());
+    recorded.assert_restored(1);
+}
+
+#[test]
+fn reuses_no_leaf_across_restores_of_an_old_a_newer_and_the_old_copy() {
+    let mut recorded = RecordedCluster::start();
+    recorded.fixture.cluster.list_nodes().for_each(|node| node.copy_data("old"));
+    recorded.sign_round();
+    recorded.fixture.cluster.list_nodes().for_each(|node| node.copy_data("newer"));
+    recorded.sign_round();
+
+    RecordedCluster::restore_nodes(recorded.fixture.cluster.list_nodes(), "old");
+    recorded.wait_until_sealed("--restored");
+    run_first_restore(&recorded);
+    recorded.assert_restored(1);
+
+    for (label, kept_round_count, number) in [("newer", 2, 2), ("old", 1, 3)] {
+        RecordedCluster::restore_nodes(recorded.fixture.cluster.list_nodes(), label);
+        recorded.wait_until_sealed("--restored");
+        let (latest, new) =
+            (format!("receipts/{}.json", number - 1), format!("receipts/{number}.json"));
+        let variables = format!("LATEST_RECEIPT={latest} NEW_RECEIPT={new}");
+        let mut runbook = Runbook::open(LATER_RESTORE);
+        runbook.run_step(&recorded, &variables);
+        recorded.assert_restored(kept_round_count);
+        runbook.run_step(&recorded, &variables);
+        recorded.run_shell(&format!("cmp {new} {new}.copy"));
+    }
+
+    // This time the signers survive, and they remember the latest restore.
+    RecordedCluster::restore_nodes(&recorded.fixture.cluster.ledgers, "newer");
+    recorded.wait_until_sealed(ROLLED_BACK);
+    let restore = "leafsign recover --restored --yes --receipt-output receipts/4.json";
+    recorded.assert_failure(&format!("{restore} --no-earlier-restore"), "is false");
+    recorded.assert_failure(&format!("{restore} --receipt receipts/2.json"), "after this receipt");
+    recorded.run_shell("sed 's/\"ceiling\": /&1/' receipts/3.json > edited.json");
+    recorded.assert_failure(&format!("{restore} --receipt edited.json"), "checksum");
+
+    let output =
+        recorded.run_shell(&format!("{restore} --receipt receipts/3.json --replace-admin-tokens"));
+    recorded.assert_failure("leafsign key list", "unknown, expired or revoked");
+    recorded
+        .run_shell(&format!("LEAFSIGN_TOKEN={} leafsign key list", output.lines().last().unwrap()));
+}
+
+#[test]
+fn restores_an_incremental_backup_onto_new_machines() {
+    let mut recorded = RecordedCluster::start();
+    let mut runbook = Runbook::open(BACKUP_RESTORE);
+    assert!(!recorded.fixture.get_status().backed_up);
+    runbook.run_step(&recorded, "");
+    assert!(recorded.fixture.get_status().backed_up);
+    recorded.sign_round();
+    let backup = "leafsign cluster backup --json --output-directory";
+    let report: serde_json::Value =
+        serde_json::from_str(&recorded.run_shell(&format!("{backup} backup"))).unwrap();
+    let (copied_len, archive_len) = (report["copied_len"].as_u64(), report["archive_len"].as_u64());
+    assert!(Some(0) < copied_len && copied_len < archive_len, "{report}");
+    recorded.sign_round();
+    recorded.run_shell(&format!("{backup} later-backup; cp -Rp later-backup later-copy"));
+    let restore = "leafsign cluster restore --backup";
+    recorded.assert_failure(&format!("{restore} backup --data-dir spare"), "needs no restore");
+
+    let cluster = &mut recorded.fixture.cluster;
+    cluster.ledgers =
+        ["ledger-0", "ledger-1", "ledger-2"].map(|name| cluster.create_node(name)).into();
+    cluster.write_spec();
+    cluster.run_command([
+        "cluster",
+        "init",
+        "spec.toml",
+        "--output-directory",
+        ".",
+        "--move-ledgers",
+    ]);
+    recorded.assert_failure(&format!("{restore} backup --data-dir data/ledger-2"), "not empty");
+    recorded.run_shell("cp -Rp backup damaged-backup");
+    let cluster = &recorded.fixture.cluster;
+    flip_middle_bit(&cluster.directory().join("damaged-backup/archive"));
+    recorded.assert_failure(&format!("{restore} damaged-backup --data-dir spare"), "archive");
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    runbook.run_step(&recorded, "DATA_DIR=data/ledger-2");
+    cluster.ledgers.iter().for_each(Node::start);
+    recorded.wait_until_sealed("--restored");
+    recorded.assert_failure("leafsign recover --nothing-lost --timeout 5", "");
+    run_first_restore(&recorded);
+    recorded.assert_restored(2);
+
+    recorded.assert_failure(&format!("{backup} later-backup"), "use a new --output-directory");
+    recorded.run_shell(&format!("diff -r later-backup later-copy; {backup} backup"));
+}
+
+#[test]
+fn continuous_backup_outlasts_its_source_replica() {
+    let mut recorded = RecordedCluster::start();
+    let args =
+        ["cluster", "backup", "--output-directory", "backup", "--continuous", "--interval", "1"];
+    let backup = recorded.fixture.cluster.spawn_command(args);
+    for slot in 0..3 {
+        recorded.fixture.cluster.ledger(slot).kill();
+        recorded.sign_round();
+        let now_ms = jiff::Timestamp::now().as_millisecond();
+        let cluster = &recorded.fixture.cluster;
+        wait_until("the backup is current", || {
+            (cluster.get_cluster_status()["last_backup_time_ms"].as_i64()? > now_ms).then_some(())
+        });
+        cluster.ledger(slot).start();
+        cluster.wait_until_ready();
+    }
+    assert!(backup.terminate().success());
+    recorded.fixture.cluster.ledgers.iter().for_each(Node::kill);
+    recorded.run_shell("leafsign cluster restore --backup backup --data-dir restored");
+}
+
+fn run_first_restore(recorded: &RecordedCluster) {
+    let mut runbook = Runbook::open(FIRST_RESTORE);
+    for _ in 0..3 {
+        runbook.run_step(recorded, "");
+    }
+}
+
+fn corrupt_files(node: &Node) {
+    for entry in std::fs::read_dir(&node.data_dir).unwrap() {
+        flip_middle_bit(&entry.unwrap().path());
+    }
+}
+
+fn flip_middle_bit(path: &std::path::Path) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let index = bytes.len() / 2;
+    if let Some(byte) = bytes.get_mut(index) {
+        *byte ^= 1;
+    }
+    std::fs::write(path, bytes).unwrap();
+}

@@ -1,0 +1,159 @@
+//! A cluster that remembers every signature it returned, and runs the commands of the manual.
+
+use std::collections::VecDeque;
+
+use leafsign_bench::check::LeafChecker;
+use leafsign_client::Signature;
+use leafsign_testkit::cluster::{Node, wait_until};
+
+use crate::signing_fixture::{Fixture, create_builder};
+
+/// More than one lower tree, so that every round also spends a top leaf.
+pub const ROUND_LEN: usize = 50;
+const RUNBOOKS: &str = include_str!("../../../../docs/recovery.md");
+
+pub struct RecordedCluster {
+    pub fixture: Fixture,
+    public_key: Vec<u8>,
+    checker: LeafChecker<String>,
+    rounds: Vec<Vec<Signature>>,
+}
+
+/// The shell blocks of one section of docs/recovery.md that have not run yet.
+pub struct Runbook {
+    blocks: VecDeque<&'static str>,
+}
+
+impl RecordedCluster {
+    /// Starts a cluster and signs one round. The key's rate is so low that restores of different
+    /// copies would skip to the same leaves if they ignored each other.
+    pub fn start() -> Self {
+        let fixture = Fixture::start_with_key(create_builder(), "--params h10w4/h5w4 --max-rate 1");
+        let public_key = fixture.get_public_key("key");
+        let mut cluster =
+            Self { fixture, public_key, checker: LeafChecker::default(), rounds: Vec::new() };
+        cluster.sign_round();
+        cluster
+    }
+
+    /// Signs new messages on the next signer, and checks them against all earlier signatures.
+    pub fn sign_round(&mut self) -> &[Signature] {
+        let round_index = self.rounds.len();
+        let signatures = self.request_round(round_index, round_index);
+        for (index, signature) in signatures.iter().enumerate() {
+            let id = format!("round-{round_index}-{index}");
+            self.checker
+                .observe_signature(&id, &self.public_key, id.as_bytes(), &signature.bytes)
+                .unwrap();
+        }
+        self.rounds.push(signatures);
+        &self.rounds[round_index]
+    }
+
+    /// Retries the first `round_count` rounds on another signer, and expects the same bytes.
+    pub fn assert_retries_match(&self, round_count: usize) {
+        for (round_index, expected) in self.rounds[..round_count].iter().enumerate() {
+            for (retry, expected) in
+                self.request_round(round_index, round_index + 1).iter().zip(expected)
+            {
+                assert!(
+                    retry.replayed && retry.bytes == expected.bytes,
+                    "round {round_index} differs"
+                );
+            }
+        }
+    }
+
+    /// Asserts that every retry matches, that no leaf is skipped, and that signing goes on.
+    pub fn assert_nothing_lost(&mut self) {
+        self.assert_retries_match(self.rounds.len());
+        self.sign_round();
+        let status = self.fixture.get_status();
+        assert_eq!((status.spent, status.skipped), ((self.rounds.len() * ROUND_LEN) as u64, 0));
+    }
+
+    /// Asserts that signing goes on past every earlier leaf, and that `skipped` is the whole gap.
+    /// The restored history holds the first `kept_round_count` rounds.
+    pub fn assert_restored(&mut self, kept_round_count: usize) {
+        self.fixture.cluster.wait_until_ready();
+        self.assert_retries_match(kept_round_count);
+        let status = self.fixture.get_status();
+        assert_eq!((status.spent, status.leased), ((kept_round_count * ROUND_LEN) as u64, 0));
+        let last_used = self.rounds.iter().flatten().map(|signature| signature.leaf_index).max();
+        let first_new = self.sign_round().iter().map(|signature| signature.leaf_index).min();
+        assert!(first_new > last_used, "leaf {first_new:?} is not above leaf {last_used:?}");
+        assert_eq!(first_new, Some(status.spent + status.skipped));
+    }
+
+    /// Waits until `cluster status` reports a seal whose cause contains `expected_cause`.
+    pub fn wait_until_sealed(&self, expected_cause: &str) {
+        wait_until(&format!("the ledger is sealed because {expected_cause:?}"), || {
+            let status = self.fixture.cluster.get_cluster_status();
+            let cause = status["advice"].as_str()?;
+            (status["state"] == "sealed" && cause.contains(expected_cause)).then_some(())
+        });
+        for signer_index in 0..self.fixture.cluster.signers.len() {
+            wait_until("the signer reports the seal", || {
+                let reply = self.fixture.post_message(signer_index, "key", "sealed", b"sealed");
+                assert_ne!(reply.status, 200, "a sealed ledger signed");
+                (reply.status == 503 && reply.get_error().1 == "ledger_sealed").then_some(())
+            });
+        }
+    }
+
+    /// Restarts `nodes` together on their copies named `label`.
+    pub fn restore_nodes<'a>(nodes: impl IntoIterator<Item = &'a Node>, label: &str) {
+        let nodes: Vec<_> = nodes.into_iter().collect();
+        nodes.iter().for_each(|node| node.kill());
+        nodes.iter().for_each(|node| node.restore_data(label));
+        nodes.iter().for_each(|node| node.start());
+    }
+
+    /// Runs `script` in the output directory of `cluster init`.
+    #[track_caller]
+    pub fn run_shell(&self, script: &str) -> String {
+        self.fixture.run_shell(&self.prefix_directory(script))
+    }
+
+    #[track_caller]
+    pub fn assert_failure(&self, script: &str, expected_text: &str) {
+        self.fixture.assert_failure(&self.prefix_directory(script), 1, expected_text);
+    }
+
+    fn prefix_directory(&self, script: &str) -> String {
+        format!("cd '{}'\n{script}", self.fixture.cluster.directory().display())
+    }
+
+    fn request_round(&self, round_index: usize, signer_number: usize) -> Vec<Signature> {
+        let signer_index = signer_number % self.fixture.cluster.signers.len();
+        self.fixture.sign_batch_on(signer_index, &format!("round-{round_index}"), ROUND_LEN)
+    }
+}
+
+impl Runbook {
+    pub fn list_titles() -> Vec<&'static str> {
+        RUNBOOKS.lines().filter_map(|line| line.strip_prefix("## ")).collect()
+    }
+
+    pub fn open(title: &str) -> Self {
+        let mut sections = RUNBOOKS.split("\n## ");
+        let section = sections.find(|section| section.lines().next() == Some(title)).unwrap();
+        let blocks = section.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+        Self { blocks: blocks.collect() }
+    }
+
+    /// Runs the next block after the assignments in `variables`, and returns its output.
+    #[track_caller]
+    pub fn run_step(&mut self, cluster: &RecordedCluster, variables: &str) -> String {
+        let block = self.blocks.pop_front().expect("the runbook has another step");
+        cluster.run_shell(&format!(
+            "unset LEAFSIGN_CONFIG LEAFSIGN_OPERATOR_CONFIG\n{variables}\n{block}"
+        ))
+    }
+}
+
+impl Drop for Runbook {
+    fn drop(&mut self) {
+        assert!(self.blocks.is_empty() || std::thread::panicking(), "not run: {:?}", self.blocks);
+    }
+}

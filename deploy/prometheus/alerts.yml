@@ -1,0 +1,76 @@
+# Alert rules for one leafsign cluster, scraped as the job "leafsign". See docs/monitoring.md.
+groups:
+  - name: leafsign
+    rules:
+      - alert: LeafsignLedgerSealed
+        expr: max(leafsign_ledger_sealed) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The ledger is sealed; `leafsign cluster status` names the next command.
+      - alert: LeafsignNoSignerReady
+        expr: absent(leafsign_signer_ready == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No signer can sign.
+      - alert: LeafsignRedundancyLost
+        expr: max(leafsign_ledger_voting_replicas) < max(leafsign_ledger_replicas)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Only {{ $value }} replicas vote.
+      - alert: LeafsignNodeDown
+        expr: up{job="leafsign"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: LeafsignRequestsUnavailable
+        expr: >-
+          sum(rate(leafsign_signer_requests_total{code="unavailable"}[5m]))
+          / sum(rate(leafsign_signer_requests_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of requests get 503.
+      - alert: LeafsignKeyCapacityLow
+        expr: >-
+          min by (key) ((leafsign_key_remaining_leaves + leafsign_key_leased_leaves)
+          / leafsign_key_capacity_leaves and leafsign_key_active == 1) < 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Key {{ $labels.key }} has less than 20% of its leaves left.
+      - alert: LeafsignKeyExhaustionForecast
+        expr: max by (key) (leafsign_key_exhaustion_timestamp_seconds) - time() < 30 * 86400
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: At its recent rate, key {{ $labels.key }} is exhausted within 30 days.
+      - alert: LeafsignKeyExhausted
+        expr: >-
+          max by (key) (leafsign_key_remaining_leaves + leafsign_key_leased_leaves) == 0
+          and max by (key) (max_over_time(leafsign_key_active[1d])) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Key {{ $labels.key }} is exhausted.
+      - alert: LeafsignFewTreesReady
+        expr: >-
+          max by (key) (avg_over_time(leafsign_key_ready[5m])) < 0.9
+          and max by (key) (leafsign_key_active) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Tree building for key {{ $labels.key }} lags demand; add signers.
+      - alert: LeafsignBackupOld
+        expr: time() - max(leafsign_ledger_backup_timestamp_seconds) > 600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The latest backup is more than 10 minutes old, or there is none.
+      - alert: LeafsignCertificateExpiring
+        expr: leafsign_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 30 days.

@@ -1,0 +1,133 @@
+# `promtool test rules`: each alert is silent at first, and fires once its condition has held.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_ledger_sealed{instance="a"}', values: 0x10 1x30 }
+    alert_rule_test:
+      - { alertname: LeafsignLedgerSealed, eval_time: 10m }
+      - alertname: LeafsignLedgerSealed
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: The ledger is sealed; `leafsign cluster status` names the next command.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_signer_ready{instance="a"}', values: 0x40 }
+      - { series: 'leafsign_signer_ready{instance="b"}', values: 1x10 0x30 }
+    alert_rule_test:
+      - { alertname: LeafsignNoSignerReady, eval_time: 10m }
+      - alertname: LeafsignNoSignerReady
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No signer can sign.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_ledger_replicas', values: 3x40 }
+      - { series: 'leafsign_ledger_voting_replicas', values: 3x10 2x30 }
+    alert_rule_test:
+      - { alertname: LeafsignRedundancyLost, eval_time: 12m }
+      - alertname: LeafsignRedundancyLost
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Only 2 replicas vote.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="leafsign", instance="a"}', values: 1x10 0x30 }
+    alert_rule_test:
+      - { alertname: LeafsignNodeDown, eval_time: 14m }
+      - alertname: LeafsignNodeDown
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: leafsign, instance: a }
+            exp_annotations:
+              summary: a does not answer.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_signer_requests_total{code="ok"}', values: 0+1000x40 }
+      - { series: 'leafsign_signer_requests_total{code="unavailable"}', values: 0+1x10 100+100x30 }
+    alert_rule_test:
+      - { alertname: LeafsignRequestsUnavailable, eval_time: 10m }
+      - alertname: LeafsignRequestsUnavailable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: More than 1% of requests get 503.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_key_capacity_leaves{key="k"}', values: 100x40 }
+      - { series: 'leafsign_key_active{key="k"}', values: 1x40 }
+      - { series: 'leafsign_key_leased_leaves{key="k"}', values: 10x40 }
+      - { series: 'leafsign_key_remaining_leaves{key="k"}', values: 15x10 5x30 }
+    alert_rule_test:
+      - { alertname: LeafsignKeyCapacityLow, eval_time: 10m }
+      - alertname: LeafsignKeyCapacityLow
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning, key: k }
+            exp_annotations:
+              summary: Key k has less than 20% of its leaves left.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_key_exhaustion_timestamp_seconds{key="k"}', values: 1000000x500 }
+    alert_rule_test:
+      - { alertname: LeafsignKeyExhaustionForecast, eval_time: 5h }
+      - alertname: LeafsignKeyExhaustionForecast
+        eval_time: 7h
+        exp_alerts:
+          - exp_labels: { severity: warning, key: k }
+            exp_annotations:
+              summary: At its recent rate, key k is exhausted within 30 days.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_key_active{key="k"}', values: 1x10 0x30 }
+      - { series: 'leafsign_key_leased_leaves{key="k"}', values: 1x10 0x30 }
+      - { series: 'leafsign_key_remaining_leaves{key="k"}', values: 0x40 }
+    alert_rule_test:
+      - { alertname: LeafsignKeyExhausted, eval_time: 10m }
+      - alertname: LeafsignKeyExhausted
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical, key: k }
+            exp_annotations:
+              summary: Key k is exhausted.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_key_active{key="k"}', values: 1x40 }
+      - { series: 'leafsign_key_ready{key="k"}', values: 1x10 0x30 }
+    alert_rule_test:
+      - { alertname: LeafsignFewTreesReady, eval_time: 10m }
+      - alertname: LeafsignFewTreesReady
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, key: k }
+            exp_annotations:
+              summary: Tree building for key k lags demand; add signers.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_ledger_backup_timestamp_seconds', values: 0+60x10 600x30 }
+    alert_rule_test:
+      - { alertname: LeafsignBackupOld, eval_time: 20m }
+      - alertname: LeafsignBackupOld
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The latest backup is more than 10 minutes old, or there is none.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_certificate_expiry_timestamp_seconds{instance="a"}', values: 2592900x40 }
+    alert_rule_test:
+      - { alertname: LeafsignCertificateExpiring, eval_time: 10m }
+      - alertname: LeafsignCertificateExpiring
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: The certificate of a expires within 30 days.
