@@ -26,8 +26,8 @@ pub struct Log {
     /// The entry before the first one in `files`.
     purged: Option<LogPosition>,
     last: Option<LogPosition>,
-    /// At least the index of every membership entry appended since `open`.
-    members_index: u64,
+    /// The membership entries that were unapplied at `open`, or appended since.
+    memberships: Vec<LogPosition>,
     /// A suffix of the log, with each entry's encoded length.
     cache: VecDeque<(LogEntry, usize)>,
     cache_len: usize,
@@ -44,15 +44,14 @@ impl Log {
             files,
             purged: None,
             last: None,
-            members_index: 0,
+            memberships: Vec::new(),
             cache: VecDeque::new(),
             cache_len: 0,
         };
         log.align_with(history)?;
         for index in history.get_next_index()..log.files.next_index() {
-            if log.read_entry(index)?.0.payload.members.is_some() {
-                log.members_index = index;
-            }
+            let (entry, _) = log.read_entry(index)?;
+            log.memberships.extend(entry.payload.members.map(|_| entry.position));
         }
         Ok(log)
     }
@@ -69,9 +68,11 @@ impl Log {
         self.files.next_index()
     }
 
-    /// Returns an index that no unapplied membership entry of the log exceeds.
-    pub fn get_members_index(&self) -> u64 {
-        self.members_index
+    /// Returns the positions of the membership entries after the applied entry `applied`.
+    pub fn list_memberships(&self, applied: Option<LogPosition>) -> &[LogPosition] {
+        let applied_index = applied.map(|applied| applied.index);
+        let start = self.memberships.partition_point(|entry| Some(entry.index) <= applied_index);
+        &self.memberships[start..]
     }
 
     pub fn contains(&self, position: LogPosition) -> Result<bool, ReplicaError> {
@@ -107,7 +108,7 @@ impl Log {
         self.files.append(entry.position.index, &bytes)?;
         self.last = Some(entry.position);
         if entry.payload.members.is_some() {
-            self.members_index = entry.position.index;
+            self.memberships.push(entry.position);
         }
         self.cache_len += bytes.len();
         self.cache.push_back((entry, bytes.len()));
@@ -129,10 +130,16 @@ impl Log {
         if next_index < self.files.next_index() {
             self.files.truncate_from(next_index)?;
             self.last = last;
-            self.members_index = self.members_index.min(next_index.saturating_sub(1));
+            self.memberships.retain(|position| position.index < next_index);
             self.clear_cache();
         }
         Ok(())
+    }
+
+    /// Durably removes the entry at `position` and those after it.
+    pub fn truncate_from(&mut self, position: LogPosition) -> Result<(), ReplicaError> {
+        let previous = self.read_entries(position.index.saturating_sub(1)..position.index, 0)?;
+        self.truncate_after(previous.first().map(|entry| entry.position).or(self.purged))
     }
 
     /// Returns the highest index up to `max_index` after which `retention_len` bytes remain.
@@ -159,7 +166,8 @@ impl Log {
 
     pub(super) fn clear(&mut self) -> Result<(), ReplicaError> {
         self.files.reset(0)?;
-        (self.purged, self.last, self.members_index) = (None, None, 0);
+        (self.purged, self.last) = (None, None);
+        self.memberships.clear();
         self.clear_cache();
         Ok(())
     }
@@ -179,7 +187,7 @@ impl Log {
             && !self.contains(applied.position)?
         {
             self.files.reset(applied_end)?;
-            self.members_index = 0;
+            self.memberships.clear();
             self.clear_cache();
         }
         self.purged =

@@ -97,14 +97,14 @@ pub async fn count_flushes(node: Arc<Node>, group: Arc<Group>) {
 }
 
 fn find_committed(node: &Node, group: &Group) -> Option<LogPosition> {
-    let (last_log, members_index) = {
+    let (last_log, last_membership) = {
         let log = node.disk.log.lock();
-        (log.get_last()?, log.get_members_index())
+        (log.get_last()?, log.list_memberships(None).last().copied())
     };
     let applied = node.applied.lock();
     let (members_position, members) = applied.members.as_ref()?;
     // During a membership change only the leader counts.
-    if last_log.leader.slot == group.id.slot || members_index > members_position.index {
+    if last_log.leader.slot == group.id.slot || last_membership > Some(*members_position) {
         return None;
     }
     let committed = group.flush_points.find_committed(members, last_log)?;

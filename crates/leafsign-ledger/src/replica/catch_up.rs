@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::Checkpoint;
-use leafsign_protocol::{Epoch, LogPosition, Mark, ReplicaId, Slot};
+use leafsign_protocol::{LogPosition, Mark, ReplicaId, Slot};
 
 use super::lifecycle::Task;
+use super::messages::HistoryOutline;
 use super::{Node, Request, Response};
 use crate::ReplicaError;
 
@@ -22,27 +23,32 @@ impl Node {
         self.enqueue_task(Task::CatchUp(position));
     }
 
-    /// Answers a joiner whose applied history ends at `mark`.
-    pub(super) fn confirm_history(
-        &self,
-        mark: Option<Mark>,
-        origin: Option<Epoch>,
-    ) -> Option<Response> {
-        let Some(mark) = mark else { return Some(Response::HistoryConfirmed) };
+    /// Answers a joiner whose disk holds `outline`.
+    pub(super) fn confirm_history(&self, outline: &HistoryOutline) -> Option<Response> {
         let machine = self.disk.machine.lock();
         let state = &machine.state;
-        let is_unapplied = mark.position.index >= state.history.get_next_index();
-        if state.history.contains(&mark)
-            || (is_unapplied
-                && self.unwrap_or_fail(self.disk.log.lock().contains(mark.position))?)
-        {
-            return Some(Response::HistoryConfirmed);
-        }
+        let log = self.disk.log.lock();
+        let is_unapplied = |position: LogPosition| position.index >= state.history.get_next_index();
+        let has_entry = |position: LogPosition| match is_unapplied(position) {
+            true => self.unwrap_or_fail(log.contains(position)) == Some(true),
+            false => state.history.get_position(position.index) == Some(position),
+        };
+        let is_known = |mark: &Mark| {
+            state.history.contains(mark)
+                || (is_unapplied(mark.position) && has_entry(mark.position))
+        };
+        let Some(mark) = outline.applied.filter(|mark| !is_known(mark)) else {
+            // An entry that a higher log lacks was never committed, or was lost in a rollback.
+            let conflict =
+                outline.memberships.iter().copied().find(|position| !has_entry(*position));
+            let conflict = conflict.filter(|_| log.get_last() > outline.last_log);
+            return Some(Response::HistoryConfirmed { conflict });
+        };
         // Any other unknown mark is evidence of a rollback, and reaches the leader by heartbeat.
         let last_restore = state
             .get_last_restore()
             .max(self.seal.lock().get_founded_restore(self.check_clocks().0));
-        (origin == state.origin && Some(mark.epoch()) < last_restore)
+        (outline.origin == state.origin && Some(mark.epoch()) < last_restore)
             .then_some(Response::HistoryReplaced)
     }
 
@@ -55,15 +61,22 @@ impl Node {
         sponsor: Slot,
         sponsor_index: u64,
     ) -> Result<bool, ReplicaError> {
-        let (mark, origin) = {
-            let applied = self.applied.lock();
-            (applied.mark, applied.origin)
+        let outline = {
+            let (log, applied) = (self.disk.log.lock(), self.applied.lock());
+            HistoryOutline {
+                origin: applied.origin,
+                applied: applied.mark,
+                last_log: log.get_last(),
+                memberships: log.list_memberships(applied.mark.map(|mark| mark.position)).to_vec(),
+            }
         };
-        match self
-            .call_peer(id, sponsor, Request::ConfirmHistory { mark, origin }, CONFIRM_TIMEOUT)
-            .await
-        {
-            Some(Response::HistoryConfirmed) => {}
+        match self.call_peer(id, sponsor, Request::ConfirmHistory(outline), CONFIRM_TIMEOUT).await {
+            Some(Response::HistoryConfirmed { conflict: None }) => {}
+            // The library takes every membership but the last for committed, and cannot truncate it.
+            // That is wrong before the first entry of an epoch, and after a rollback.
+            Some(Response::HistoryConfirmed { conflict: Some(position) }) => {
+                self.access_disk(move |disk| disk.log.lock().truncate_from(position)).await?;
+            }
             Some(Response::HistoryReplaced) => {
                 tracing::warn!("a restore has replaced this replica's history; discarding it");
                 let _writer = self.checkpoints.writer.lock().await;

@@ -80,10 +80,7 @@ pub enum Request {
         request: RaftRequest,
     },
     /// Asks whether the sender's applied history is a prefix of the receiver's.
-    ConfirmHistory {
-        mark: Option<Mark>,
-        origin: Option<Epoch>,
-    },
+    ConfirmHistory(HistoryOutline),
     GetCheckpoint {
         base: Option<Mark>,
     },
@@ -102,7 +99,10 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
     Raft(RaftResponse),
-    HistoryConfirmed,
+    /// `conflict` is the first of the outline's memberships that a later leader has replaced.
+    HistoryConfirmed {
+        conflict: Option<LogPosition>,
+    },
     /// A restore has replaced the sender's history.
     HistoryReplaced,
     Checkpoint(Checkpoint),
@@ -111,4 +111,14 @@ pub enum Response {
         id: ReplicaId,
         disk: Box<DiskReport>,
     },
+}
+
+/// What a joiner's disk holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HistoryOutline {
+    pub origin: Option<Epoch>,
+    pub applied: Option<Mark>,
+    pub last_log: Option<LogPosition>,
+    /// The unapplied membership entries.
+    pub memberships: Vec<LogPosition>,
 }

@@ -145,8 +145,8 @@ impl Node {
             Request::Promise { epoch, last_log } => {
                 self.enqueue_task(Task::Promise { from, call_id, epoch, last_log })
             }
-            Request::ConfirmHistory { mark, origin } => {
-                self.send_response(id, from, call_id, self.confirm_history(mark, origin));
+            Request::ConfirmHistory(outline) => {
+                self.send_response(id, from, call_id, self.confirm_history(&outline));
             }
             Request::GetCheckpoint { base } => {
                 self.send_response(
