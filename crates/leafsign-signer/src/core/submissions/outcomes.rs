@@ -6,7 +6,9 @@ use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash};
 
 use super::{InFlight, Payload, PendingRequest};
 use crate::core::evidence::MarkRaised;
-use crate::core::{Action, Binding, Call, Context, Core, create_problem, report_unavailable};
+use crate::core::{
+    Action, Binding, Call, Context, Core, Service, create_problem, report_unavailable,
+};
 
 impl Core {
     pub(in crate::core) fn handle_applied(
@@ -89,9 +91,12 @@ impl Core {
                     .push_back(PendingRequest { may_be_bound: true, ..pending });
                 continue;
             };
+            // A signer that leaves service builds no tree, so it sends waiting callers elsewhere.
+            let must_hold =
+                self.service == Service::Serving && matches!(answer, Err(Refusal::TreeNotReady));
             let ends_hold = match &answer {
                 Ok(binding) => pending.is_probe || !binding.get_leaf().is_replayed,
-                Err(refusal) => pending.is_probe && *refusal != Refusal::TreeNotReady,
+                Err(_) => pending.is_probe && !must_hold,
             };
             if ends_hold {
                 self.submissions.release_held(now, &request.key_name);
@@ -102,7 +107,7 @@ impl Core {
                     self.admission.remember_token(now, request.token_hash, team_id);
                     self.accept_binding(pending, binding, context);
                 }
-                Err(Refusal::TreeNotReady) => self.submissions.hold(pending),
+                Err(_) if must_hold => self.submissions.hold(pending),
                 Err(refusal) => self.refuse_sign_request(&pending, &refusal, context),
             }
         }
