@@ -43,7 +43,12 @@ impl Node {
         })?;
         archive.flush()?;
         #[cfg(feature = "simulation")]
-        self.host.observe_entry(super::simulation::AppliedEntry { mark, payload, state });
+        self.host.observe_entry(super::simulation::AppliedEntry {
+            mark,
+            parent: { self.applied.lock().mark },
+            payload,
+            state,
+        });
         self.publish_state(&machine)?;
         self.applied.lock().applied_at = Some(self.host.get_monotonic_time());
         MutexGuard::unlock_fair(machine);

@@ -18,6 +18,8 @@ use crate::{Host, ReplicaConfig, ReplicaError};
 /// A committed entry and the state after it.
 pub struct AppliedEntry<'a> {
     pub mark: Mark,
+    /// The entry before it.
+    pub parent: Option<Mark>,
     pub(super) payload: &'a Payload,
     pub(super) state: &'a LedgerState,
 }
@@ -42,10 +44,6 @@ pub fn is_entry_stored(
 }
 
 impl AppliedEntry<'_> {
-    pub fn get_parent(&self) -> Option<LogPosition> {
-        self.state.history.get_position(self.mark.position.index.checked_sub(1)?)
-    }
-
     /// Returns how the epoch began, if this is its first entry.
     pub fn get_epoch_cause(&self) -> Option<&EpochCause> {
         self.payload.epoch_start.as_ref().map(|start| &start.cause)

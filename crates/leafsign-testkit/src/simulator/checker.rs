@@ -11,7 +11,7 @@ use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::signer::SignRequest;
-use leafsign_protocol::{LogPosition, MessageDigest, SessionId, TreeId};
+use leafsign_protocol::{Mark, MessageDigest, SessionId, TreeId};
 use leafsign_signer::jobs::Signature;
 
 use super::history::{Entry, History};
@@ -33,9 +33,9 @@ pub struct Checker {
     leaf_signatures: BTreeMap<([u8; 16], u32), MessageDigest>,
     certificates: BTreeMap<TreeId, MessageDigest>,
     /// The distinct signatures of each request ID, each with its entry.
-    signatures: BTreeMap<String, Vec<(MessageDigest, LogPosition)>>,
+    signatures: BTreeMap<String, Vec<(MessageDigest, Mark)>>,
     /// Each acknowledged revocation: the token's ID, the time of the reply, and its entry.
-    revocations: Vec<(String, u64, LogPosition)>,
+    revocations: Vec<(String, u64, Mark)>,
     /// The request IDs that were sent for each key name.
     request_ids: BTreeMap<String, BTreeSet<String>>,
 }
@@ -68,11 +68,11 @@ impl Checker {
 
     /// Checks an entry that a replica applied, and returns whether it commits a restore.
     pub fn check_entry(&mut self, now_ms: u64, entry: Entry) -> Result<bool, Violation> {
-        let position = entry.mark.position;
+        let mark = entry.mark;
         if !self.history.insert_entry(now_ms, entry)? {
             return Ok(false);
         }
-        let entry = self.history.get_entry(position);
+        let entry = self.history.get_entry(mark);
         for (name, public_key) in &entry.keys {
             let create_record = || KeyRecord { name: name.clone(), leaves: BTreeMap::new() };
             self.keys.entry(public_key.clone()).or_insert_with(create_record);
@@ -92,7 +92,7 @@ impl Checker {
             EpochCause::NothingLost => "cold_start.nothing_lost",
             EpochCause::Restored { .. } => "cold_start.restored",
         };
-        tracing::info!(%position, "{name} is committed");
+        tracing::info!(position = %mark.position, "{name} is committed");
         self.count_event(name);
         if let EpochCause::Restored { receipt, .. } = &cause {
             self.check_receipt(receipt)?;
@@ -100,7 +100,7 @@ impl Checker {
         }
         let entries = self.signatures.values().flatten().map(|(_, binding_entry)| *binding_entry);
         for binding_entry in entries.collect::<BTreeSet<_>>() {
-            self.check_binding_survives(binding_entry, position)?;
+            self.check_binding_survives(binding_entry, mark)?;
         }
         Ok(false)
     }
@@ -112,13 +112,13 @@ impl Checker {
         answer: &Answer,
     ) -> Result<(), Violation> {
         match (&call.request, answer) {
-            (Request::Sign(request, _), Answer::Signature(signature, position)) => {
+            (Request::Sign(request, _), Answer::Signature(signature, mark)) => {
                 for epoch_start in self.history.epoch_starts.clone() {
-                    self.check_binding_survives(*position, epoch_start)?;
+                    self.check_binding_survives(*mark, epoch_start)?;
                 }
                 self.check_signature(now_ms, call, request, signature)?;
-                self.check_token(call, request, *position)?;
-                self.check_retry(request, signature, *position)
+                self.check_token(call, request, *mark)?;
+                self.check_retry(request, signature, *mark)
             }
             (_, Answer::SigningError(error)) => {
                 ensure(false, Property::Stability, || format!("{call:?} failed: {error}"))
@@ -127,12 +127,12 @@ impl Checker {
                 self.count_event(&format!("refusal.{:?}", problem.code));
                 Ok(())
             }
-            (_, Answer::Admin(AdminReply::Key(status), position)) => {
-                self.check_status(call, status, *position)
+            (_, Answer::Admin(AdminReply::Key(status), mark)) => {
+                self.check_status(call, status, *mark)
             }
-            (Request::Admin(AdminRequest::RevokeToken { id, .. }), Answer::Admin(_, position)) => {
+            (Request::Admin(AdminRequest::RevokeToken { id, .. }), Answer::Admin(_, mark)) => {
                 self.count_event("revocations");
-                self.revocations.push((id.clone(), now_ms, *position));
+                self.revocations.push((id.clone(), now_ms, *mark));
                 Ok(())
             }
             _ => Ok(()),
@@ -178,7 +178,7 @@ impl Checker {
         &mut self,
         request: &SignRequest,
         signature: &Signature,
-        position: LogPosition,
+        mark: Mark,
     ) -> Result<(), Violation> {
         let digest = MessageDigest::from_message(&signature.bytes);
         let earlier_signatures = self.signatures.entry(request.request_id.to_string()).or_default();
@@ -187,9 +187,9 @@ impl Checker {
             return Ok(());
         }
         let earlier_entries: Vec<_> = earlier_signatures.iter().map(|(_, entry)| *entry).collect();
-        earlier_signatures.push((digest, position));
+        earlier_signatures.push((digest, mark));
         for earlier in earlier_entries {
-            ensure(self.is_separated_by_restore(earlier, position), Property::Idempotence, || {
+            ensure(self.is_separated_by_restore(earlier, mark), Property::Idempotence, || {
                 format!("{} got two different signatures", request.request_id)
             })?;
             self.count_event("exemption.BindingLostInRestore");
@@ -201,19 +201,17 @@ impl Checker {
         &mut self,
         call: &Call,
         request: &SignRequest,
-        position: LogPosition,
+        mark: Mark,
     ) -> Result<(), Violation> {
         let token_id = request.token_hash.to_token_id();
-        let is_earlier = |(id, revoked_at_ms, _): &&(String, u64, LogPosition)| {
+        let is_earlier = |(id, revoked_at_ms, _): &&(String, u64, Mark)| {
             *id == token_id && *revoked_at_ms <= call.started_at_ms
         };
         let revocations: Vec<_> = self.revocations.iter().filter(is_earlier).cloned().collect();
         for (_, _, revocation) in revocations {
-            ensure(
-                self.is_separated_by_restore(revocation, position),
-                Property::Revocation,
-                || format!("{} was signed after token {token_id} was revoked", request.request_id),
-            )?;
+            ensure(self.is_separated_by_restore(revocation, mark), Property::Revocation, || {
+                format!("{} was signed after token {token_id} was revoked", request.request_id)
+            })?;
             self.count_event("exemption.RevocationLostInRestore");
         }
         Ok(())
@@ -222,12 +220,12 @@ impl Checker {
     /// Checks that a cold start without a skip kept the entry of a returned signature.
     fn check_binding_survives(
         &mut self,
-        binding_entry: LogPosition,
-        epoch_start: LogPosition,
+        binding_entry: Mark,
+        epoch_start: Mark,
     ) -> Result<(), Violation> {
         let start = self.history.get_entry(epoch_start);
-        let epoch = binding_entry.term.epoch;
-        if epoch >= epoch_start.term.epoch
+        let epoch = binding_entry.epoch();
+        if epoch >= epoch_start.epoch()
             || Some(epoch) < start.last_restore
             || self.history.is_ancestor(binding_entry, epoch_start)
         {
@@ -240,7 +238,10 @@ impl Checker {
             self.enter_limit(Limit::CutOffVouchers);
         }
         ensure(false, Property::Durability, || {
-            format!("the cold start at {epoch_start} lost a signature's entry at {binding_entry}")
+            format!(
+                "the cold start at {} lost a signature's entry at {}",
+                epoch_start.position, binding_entry.position
+            )
         })
     }
 
@@ -262,14 +263,14 @@ impl Checker {
         &mut self,
         call: &Call,
         status: &KeyStatus,
-        position: LogPosition,
+        mark: Mark,
     ) -> Result<(), Violation> {
         self.count_event("status_reads");
         let returned_times = self.find_key(&status.public_key).leaves.values();
         let used_count =
             returned_times.filter(|at_ms| **at_ms <= call.started_at_ms).count() as u64;
         let request_count = self.request_ids.get(&status.name).map_or(0, BTreeSet::len) as u64;
-        let is_restored = self.history.get_entry(position).last_restore.is_some();
+        let is_restored = self.history.get_entry(mark).last_restore.is_some();
         let KeyStatus { capacity, spent, skipped, leased, remaining, .. } = *status;
         let is_correct = spent + skipped + leased + remaining == capacity
             && skipped == status.skipped_by_restore + status.skipped_by_faulty_tree
@@ -288,7 +289,7 @@ impl Checker {
     }
 
     /// Returns whether the entries are on different branches, with a restore since their fork.
-    fn is_separated_by_restore(&self, first: LogPosition, second: LogPosition) -> bool {
+    fn is_separated_by_restore(&self, first: Mark, second: Mark) -> bool {
         let history = &self.history;
         !history.is_ancestor(first, second)
             && !history.is_ancestor(second, first)

@@ -18,6 +18,9 @@ use super::world::World;
 /// A gap this far below `max_pause` may exceed it, since a replica reads its clocks periodically.
 const CLOCK_READING_INTERVAL_MS: u64 = 120;
 
+/// Time for heartbeats to resume after a link is usable again.
+const RECONNECTION_MS: u64 = 300;
+
 /// An index into the snapshots, which are numbered in the order of [`Fault::TakeSnapshot`].
 type SnapshotIndex = usize;
 
@@ -119,6 +122,24 @@ struct ReplicaSnapshot {
 }
 
 impl Fault {
+    /// Returns for how long the fault can keep running replicas from hearing each other.
+    fn get_disconnection_ms(&self, now_ms: u64) -> Option<u64> {
+        let has_replica =
+            |nodes: &[NodeId]| nodes.iter().any(|node| matches!(node, NodeId::Replica(_)));
+        match self {
+            Self::Freeze { nodes, duration_ms }
+            | Self::Isolate { nodes, duration_ms, .. }
+            | Self::CutLinks { senders: nodes, duration_ms, .. } => {
+                has_replica(nodes).then_some(*duration_ms)
+            }
+            Self::SetClock { node, duration_ms, .. } => {
+                has_replica(&[*node]).then_some(*duration_ms)
+            }
+            Self::AddNoise(noise) => Some(noise.until_ms.saturating_sub(now_ms)),
+            _ => None,
+        }
+    }
+
     /// Returns whether the fault can make an operator's assertion false while the command runs.
     pub(super) fn is_rollback(&self) -> bool {
         matches!(
@@ -135,6 +156,10 @@ impl World {
         let name = description.split(|character: char| !character.is_alphabetic()).next();
         self.checker.count_event(&format!("fault.{}", name.unwrap_or_default()));
         let now_ms = self.now_ms;
+        if let Some(duration_ms) = fault.get_disconnection_ms(now_ms) {
+            let until_ms = now_ms + duration_ms + RECONNECTION_MS;
+            self.unreachable_until_ms = self.unreachable_until_ms.max(until_ms);
+        }
         match fault {
             Fault::Stop { nodes, how, downtime_ms } => {
                 nodes.into_iter().for_each(|node| self.stop_node(node, how, downtime_ms));
@@ -437,6 +462,10 @@ impl World {
     /// Enters the limit if a signer's clock is far enough back to accept a reverted majority.
     fn check_for_joint_revert(&mut self) {
         let tolerance_ms = self.settings.timing.max_clock_error_ms as i64;
+        let resumed_count =
+            self.replicas.iter().filter(|replica| replica.truth.resumed_id.is_some()).count();
+        self.checker.history.may_repeat_terms |=
+            resumed_count >= self.settings.get_majority_count();
         let is_joint_revert = self.signers.iter().any(|signer| {
             let accepted_replicas = self.replicas.iter().filter(|replica| {
                 replica.truth.resumed_id.is_some()

@@ -17,20 +17,24 @@ pub struct Entry {
     /// Each key's name and public key.
     pub keys: Vec<(String, Bytes)>,
     pub certificates: Vec<(TreeId, Bytes)>,
-    parent: Option<LogPosition>,
+    parent: Option<Mark>,
 }
 
 #[derive(Default)]
 pub struct History {
-    entries: BTreeMap<LogPosition, Entry>,
+    entries: BTreeMap<Mark, Entry>,
     /// All entries, each with the time at which a replica first applied it, in that order.
-    pub timeline: Vec<(u64, LogPosition)>,
+    pub timeline: Vec<(u64, Mark)>,
     /// The first entry of each epoch.
-    pub epoch_starts: Vec<LogPosition>,
+    pub epoch_starts: Vec<Mark>,
     /// Whether an applied entry was abandoned since the last restore.
     pub has_unrestored_branch: bool,
+    /// Whether a majority resumed old Raft IDs together. Until their clocks are corrected, they
+    /// can commit among themselves, in terms that were used before; no signer listens to them.
+    pub may_repeat_terms: bool,
+    positions: BTreeSet<LogPosition>,
     /// Each entry that closed a session.
-    closings: Vec<(SessionId, LogPosition)>,
+    closings: Vec<(SessionId, Mark)>,
 }
 
 impl From<AppliedEntry<'_>> for Entry {
@@ -42,7 +46,7 @@ impl From<AppliedEntry<'_>> for Entry {
             sessions: entry.list_sessions().collect(),
             keys: entry.list_keys().map(|(name, key)| (name.to_owned(), key.clone())).collect(),
             certificates: entry.list_certificates().collect(),
-            parent: entry.get_parent(),
+            parent: entry.parent,
         }
     }
 }
@@ -56,31 +60,32 @@ impl Entry {
 impl History {
     /// Adds `entry`, and returns whether it is new.
     pub fn insert_entry(&mut self, now_ms: u64, entry: Entry) -> Result<bool, Violation> {
-        let position = entry.mark.position;
-        if let Some(known) = self.entries.get(&position) {
-            ensure(known.mark == entry.mark, Property::Consensus, || {
-                format!("two different entries were applied at {position}")
-            })?;
+        let mark = entry.mark;
+        if self.entries.contains_key(&mark) {
             return Ok(false);
         }
+        let is_first_at_position = self.positions.insert(mark.position);
+        ensure(is_first_at_position || self.may_repeat_terms, Property::Consensus, || {
+            format!("two different entries were applied at {}", mark.position)
+        })?;
         if let Some(parent) = self.get_parent(&entry) {
             let closed = parent.sessions.iter().filter(|(id, _)| !entry.has_session(*id));
-            let closings: Vec<_> = closed.map(|(id, _)| (*id, position)).collect();
+            let closings: Vec<_> = closed.map(|(id, _)| (*id, mark)).collect();
             self.closings.extend(closings);
         }
         self.has_unrestored_branch |= entry.parent != self.timeline.last().map(|(_, last)| *last);
         if let Some(cause) = &entry.epoch_cause {
-            self.epoch_starts.push(position);
+            self.epoch_starts.push(mark);
             self.has_unrestored_branch &= !matches!(cause, EpochCause::Restored { .. });
         }
-        self.timeline.push((now_ms, position));
-        self.entries.insert(position, entry);
+        self.timeline.push((now_ms, mark));
+        self.entries.insert(mark, entry);
         Ok(true)
     }
 
     /// Returns an entry that has been applied.
-    pub fn get_entry(&self, position: LogPosition) -> &Entry {
-        &self.entries[&position]
+    pub fn get_entry(&self, mark: Mark) -> &Entry {
+        &self.entries[&mark]
     }
 
     pub fn get_parent(&self, entry: &Entry) -> Option<&Entry> {
@@ -93,17 +98,17 @@ impl History {
     }
 
     /// Returns whether `ancestor` is `descendant` or precedes it on its branch.
-    pub fn is_ancestor(&self, ancestor: LogPosition, descendant: LogPosition) -> bool {
+    pub fn is_ancestor(&self, ancestor: Mark, descendant: Mark) -> bool {
         let mut branch =
             std::iter::successors(Some(descendant), |child| self.entries[child].parent);
-        branch.find(|position| position.index <= ancestor.index) == Some(ancestor)
+        branch.find(|mark| mark.position.index <= ancestor.position.index) == Some(ancestor)
     }
 
     /// Returns whether entries outside the branch of `head` closed all of `sessions`.
-    pub fn were_closed_elsewhere(&self, sessions: &BTreeSet<SessionId>, head: LogPosition) -> bool {
+    pub fn were_closed_elsewhere(&self, sessions: &BTreeSet<SessionId>, head: Mark) -> bool {
         sessions.iter().all(|session_id| {
             let mut closings = self.closings.iter().filter(|(id, _)| id == session_id);
-            closings.any(|(_, position)| !self.is_ancestor(*position, head))
+            closings.any(|(_, mark)| !self.is_ancestor(*mark, head))
         })
     }
 }

@@ -64,7 +64,8 @@ impl World {
         self.call_signer(0, request, CALL_TIMEOUT_MS).map(drop)
     }
 
-    /// Checks that only the loss of most Raft IDs leads to a cold start; a partition never does.
+    /// Checks that a cold start follows only the loss of most Raft IDs, or of some while other
+    /// voters may be unreachable. A partition alone never causes one.
     pub(super) fn check_seal_has_cause(&self) -> Result<(), Violation> {
         let is_cold = self.find_seal().is_some() || self.checker.history.epoch_starts.len() > 1;
         ensure(self.may_have_lost_majority || !is_cold, Property::Progress, || {
@@ -107,7 +108,7 @@ impl World {
         }
         let tail_start_ms = history.get_activity_time_ms().saturating_sub(LOG_TAIL_DURATION_MS);
         let tail = history.timeline.iter().rev().take_while(|(at_ms, _)| *at_ms >= tail_start_ms);
-        let tail: Vec<_> = tail.map(|(_, position)| history.get_entry(*position)).collect();
+        let tail: Vec<_> = tail.map(|(_, mark)| history.get_entry(*mark)).collect();
         let recent_sessions = tail.iter().flat_map(|entry| &entry.sessions).map(|(id, _)| id);
         let openings = self.submissions.opening_times.iter();
         let opening_sessions =

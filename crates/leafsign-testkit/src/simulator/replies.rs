@@ -69,7 +69,7 @@ impl World {
         }
         let position = mark.position;
         let batch = &self.submissions.batches[&(connection, sequence)];
-        let entry = self.checker.history.get_entry(position);
+        let entry = self.checker.history.get_entry(mark);
         // An entry can bind for a session and then close it.
         let states = [Some(entry), self.checker.history.get_parent(entry)];
         let mut open_sessions = states.iter().flatten().flat_map(|entry| &entry.sessions);

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignerMessage};
-use leafsign_protocol::{ConnectionId, LogPosition, SessionId, Slot, TreeId};
+use leafsign_protocol::{ConnectionId, Mark, SessionId, Slot, TreeId};
 use leafsign_signer::core::{Action, CallId, Context, Core, Input, SavedState, Time};
 use leafsign_signer::jobs::{SignJobError, Signature, sign_messages};
 
@@ -35,7 +35,7 @@ pub struct SignerProcess {
     inbox: Vec<Input>,
     calls: BTreeMap<CallId, Call>,
     /// The latest entry whose reply named each leaf.
-    binding_entries: BTreeMap<(TreeId, u32), LogPosition>,
+    binding_entries: BTreeMap<(TreeId, u32), Mark>,
     /// `Action::Run` and `Action::Sign`, each with the time at which it finishes.
     jobs: Vec<(u64, Action)>,
 }
@@ -49,9 +49,9 @@ pub enum SignerEvent {
 #[derive(Clone, Debug)]
 pub enum Answer {
     /// The signature, and the entry that its binding came from.
-    Signature(Signature, LogPosition),
+    Signature(Signature, Mark),
     /// The reply, and the entry that it came from.
-    Admin(AdminReply, LogPosition),
+    Admin(AdminReply, Mark),
     Refusal(Problem),
     SigningError(SignJobError),
 }
@@ -60,7 +60,7 @@ impl fmt::Display for Answer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Signature(signature, entry) => {
-                write!(formatter, "leaf {} at {entry}", signature.leaf_index)
+                write!(formatter, "leaf {} at {}", signature.leaf_index, entry.position)
             }
             other => write!(formatter, "{other:?}"),
         }
@@ -158,17 +158,17 @@ impl SignerMachine {
 
 impl SignerProcess {
     /// Returns the entry that `input` is a reply from, if it is one, and notes its bindings.
-    fn record_reply(&mut self, input: &Input) -> Option<LogPosition> {
+    fn record_reply(&mut self, input: &Input) -> Option<Mark> {
         let Input::Frame { frame, .. } = input else { return None };
         let ReplicaMessage::Applied { mark, outcome, .. } = &frame.message else { return None };
         if let Outcome::Signed { results, .. } = outcome {
             for leaf in results.iter().filter_map(|result| result.result.as_ref().ok()) {
                 let entry =
                     self.binding_entries.entry((leaf.tree_id, leaf.leaf_index)).or_default();
-                *entry = mark.position.max(*entry);
+                *entry = (*entry).max(*mark);
             }
         }
-        Some(mark.position)
+        Some(*mark)
     }
 
     fn finish_jobs(&mut self, now_ms: u64, events: &mut Vec<SignerEvent>) -> Vec<Input> {

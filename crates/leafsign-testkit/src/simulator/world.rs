@@ -45,7 +45,9 @@ pub struct World {
     pub(super) faulty_job_percent: u8,
     pub(super) checker: Checker,
     pub(super) submissions: SentSubmissions,
-    /// Whether a majority of the replicas may ever have lacked a vote at the same time.
+    /// Until this time, some replica may be out of contact with another one that runs.
+    pub(super) unreachable_until_ms: u64,
+    /// Whether, at any time, a replica lacked a vote and the others may have lacked a quorum.
     pub(super) may_have_lost_majority: bool,
     /// The last status of each replica that runs.
     statuses: Vec<Option<ReplicaStatus>>,
@@ -69,6 +71,7 @@ impl World {
             faulty_job_percent: 0,
             checker: Checker::default(),
             submissions: SentSubmissions::default(),
+            unreachable_until_ms: 0,
             may_have_lost_majority: true,
             statuses: Vec::new(),
             trace_hasher: DefaultHasher::new(),
@@ -204,7 +207,8 @@ impl World {
         trace::set_context(self.now_ms, None);
         let lacking_count =
             self.replicas.iter().filter(|replica| replica.truth.may_lack_vote).count();
-        self.may_have_lost_majority |= lacking_count >= self.settings.get_majority_count();
+        self.may_have_lost_majority |= lacking_count >= self.settings.get_majority_count()
+            || (lacking_count > 0 && self.now_ms < self.unreachable_until_ms);
         if self.now_ms % STATUS_INTERVAL_MS < self.settings.step_ms {
             self.poll_statuses()?;
         }
