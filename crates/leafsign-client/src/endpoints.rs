@@ -139,6 +139,22 @@ impl EndpointPool {
     /// is silent, that takes one more timeout to find out, and opens connections to the next one.
     pub fn report_failure(self: &Arc<Self>, index: usize) {
         self.mark_failed(index);
+        self.start_sweep();
+    }
+
+    /// Like [`Self::report_failure`], unless the endpoint has replied well after `start`.
+    /// An election delays every signer alike; avoiding them all would send the whole load to the
+    /// first one that answers a probe.
+    pub fn report_timeout(self: &Arc<Self>, index: usize, start: Instant) {
+        let is_silent = self.endpoints[index].last_reply_ms.load(Relaxed)
+            <= self.convert_to_ms(start + ATTEMPT_TIMEOUT / 2);
+        if is_silent {
+            self.mark_failed(index);
+        }
+        self.start_sweep();
+    }
+
+    fn start_sweep(self: &Arc<Self>) {
         let now_ms = self.convert_to_ms(Instant::now());
         let schedule_next =
             |next_ms| (now_ms >= next_ms).then_some(now_ms + ATTEMPT_TIMEOUT.as_millis() as u64);

@@ -183,11 +183,12 @@ impl<'a> Call<'a> {
     }
 
     fn time_out_last_attempt(&mut self) {
-        if let Some(&Attempt { endpoint_index, outcome: AttemptOutcome::Abandoned, .. }) =
+        if let Some(&Attempt { endpoint_index, start, outcome: AttemptOutcome::Abandoned, .. }) =
             self.attempts.last()
             && self.failed_indexes.last() != Some(&endpoint_index)
         {
-            self.record_failure(endpoint_index, "no reply");
+            self.client.pool.report_timeout(endpoint_index, start);
+            self.remember_failure(endpoint_index, "no reply");
         }
     }
 
@@ -270,6 +271,10 @@ impl<'a> Call<'a> {
 
     fn record_failure(&mut self, endpoint_index: usize, cause: &str) {
         self.client.pool.report_failure(endpoint_index);
+        self.remember_failure(endpoint_index, cause);
+    }
+
+    fn remember_failure(&mut self, endpoint_index: usize, cause: &str) {
         self.failed_indexes.push(endpoint_index);
         self.last_cause =
             Some(format!("{}: {cause}", self.client.pool.format_endpoint(endpoint_index)));

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::log::{Log, LogEntry};
 use crate::ReplicaError;
 use crate::state::LedgerState;
-use crate::storage::{Archive, FileSystem, StorageOptions, read_document, write_document};
+use crate::storage::{Archive, FileSystem, RaftLog, StorageOptions, read_document, write_document};
 
 /// Version of the metadata, the checkpoint and the log entries.
 const FORMAT_VERSION: u32 = 1;
@@ -178,6 +178,9 @@ impl Disk {
             }
             None => (LedgerState::default(), 0),
         };
+        if metadata.is_counted && !RaftLog::exists(&*file_system)? {
+            return Err(ReplicaError::Inconsistent("the log is missing".into()));
+        }
         let log = Log::open(file_system.clone(), options, &state.history)?;
         let archive = Archive::open(file_system.clone(), options, archive_len)?;
         Ok(Self {

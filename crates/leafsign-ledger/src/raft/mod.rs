@@ -158,6 +158,10 @@ impl Group {
         }
     }
 
+    pub fn set_heartbeats(&self, is_enabled: bool) {
+        self.raft.runtime_config().heartbeat(is_enabled);
+    }
+
     /// Starts a pre-vote, and an election if it succeeds.
     pub async fn start_election(&self) {
         let _ = self.raft.trigger().elect(true).await;
@@ -225,8 +229,6 @@ fn create_config(node: &Node) -> Result<Arc<Config>, ReplicaError> {
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
-        // A leader that can send but not receive must fall silent, or nobody replaces it.
-        quorum_loss_probe_interval: Some(4 * timeout_ms),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         backoff: Some("50ms 50ms 50ms".into()),

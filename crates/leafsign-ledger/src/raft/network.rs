@@ -200,6 +200,14 @@ impl RaftNetworkV2<Types> for Network {
     {
         let network = &*self;
         let window = Arc::new(Semaphore::new(MAX_PIPELINED_LEN));
+        // Followers that count acknowledgements need no request that only announces a commit.
+        let mut last_sent = None;
+        let requests = requests.filter(move |request| {
+            let is_repeat = last_sent.replace(request.last_log_id()) == Some(request.last_log_id());
+            std::future::ready(
+                !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
+            )
+        });
         let calls = requests.then(move |request| {
             let window = window.clone();
             async move {

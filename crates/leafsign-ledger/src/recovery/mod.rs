@@ -175,6 +175,16 @@ impl Survey {
                 return Err(describe_rollback(&witness, &mark) + &self.describe_missing_replicas());
             }
         }
+        // A signer can hear of a restore from a replica that gives it no mark.
+        let known_restore = review.state.get_last_restore().max(review.state.origin);
+        if let Some(signer) =
+            self.signers.iter().find(|signer| signer.evidence.last_restore > known_restore)
+        {
+            return Err(format!(
+                "the ledger was rolled back: {} knows of a restore that its history lacks. Run {RESTORED_COMMAND}.",
+                signer.evidence.name
+            ));
+        }
         let counted_count = self.count_counted();
         if counted_count <= usize::from(self.replica_count / 2) {
             return Err(format!(

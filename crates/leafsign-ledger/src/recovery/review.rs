@@ -18,7 +18,7 @@ pub struct Review {
     pub state: LedgerState,
     /// Sessions that are open in any covered state (R3).
     pub sessions: BTreeMap<SessionId, CompactString>,
-    /// Per key, the highest `1000 * ceiling - max_rate * wall_time_ms` of the covered states (R2).
+    /// Per key, the highest `1000 * (frontier + burst) - max_rate * wall_time_ms` of the covered states (R2).
     pub ceiling_intercepts: BTreeMap<KeyId, i128>,
     /// The latest wall time of the covered states.
     pub last_entry_time_ms: u64,
@@ -86,8 +86,9 @@ impl Reviewer {
         );
         committed_sessions.get_or_insert_with(|| sessions.keys().copied().collect());
         for key in state.keys.values() {
-            // One more leaf covers the fraction that the ceiling has accrued.
-            let ceiling = key.leaves.get_ceiling(state.now.elapsed_us) + 1;
+            // The highest ceiling that any tick can give this frontier. A backup may come from a
+            // branch that lacks a long tick of the history that went on.
+            let ceiling = key.leaves.frontier + key.leaves.pacing.burst;
             let intercept = 1000 * i128::from(ceiling)
                 - i128::from(key.leaves.pacing.rate) * i128::from(state.now.wall_time_ms);
             let highest = ceiling_intercepts.entry(key.id).or_insert(intercept);

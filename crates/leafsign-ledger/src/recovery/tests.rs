@@ -143,8 +143,8 @@ fn charges_nothing_for_downtime_after_stopped_at() {
     let get_skipped = |stopped_at_ms| {
         plan(&fixture, entry_count, None, stopped_at_ms).map(|plan| plan.losses[0].skipped)
     };
-    assert_eq!(get_skipped(Some(stopped_at_ms)), Ok(1025 + 30 * MAX_RATE));
-    assert_eq!(get_skipped(None), Ok(1025 + 3630 * MAX_RATE));
+    assert_eq!(get_skipped(Some(stopped_at_ms)), Ok(1024 + 30 * MAX_RATE));
+    assert_eq!(get_skipped(None), Ok(1024 + 3630 * MAX_RATE));
     assert!(get_skipped(Some(stopped_at_ms - 1)).unwrap_err().contains("--stopped-at"));
 }
 

@@ -1,25 +1,19 @@
 //! The leader's work: turning proposals into entries, and watching sessions and marks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::{FencingToken, Mark, SessionId};
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::tree_jobs::TreeJobs;
-use super::{Node, elections, membership};
+use super::{Node, PeerMessage, elections, membership};
 use crate::raft::{Group, Leadership};
-use crate::state::{Command, LedgerState, Proposal, Tick};
+use crate::state::{Command, LedgerState, Tick};
 
-/// Bounds consensus writes to 1,000 a second, whatever the load.
-const MIN_ENTRY_INTERVAL: Duration = Duration::from_millis(1);
 /// An idle leader still writes entries: they raise ceilings, and show that a majority is alive.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_ENTRY_LEN: usize = 2 << 20;
-const MAX_INBOX_LEN: usize = 64 << 20;
 const MAX_UNAPPLIED_COUNT: u64 = 1024;
 const DUTY_INTERVAL: Duration = Duration::from_millis(50);
 /// A mark that is merely ahead of the leader's own applied state is in it after this long.
@@ -27,63 +21,16 @@ const MARK_CHECK_DELAY: Duration = Duration::from_millis(300);
 /// A duty whose command has not taken effect after this long proposes it again.
 pub const DUTY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Proposals that wait for the next entry.
-#[derive(Default)]
-pub struct Inbox {
-    queue: Mutex<(VecDeque<Proposal>, usize)>,
-    has_proposals: Notify,
-}
-
-impl Inbox {
-    /// Drops the proposals if the inbox is full; their origin forwards them again.
-    pub fn push_proposals(&self, proposals: Vec<Proposal>) {
-        let (queue, queued_len) = &mut *self.queue.lock();
-        if *queued_len < MAX_INBOX_LEN {
-            *queued_len += proposals.iter().map(|proposal| proposal.command.len()).sum::<usize>();
-            queue.extend(proposals);
-            self.has_proposals.notify_one();
-        }
-    }
-
-    pub fn clear(&self) {
-        *self.queue.lock() = Default::default();
-    }
-
-    fn take_proposals(&self) -> Vec<Proposal> {
-        let (queue, queued_len) = &mut *self.queue.lock();
-        let rest_len = queued_len.saturating_sub(MAX_ENTRY_LEN);
-        let mut proposals = Vec::new();
-        while *queued_len > rest_len
-            && let Some(proposal) = queue.pop_front()
-        {
-            *queued_len -= proposal.command.len();
-            proposals.push(proposal);
-        }
-        if !queue.is_empty() {
-            self.has_proposals.notify_one();
-        }
-        proposals
-    }
-
-    fn is_empty(&self) -> bool {
-        self.queue.lock().0.is_empty()
-    }
-}
-
 /// Follows leader changes, and does the leader's work whenever this replica leads.
 pub async fn follow_leadership(node: Arc<Node>, group: Arc<Group>) {
     let mut leader = None;
     loop {
-        let own_leadership = leader.filter(|leader: &Leadership| leader.id == group.id);
-        if own_leadership.is_none() {
-            node.inbox.clear();
-        }
         *node.tree_jobs.lock() = TreeJobs::default();
-        node.set_leader(group.id, leader);
+        node.restart_proposals(group.id);
         let lead = async {
-            match own_leadership {
-                Some(leadership) => {
-                    tracing::info!(term = %leadership.term, "this replica leads");
+            match leader {
+                Some(leadership @ Leadership { id, term }) if id == group.id => {
+                    tracing::info!(%term, "this replica leads");
                     futures_util::join!(
                         write_entries(&node, &group, leadership),
                         run_duties(&node),
@@ -91,6 +38,7 @@ pub async fn follow_leadership(node: Arc<Node>, group: Arc<Group>) {
                         elections::hand_over_to_central_replica(&node, &group),
                     );
                 }
+                Some(leadership) => forward_proposals(&node, &group, leadership).await,
                 None => std::future::pending().await,
             }
         };
@@ -102,21 +50,21 @@ pub async fn follow_leadership(node: Arc<Node>, group: Arc<Group>) {
     }
 }
 
+async fn forward_proposals(node: &Node, group: &Group, leader: Leadership) {
+    loop {
+        node.outbox.wait_for_batch(&*node.host).await;
+        let mut batch = node.outbox.take_batch(node.host.get_monotonic_time());
+        // Proposals of other replicas arrive only while they mistake this one for the leader.
+        batch.retain(|proposal| proposal.origin == group.id);
+        node.send_to_peer(group.id, leader.id.slot, PeerMessage::Forward(batch));
+    }
+}
+
 async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
     let elected_at = node.host.get_monotonic_time();
     let mut previous_time = elected_at;
     loop {
-        let _ = timeout(MAX_ENTRY_INTERVAL, async {
-            while node.inbox.is_empty() {
-                node.inbox.has_proposals.notified().await;
-            }
-        })
-        .await;
-        let since_previous = node.host.get_monotonic_time().saturating_sub(previous_time);
-        if since_previous < MIN_ENTRY_INTERVAL {
-            // The timer rounds up to its next millisecond tick, so this waits for one tick at most.
-            sleep(Duration::from_micros(1)).await;
-        }
+        let _ = timeout(MAX_ENTRY_INTERVAL, node.outbox.wait_for_batch(&*node.host)).await;
 
         let next_index = node.disk.log.lock().get_next_index();
         let (applied_index, progress_at, is_sealed) = {
@@ -132,6 +80,8 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
         let is_stalled = next_index > applied_index + 1
             && node.host.get_monotonic_time().saturating_sub(progress_at)
                 > node.config.timing.get_commit_timeout();
+        // A leader that can send but not receive must fall silent, or nobody replaces it.
+        group.set_heartbeats(!is_stalled);
         if is_sealed || is_stalled || next_index > applied_index + MAX_UNAPPLIED_COUNT {
             sleep(DUTY_INTERVAL).await;
             continue;
@@ -148,7 +98,7 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             wall_time_ms,
             elapsed_us,
             committed_index: applied_index,
-            proposals: node.inbox.take_proposals(),
+            proposals: node.outbox.take_batch(time),
         };
         group.propose_tick(leadership, tick).await;
     }
@@ -190,7 +140,9 @@ struct Duties {
 impl Duties {
     fn expire_sessions(&mut self, node: &Node, state: &LedgerState, now: Duration) -> Vec<Command> {
         let session_timeout = Duration::from_millis(node.config.timing.session_timeout_ms);
-        let heard_times = node.signers.lock().get_heard_times();
+        // A signer that is heard but cannot hear would hold up the sessions that wait for it forever.
+        let is_awaited = |session_id| state.sessions.awaits_acknowledgement(session_id, u64::MAX);
+        let heard_times = node.signers.lock().get_heard_times(is_awaited);
         let earlier_timers = std::mem::take(&mut self.session_timers);
         let mut commands = Vec::new();
         for (session_id, session) in state.sessions.iter() {

@@ -72,7 +72,7 @@ impl Node {
         // The library treats every entry that it finds as durable.
         LogSyncer::sync_log(self).await?;
         let group = Group::start(self, id).await?;
-        self.set_leader(id, None);
+        self.restart_proposals(id);
         group.spawn_task(self, leader::follow_leadership(self.clone(), group.clone()));
         group.spawn_task(self, elections::run_elections(self.clone(), group.clone()));
         *self.group.lock() = Some(group);

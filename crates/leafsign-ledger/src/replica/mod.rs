@@ -17,6 +17,7 @@ mod membership;
 mod messages;
 mod node;
 mod operator;
+mod outbox;
 mod peers;
 mod proposals;
 mod signers;

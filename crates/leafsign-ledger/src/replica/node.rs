@@ -18,9 +18,9 @@ use super::calls::Calls;
 use super::checkpoints::Checkpoints;
 use super::cold_start::Seal;
 use super::identity::Identity;
-use super::leader::Inbox;
 use super::lifecycle::Task;
 use super::messages::PeerFrame;
+use super::outbox::Outbox;
 use super::peers::Peers;
 use super::proposals::Proposals;
 use super::signers::Signers;
@@ -47,7 +47,7 @@ pub struct Node {
     pub(super) peers: Mutex<Peers>,
     pub(super) signers: Mutex<Signers>,
     pub(super) proposals: Mutex<Proposals>,
-    pub(super) inbox: Inbox,
+    pub(super) outbox: Outbox,
     pub(super) tree_jobs: Mutex<TreeJobs>,
     pub(super) tree_work: TreeWork,
     pub(super) searches: Semaphore,
@@ -78,7 +78,7 @@ impl Node {
             peers: Mutex::default(),
             signers: Mutex::default(),
             proposals: Mutex::default(),
-            inbox: Inbox::default(),
+            outbox: Outbox::default(),
             tree_jobs: Mutex::default(),
             tree_work: TreeWork::default(),
             searches: Semaphore::new(MAX_CONCURRENT_SEARCH_COUNT),

@@ -119,7 +119,7 @@ impl Node {
             PeerMessage::Response { call_id, response } => {
                 self.calls.lock().complete_call(from, call_id, response)
             }
-            PeerMessage::Forward(proposals) => self.inbox.push_proposals(proposals),
+            PeerMessage::Forward(proposals) => self.outbox.push_proposals(proposals),
             PeerMessage::Flushed(position) => {
                 if let Some(group) = self.get_group() {
                     group.record_flush(frame.sender, position);

@@ -9,13 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_protocol::{ConnectionId, ReplicaId, encode};
 
-use super::{Node, PeerMessage};
-use crate::raft::Leadership;
+use super::Node;
 use crate::state::{Command, Proposal};
 
 /// Bytes of unapplied commands, past which submissions are declined.
 const MAX_PENDING_LEN: usize = 32 << 20;
-const MAX_FORWARD_LEN: usize = 1 << 20;
 /// Proposals are forwarded again if none of them was applied for this long.
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(600);
 /// By this age the signer has sent the submission again, here or elsewhere.
@@ -31,7 +29,6 @@ pub struct Waiter {
 #[derive(Default)]
 pub struct Proposals {
     origin: ReplicaId,
-    leader: Option<Leadership>,
     last_counter: u64,
     pending: BTreeMap<u64, Pending>,
     pending_len: usize,
@@ -82,13 +79,13 @@ impl Node {
         pending.waiter
     }
 
-    /// Directs proposals of `origin` to `leader`, and forwards the pending ones to it.
-    pub(super) fn set_leader(&self, origin: ReplicaId, leader: Option<Leadership>) {
+    /// Queues the pending proposals of `origin` afresh, for a new leader.
+    pub(super) fn restart_proposals(&self, origin: ReplicaId) {
         let mut proposals = self.proposals.lock();
         if proposals.origin != origin {
             *proposals = Proposals { origin, ..Proposals::default() };
         }
-        proposals.leader = leader;
+        self.outbox.clear();
         self.forward_pending(&mut proposals);
     }
 
@@ -112,44 +109,27 @@ impl Node {
         self.proposals.lock().pending.values().any(|pending| pending.waiter.is_some())
     }
 
+    /// Runs under the lock of `proposals`, which keeps the counters in order in the outbox.
     fn forward_as_next(&self, proposals: &mut Proposals, pending: Pending) {
         proposals.last_counter += 1;
         let counter = proposals.last_counter;
-        self.forward(
-            proposals,
-            vec![Proposal { origin: proposals.origin, counter, command: pending.command.clone() }],
-        );
+        self.outbox.push_proposals([pending.to_proposal(proposals.origin, counter)]);
         proposals.pending.insert(counter, pending);
     }
 
     fn forward_pending(&self, proposals: &mut Proposals) {
         proposals.progress_at = self.host.get_monotonic_time();
-        let (mut batch, mut batch_len) = (Vec::new(), 0);
-        for (counter, pending) in &proposals.pending {
-            batch.push(Proposal {
-                origin: proposals.origin,
-                counter: *counter,
-                command: pending.command.clone(),
-            });
-            batch_len += pending.command.len();
-            if batch_len >= MAX_FORWARD_LEN {
-                self.forward(proposals, std::mem::take(&mut batch));
-                batch_len = 0;
-            }
-        }
-        if !batch.is_empty() {
-            self.forward(proposals, batch);
-        }
+        self.outbox.push_proposals(
+            proposals
+                .pending
+                .iter()
+                .map(|(counter, pending)| pending.to_proposal(proposals.origin, *counter)),
+        );
     }
+}
 
-    /// Runs under the lock of `proposals`, which keeps the counters in order on the link.
-    fn forward(&self, proposals: &Proposals, batch: Vec<Proposal>) {
-        match proposals.leader {
-            Some(leader) if leader.id.slot == self.config.slot => self.inbox.push_proposals(batch),
-            Some(leader) => {
-                self.send_to_peer(proposals.origin, leader.id.slot, PeerMessage::Forward(batch))
-            }
-            None => {}
-        }
+impl Pending {
+    fn to_proposal(&self, origin: ReplicaId, counter: u64) -> Proposal {
+        Proposal { origin, counter, command: self.command.clone() }
     }
 }

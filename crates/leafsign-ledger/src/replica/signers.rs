@@ -30,6 +30,7 @@ pub struct Connection {
     /// The epoch that the signer vouched for last, and what it held then.
     vouch: Option<(Epoch, SurveyedSigner)>,
     heard_at: Duration,
+    mark_changed_at: Duration,
 }
 
 impl Signers {
@@ -52,11 +53,21 @@ impl Signers {
         evidence.filter_map(|evidence| Some((evidence.session_id, evidence.mark?))).collect()
     }
 
-    pub fn get_heard_times(&self) -> BTreeMap<SessionId, Duration> {
+    /// Returns when each session was last heard; if it `is_awaited`, when its mark last changed.
+    pub fn get_heard_times(
+        &self,
+        is_awaited: impl Fn(SessionId) -> bool,
+    ) -> BTreeMap<SessionId, Duration> {
         let mut times = BTreeMap::new();
         for connection in self.connections.values() {
-            let time = times.entry(connection.signer.evidence.session_id).or_default();
-            *time = connection.heard_at.max(*time);
+            let session_id = connection.signer.evidence.session_id;
+            let heard_at = if is_awaited(session_id) {
+                connection.mark_changed_at
+            } else {
+                connection.heard_at
+            };
+            let time = times.entry(session_id).or_default();
+            *time = heard_at.max(*time);
         }
         times
     }
@@ -139,11 +150,17 @@ impl Node {
         let signer = self.survey_signer(wall_time_ms, evidence);
         {
             let mut signers = self.signers.lock();
-            let vouch = signers.connections.remove(&connection).and_then(|earlier| earlier.vouch);
+            let earlier = signers.connections.remove(&connection);
             let heard_at = self.host.get_monotonic_time();
+            let mark_changed_at = earlier
+                .as_ref()
+                .filter(|earlier| earlier.signer.evidence.mark == signer.evidence.mark)
+                .map_or(heard_at, |earlier| earlier.mark_changed_at);
+            let vouch = earlier.and_then(|earlier| earlier.vouch);
+            let tree_job_count = jobs.len() as u32;
             signers.connections.insert(
                 connection,
-                Connection { signer, tree_job_count: jobs.len() as u32, vouch, heard_at },
+                Connection { signer, tree_job_count, vouch, heard_at, mark_changed_at },
             );
         }
         self.send_to_signer(id, connection, ReplicaMessage::Heartbeat(reply));

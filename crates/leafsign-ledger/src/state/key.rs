@@ -178,7 +178,7 @@ impl Key {
             .and_then(|duration_ms| u64::try_from(duration_ms).ok()?.checked_add(now.wall_time_ms));
         let built_leaves = unspent - (leaves.capacity - self.get_usable_end());
         let restore_bound = self
-            .round_restore_bound(leaves.get_ceiling(now.elapsed_us) + leaves.pacing.rate * 3600);
+            .round_restore_bound(leaves.frontier + leaves.pacing.burst + leaves.pacing.rate * 3600);
         KeyStatus {
             name: self.name.to_string(),
             params: self.params.to_string(),

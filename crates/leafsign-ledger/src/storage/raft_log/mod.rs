@@ -36,6 +36,11 @@ impl RaftLog {
         Ok(log)
     }
 
+    /// Returns whether a log was ever opened in this directory.
+    pub fn exists(file_system: &dyn FileSystem) -> Result<bool> {
+        Ok(Manifest::read(file_system)?.is_some())
+    }
+
     pub fn first_index(&self) -> u64 {
         self.manifest.first_index
     }
