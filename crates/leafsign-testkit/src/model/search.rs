@@ -1,27 +1,30 @@
 //! Runs a model and reports what the search found.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Debug;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::Hash;
+use std::mem::discriminant;
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use stateright::{Checker, Chooser, Expectation, HasDiscoveries, Model};
+use rand::seq::IndexedMutRandom;
+use rand::{Rng, SeedableRng};
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+const MAX_WALK_LEN: usize = 100;
 
 /// How the states of a model are visited.
 #[derive(Clone, Copy, Debug)]
 pub enum Search {
-    /// Breadth first on one thread, until a shortest counterexample to `invariant` is found.
+    /// Breadth first on one thread, until a counterexample to `invariant` is found.
     Counterexample { invariant: &'static str },
     /// Every state, until any invariant fails.
     Exhaustive { thread_count: usize },
-    /// Seeded random walks, until `state_count` states have been visited.
-    Random { seed: u64, state_count: usize, thread_count: usize },
+    /// Seeded random walks, until `state_count` states have been visited or any invariant fails.
+    Random { seed: u64, state_count: usize },
 }
 
 /// The result of a search.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Report {
     /// Distinct states; a random search counts every visit.
     pub state_count: usize,
@@ -33,28 +36,42 @@ pub struct Report {
     pub unreached: Vec<&'static str>,
 }
 
+/// The actions that lead to a state that decides a property, by the property's name.
+type Discoveries<M> = HashMap<&'static str, Vec<<M as Model>::Action>>;
+
 /// Checks the properties of `model`.
 pub fn check_model<M>(model: M, search: Search) -> Report
 where
     M: Model + Send + Sync + 'static,
-    M::State: Clone + Debug + Hash + PartialEq + Send + Sync + 'static,
-    M::Action: Clone + Debug + PartialEq + Send + Sync,
+    M::State: Clone + Hash + PartialEq + Send + Sync + 'static,
+    M::Action: Copy + Debug + PartialEq,
 {
-    let builder = model.checker().finish_when(HasDiscoveries::AnyFailures);
-    match search {
-        Search::Counterexample { invariant } => create_report(
-            builder.finish_when(HasDiscoveries::AnyOf([invariant].into())).spawn_bfs(),
-        ),
-        Search::Exhaustive { thread_count } => {
-            create_report(builder.threads(thread_count).spawn_dfs())
+    let properties = model.properties();
+    let (state_count, mut discoveries) = match search {
+        Search::Counterexample { invariant } => {
+            let goal = HasDiscoveries::AnyOf([invariant].into());
+            join_checker(model.checker().finish_when(goal).spawn_bfs())
         }
-        Search::Random { seed, state_count, thread_count } => create_report(
-            builder
-                .threads(thread_count)
-                .target_state_count(state_count)
-                .spawn_simulation(seed, SwarmChooser),
-        ),
+        Search::Exhaustive { thread_count } => {
+            let builder = model.checker().finish_when(HasDiscoveries::AnyFailures);
+            join_checker(builder.threads(thread_count).spawn_dfs())
+        }
+        Search::Random { seed, state_count } => walk_randomly(&model, seed, state_count),
+    };
+    let mut report = Report { state_count, ..Report::default() };
+    for property in properties {
+        let is_invariant = property.expectation == Expectation::Always;
+        let traces = if is_invariant { &mut report.counterexamples } else { &mut report.examples };
+        if let Some(actions) = discoveries.remove(property.name) {
+            traces.insert(
+                property.name,
+                actions.iter().map(|action| format!("{action:?}")).collect(),
+            );
+        } else if !is_invariant {
+            report.unreached.push(property.name);
+        }
     }
+    report
 }
 
 /// Returns the state after `actions`, each of which must be enabled.
@@ -74,65 +91,77 @@ where
     })
 }
 
-/// Gives each kind of action a random weight per walk. With uniform choices, every walk would use
-/// up its faults in its first steps.
-#[derive(Clone)]
-struct SwarmChooser;
-
-impl<M: Model> Chooser<M> for SwarmChooser {
-    type State = (u64, StdRng);
-
-    fn new_state(&self, seed: u64) -> Self::State {
-        (seed, StdRng::seed_from_u64(seed))
-    }
-
-    fn choose_initial_state(&self, _: &mut Self::State, _: &[M::State]) -> usize {
-        0
-    }
-
-    fn choose_action(
-        &self,
-        (seed, rng): &mut Self::State,
-        _: &M::State,
-        actions: &[M::Action],
-    ) -> usize {
-        let get_weight = |index: &usize| {
-            let mut hasher = DefaultHasher::new();
-            (*seed, std::mem::discriminant(&actions[*index])).hash(&mut hasher);
-            8u32.pow((hasher.finish() % 4) as u32)
-        };
-        let indexes: Vec<usize> = (0..actions.len()).collect();
-        *indexes.choose_weighted(rng, get_weight).expect("the checker offers at least one action")
-    }
-}
-
-fn create_report<M: Model>(checker: impl Checker<M>) -> Report
+fn join_checker<M: Model>(checker: impl Checker<M>) -> (usize, Discoveries<M>)
 where
     M::State: Clone + PartialEq,
-    M::Action: Clone + Debug + PartialEq,
+    M::Action: Clone + PartialEq,
 {
     let checker = checker.join();
-    let mut discoveries = checker.discoveries();
-    let mut report = Report {
-        state_count: checker.unique_state_count(),
-        counterexamples: BTreeMap::new(),
-        examples: BTreeMap::new(),
-        unreached: Vec::new(),
-    };
-    for property in checker.model().properties() {
-        let is_invariant = property.expectation == Expectation::Always;
-        match discoveries.remove(property.name) {
-            Some(path) => {
-                let traces =
-                    if is_invariant { &mut report.counterexamples } else { &mut report.examples };
-                traces.insert(
-                    property.name,
-                    path.into_actions().iter().map(|action| format!("{action:?}")).collect(),
-                );
+    let paths = checker.discoveries().into_iter();
+    (checker.unique_state_count(), paths.map(|(name, path)| (name, path.into_actions())).collect())
+}
+
+/// Gives each kind of action a random weight per walk; with uniform choices, every walk would use
+/// up its faults in its first steps.
+///
+/// The library's own random search ends a walk at an action that changes nothing, and cannot
+/// rebuild a trace once `next_state` has refused an action.
+fn walk_randomly<M: Model>(model: &M, seed: u64, max_state_count: usize) -> (usize, Discoveries<M>)
+where
+    M::State: PartialEq,
+    M::Action: Copy,
+{
+    let (mut rng, properties) = (StdRng::seed_from_u64(seed), model.properties());
+    let (mut state_count, mut discoveries) = (0, HashMap::new());
+    while state_count < max_state_count {
+        let (mut state, mut trace, mut weights) =
+            (model.init_states().remove(0), Vec::new(), HashMap::new());
+        let mut actions = Vec::new();
+        while trace.len() < MAX_WALK_LEN {
+            state_count += 1;
+            for property in &properties {
+                let is_invariant = property.expectation == Expectation::Always;
+                if (property.condition)(model, &state) != is_invariant {
+                    discoveries.entry(property.name).or_insert_with(|| trace.clone());
+                    if is_invariant {
+                        return (state_count, discoveries);
+                    }
+                }
             }
-            None if !is_invariant => report.unreached.push(property.name),
-            None => {}
+            model.actions(&state, &mut actions);
+            let choices = actions.drain(..).map(|action| {
+                let weight = weights
+                    .entry(discriminant(&action))
+                    .or_insert_with(|| 8u32.pow(rng.random_range(0..4)));
+                (action, *weight)
+            });
+            let Some((action, next)) = choose_step(model, &state, choices.collect(), &mut rng)
+            else {
+                break;
+            };
+            trace.push(action);
+            state = next;
         }
     }
-    report
+    (state_count, discoveries)
+}
+
+/// Returns one of the weighted `choices` that changes `state`, and the next state.
+fn choose_step<M: Model>(
+    model: &M,
+    state: &M::State,
+    mut choices: Vec<(M::Action, u32)>,
+    rng: &mut StdRng,
+) -> Option<(M::Action, M::State)>
+where
+    M::State: PartialEq,
+    M::Action: Copy,
+{
+    loop {
+        let (action, weight) = choices.choose_weighted_mut(rng, |(_, weight)| *weight).ok()?;
+        *weight = 0;
+        if let Some(next) = model.next_state(state, *action).filter(|next| next != state) {
+            return Some((*action, next));
+        }
+    }
 }

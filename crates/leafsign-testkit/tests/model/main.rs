@@ -19,8 +19,7 @@ fn is_deep_run() -> bool {
 }
 
 fn get_random_search() -> Search {
-    let (state_count, thread_count) = if is_deep_run() { (30_000_000, 4) } else { (300_000, 1) };
-    Search::Random { seed: 1, state_count, thread_count }
+    Search::Random { seed: 1, state_count: if is_deep_run() { 30_000_000 } else { 300_000 } }
 }
 
 /// Asserts that no report has a counterexample, and that each reachability property holds in one.
