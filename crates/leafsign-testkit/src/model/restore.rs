@@ -24,8 +24,6 @@ pub struct RestoreModel {
     pub clock_error: u8,
     /// Whether the operator may pass `--stopped-at`, truthfully.
     pub allows_stopped_at: bool,
-    /// Whether the bound starts from `frontier + burst` instead of the ceiling.
-    pub assumes_full_burst: bool,
     /// The search starts after these actions.
     pub prefix: &'static [Action],
     pub mutant: Option<Mutant>,
@@ -53,6 +51,8 @@ pub enum Mutant {
     /// The restore presents the first receipt instead of the latest.
     AcceptsOlderReceipt,
     OmitsMargin,
+    /// The bound starts from the ceiling instead of `frontier + burst`.
+    BoundsFromCeiling,
     /// The bound is not rounded up to a whole lower tree.
     OmitsRounding,
     /// A receipt's line is not extended by the time since that restore.
@@ -61,7 +61,7 @@ pub enum Mutant {
     AcceptsFalseStopTime,
     /// A new leader's first tick also counts time from before its term.
     CountsTimeBeforeTerm,
-    /// R2: a lease moves the wall time, though not the ceiling.
+    /// R2: a backup pairs the last ceiling with its own wall time.
     SplitsCeilingFromWallTime,
     /// R2.
     ReadsMonotonicTimeFirst,
@@ -204,10 +204,7 @@ impl Model for RestoreModel {
                 Action::CreateKey,
                 is_idle && remaining.key_creations > 0 && log.committed.key.is_none(),
             ),
-            (
-                Action::BackUp,
-                remaining.backups > 0 && state.backups.iter().all(|backup| backup.log != log),
-            ),
+            (Action::BackUp, remaining.backups > 0),
         ];
         actions.extend(
             simple_actions
@@ -317,9 +314,6 @@ impl State {
                 self.has_lower_reuse |= self.used_leaves[key.index] & leaves != 0;
                 self.used_leaves[key.index] |= leaves;
                 key.frontier = key.line.ceiling;
-                if model.has_mutant(Mutant::SplitsCeilingFromWallTime) {
-                    key.line.wall_time = self.time;
-                }
             }
             Action::CreateKey => {
                 self.remaining.key_creations -= 1;
@@ -327,7 +321,11 @@ impl State {
             }
             Action::BackUp => {
                 self.remaining.backups -= 1;
-                self.backups.push(Backup { log: self.log, monotonic_base: self.monotonic_base });
+                let mut log = self.log;
+                if model.has_mutant(Mutant::SplitsCeilingFromWallTime) {
+                    log.committed.key.as_mut()?.line.wall_time = self.time;
+                }
+                self.backups.push(Backup { log, monotonic_base: self.monotonic_base });
                 return Some(());
             }
             Action::VouchedRollback { backup } => self.resume_log(self.backups[backup].log)?,
@@ -405,8 +403,11 @@ impl State {
         let extend_line =
             |line: Line| line.ceiling + (end_time + margin).saturating_sub(line.wall_time);
         let extend_key = |key: Key| {
-            let ceiling =
-                if model.assumes_full_burst { key.frontier + BURST } else { key.line.ceiling };
+            let ceiling = if model.has_mutant(Mutant::BoundsFromCeiling) {
+                key.line.ceiling
+            } else {
+                key.frontier + BURST
+            };
             extend_line(Line { ceiling, ..key.line })
         };
         let mut last = log.uncommitted.unwrap_or(log.committed);

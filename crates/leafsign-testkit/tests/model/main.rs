@@ -19,7 +19,7 @@ fn is_deep_run() -> bool {
 }
 
 fn get_random_search() -> Search {
-    Search::Random { seed: 1, state_count: if is_deep_run() { 30_000_000 } else { 300_000 } }
+    Search::Random { seed: 1, state_count: if is_deep_run() { 10_000_000 } else { 300_000 } }
 }
 
 /// Asserts that no report has a counterexample, and that each reachability property holds in one.

@@ -15,6 +15,7 @@ const NONE: Bounds = Bounds {
     rollbacks: 0,
     learners: 0,
     cold_starts: 0,
+    join_truncations: 0,
 };
 
 const LONG_WALK: Bounds = Bounds {
@@ -25,6 +26,7 @@ const LONG_WALK: Bounds = Bounds {
     rollbacks: 1,
     learners: 3,
     cold_starts: 3,
+    join_truncations: 2,
 };
 const WIPE_PROMISER: &[Action] = &[
     Action::ProposeEpoch { founder: 4, epoch: 1 },
@@ -84,9 +86,23 @@ fn replicas_agree_in_every_state() {
             ..NONE
         }),
         create_model(Bounds { elections: 2, wipes: 1, cold_starts: 2, ..NONE }),
+        split_appends(create_model(Bounds {
+            elections: 3,
+            proposals: 1,
+            cold_starts: 1,
+            join_truncations: 1,
+            ..NONE
+        })),
     ];
     if is_deep_run() {
         models.extend([
+            create_model(Bounds {
+                elections: 3,
+                wipes: 1,
+                cold_starts: 2,
+                join_truncations: 1,
+                ..NONE
+            }),
             create_model(Bounds { elections: 2, wipes: 1, learners: 1, cold_starts: 2, ..NONE }),
             create_model(Bounds { elections: 2, rollbacks: 1, cold_starts: 2, ..NONE }),
             create_model(Bounds { elections: 3, proposals: 1, cold_starts: 2, ..NONE }),
@@ -179,6 +195,8 @@ define_counterexample_tests! {
         RaftModel { prefix: FOUND_SECOND_EPOCH, ..create_mutant(ForgetsTerm, Bounds { elections: 2, restarts: 1, cold_starts: 3, ..NONE }) } => AGREEMENT;
     catches_truncation_on_restart:
         create_mutant(TruncatesLogOnRestart, Bounds { elections: 1, proposals: 1, restarts: 1, cold_starts: 1, ..NONE }) => AGREEMENT;
+    catches_truncation_for_lower_log:
+        create_mutant(TruncatesForLowerLog, Bounds { elections: 1, proposals: 1, join_truncations: 1, ..NONE }) => AGREEMENT;
     catches_counted_empty_disk:
         create_mutant(CountsEmptyDisk, Bounds { elections: 1, proposals: 1, wipes: 1, cold_starts: 1, ..NONE }) => AGREEMENT;
     catches_disk_counted_before_promotion:

@@ -39,14 +39,7 @@ const VOUCHED_ROLLBACK: Bounds = Bounds {
 };
 
 fn create_model(bounds: Bounds) -> RestoreModel {
-    RestoreModel {
-        bounds,
-        clock_error: 0,
-        allows_stopped_at: false,
-        assumes_full_burst: false,
-        prefix: &[],
-        mutant: None,
-    }
+    RestoreModel { bounds, clock_error: 0, allows_stopped_at: false, prefix: &[], mutant: None }
 }
 
 fn create_mutant(mutant: Mutant, bounds: Bounds) -> RestoreModel {
@@ -74,18 +67,12 @@ fn restores_reuse_no_leaf_in_any_state() {
         allow_stopped_at(create_model(Bounds { restores: 3, ..SMALL })),
         allow_stopped_at(add_clock_error(create_model(Bounds { restores: 2, ..SMALL }))),
         create_model(Bounds { time_units: 2, key_creations: 2, backups: 2, restores: 3, ..SMALL }),
-        RestoreModel { assumes_full_burst: true, ..create_model(VOUCHED_ROLLBACK) },
+        create_model(VOUCHED_ROLLBACK),
     ];
     if is_deep_run() {
         models.extend([
-            RestoreModel {
-                assumes_full_burst: true,
-                ..create_model(Bounds { time_units: 3, stale_ticks: 1, ..VOUCHED_ROLLBACK })
-            },
-            RestoreModel {
-                assumes_full_burst: true,
-                ..allow_stopped_at(create_model(Bounds { restores: 2, ..VOUCHED_ROLLBACK }))
-            },
+            create_model(Bounds { time_units: 3, stale_ticks: 1, ..VOUCHED_ROLLBACK }),
+            allow_stopped_at(create_model(Bounds { restores: 2, ..VOUCHED_ROLLBACK })),
             allow_stopped_at(create_model(Bounds {
                 time_units: 4,
                 ticks: 3,
@@ -120,7 +107,7 @@ define_counterexample_tests! {
     catches_restore_without_receipt: create_mutant(IgnoresReceipt, Bounds { restores: 2, ..SMALL }) => LOWER_LEAVES;
     catches_older_receipt: create_mutant(AcceptsOlderReceipt, Bounds { restores: 3, backups: 0, ..SMALL }) => LOWER_LEAVES;
     catches_missing_margin: add_clock_error(create_mutant(OmitsMargin, Bounds { ticks: 3, ..SMALL })) => LOWER_LEAVES;
-    catches_bound_from_ceiling_after_vouched_rollback: create_model(VOUCHED_ROLLBACK) => LOWER_LEAVES;
+    catches_bound_from_ceiling_after_vouched_rollback: create_mutant(BoundsFromCeiling, VOUCHED_ROLLBACK) => LOWER_LEAVES;
     catches_missing_rounding: create_mutant(OmitsRounding, SMALL) => TOP_LEAVES;
     catches_frozen_receipt_line: create_mutant(FreezesReceiptLine, Bounds { restores: 2, ..SMALL }) => LOWER_LEAVES;
     shows_that_false_stop_time_reuses_leaf: allow_stopped_at(create_mutant(AcceptsFalseStopTime, SMALL)) => LOWER_LEAVES;

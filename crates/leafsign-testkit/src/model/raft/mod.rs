@@ -37,6 +37,7 @@ pub struct Bounds {
     pub rollbacks: u8,
     pub learners: u8,
     pub cold_starts: u8,
+    pub join_truncations: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -51,6 +52,8 @@ pub enum Mutant {
     ForgetsTerm,
     /// R5: a new ID starts with the first entry only.
     TruncatesLogOnRestart,
+    /// R5: a joiner also truncates what a lower log lacks.
+    TruncatesForLowerLog,
     /// R5: an empty disk counts toward a cold start.
     CountsEmptyDisk,
     /// R5: a once-empty disk counts as soon as it holds entries.
@@ -113,6 +116,11 @@ pub enum Action {
     },
     RollBack {
         machine: usize,
+    },
+    /// Outside Raft, a replica drops the entries that a higher log lacks, without learning its term.
+    TruncateOnJoin {
+        joiner: usize,
+        sponsor: usize,
     },
     /// The founder saves its own promise.
     ProposeEpoch {

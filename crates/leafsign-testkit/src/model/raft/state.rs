@@ -95,6 +95,7 @@ impl State {
                 self.list_leader_actions(model, index, actions);
             } else {
                 self.list_election_actions(index, actions);
+                self.list_join_truncations(model, index, actions);
             }
         }
     }
@@ -161,6 +162,12 @@ impl State {
                 let is_counted = model.has_mutant(Mutant::CountsRolledBackDisk);
                 self.restart_machine(model, machine, Disk { is_counted, ..disk });
             }
+            Action::TruncateOnJoin { joiner, sponsor } => {
+                self.remaining.join_truncations -= 1;
+                let log = &self.machines[joiner].disk.log;
+                let common_len = get_common_len(log, &self.machines[sponsor].disk.log);
+                self.machines[joiner].disk.log = log[..common_len].into();
+            }
             Action::ProposeEpoch { founder, epoch } => {
                 self.remaining.cold_starts -= 1;
                 self.proposed_epochs |= 1 << epoch;
@@ -204,6 +211,21 @@ impl State {
             None if self.remaining.rollbacks > 0 => actions.push(Action::CopyDisk { machine }),
             Some((source, _)) if *source == machine => actions.push(Action::RollBack { machine }),
             _ => {}
+        }
+    }
+
+    fn list_join_truncations(&self, model: &RaftModel, joiner: usize, actions: &mut Vec<Action>) {
+        let own = &self.machines[joiner];
+        if self.remaining.join_truncations == 0 || own.role != Role::Follower {
+            return;
+        }
+        for (sponsor, other) in self.list_peers(joiner) {
+            let is_higher = get_last_position(&other.disk.log) > get_last_position(&own.disk.log);
+            if (1..own.disk.log.len()).contains(&get_common_len(&own.disk.log, &other.disk.log))
+                && (is_higher || model.has_mutant(Mutant::TruncatesForLowerLog))
+            {
+                actions.push(Action::TruncateOnJoin { joiner, sponsor });
+            }
         }
     }
 
