@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use leafsign_bench::report::Report;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use leafsign_protocol::http::CreateKeyBody;
 use leafsign_transport::SystemClock;
 use leafsign_transport::config::load_toml;
 use rand::seq::IteratorRandom;
@@ -83,13 +84,14 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
     let count_tree_waits =
         |run: &FaultRun| run.list_keys().iter().map(|key| key.tree_waits).sum::<u64>();
     let tree_waits_before = count_tree_waits(&run);
+    // Its first trees give the signers seconds of building, however light the load is.
+    let (admin, params) = (run.admin.clone(), Some("h5w2/h15w8".into()));
+    let body =
+        CreateKeyBody { name: "created-during-churn".into(), params, ..CreateKeyBody::default() };
+    let creation = run.runtime.spawn(async move { admin.create_key(&body).await });
     run.record_fault("signer churn", &[], || {
         let (mut killed_count, mut builder_count) = (0, 0);
-        while killed_count < kill_count || builder_count == 0 {
-            assert!(
-                killed_count < 20 * kill_count,
-                "no signer was building a tree in {killed_count} kills"
-            );
+        while killed_count < kill_count {
             let next_time = run.start.elapsed() + interval;
             let mut candidates = run.get_leader_status().signers;
             candidates.retain(|signer| signer.is_connected && signer.has_session);
@@ -110,7 +112,9 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
         eprintln!(
             "{killed_count} kills, of which {builder_count} hit a signer that held a tree job"
         );
+        assert!(builder_count > 0, "no kill interrupted a tree job");
     });
+    assert!(run.runtime.block_on(creation).unwrap().unwrap().ready);
     sleep(STEADY_TIME);
     run.stop_load();
     let tree_wait_count = count_tree_waits(&run) - tree_waits_before;

@@ -70,7 +70,7 @@ fn signer_snapshots_reuse_no_leaf() {
 
 #[test]
 fn signer_churn_loses_no_leaf() {
-    let config = RunConfig { params: "h10w2/h5w8".into(), keys: 1, ..create_config(5) };
+    let config = RunConfig { params: "h10w2/h5w2".into(), ..create_config(5) };
     let (report, _) = scenarios::run_signer_churn(config, 30, Duration::from_millis(400));
     assert_promises_hold(&report);
 }
