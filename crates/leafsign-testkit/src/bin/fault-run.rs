@@ -11,6 +11,7 @@ use leafsign_testkit::faults::schedule::{
 use leafsign_testkit::faults::{FaultRun, RunConfig, scenarios};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::process::{Pid, Signal, kill_process};
 
 /// Exits with status 1 after a violation, a failed request or a skipped leaf.
 #[derive(Parser)]
@@ -59,6 +60,9 @@ enum Scenario {
 
 fn main() -> ExitCode {
     let Args { config, scenario } = Args::parse();
+    if cfg!(panic = "abort") {
+        kill_children_on_panic();
+    }
     let report = match scenario {
         Scenario::Steady { seconds } => run_schedule(config, &[], Duration::from_secs(seconds)),
         Scenario::Schedule { time_scale } => run_schedule(
@@ -94,4 +98,21 @@ fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> R
     run.start_load();
     run.run_schedule(steps, recovery_time);
     run.finish()
+}
+
+/// An abort runs no destructor, so the nodes would outlive this process. Their directory stays.
+fn kill_children_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        print_panic(info);
+        for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            let children =
+                std::fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+            for pid in
+                children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
+            {
+                let _ = kill_process(pid, Signal::KILL);
+            }
+        }
+    }));
 }

@@ -27,7 +27,7 @@ use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_transport::SystemClock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 use self::proxy::Network;
@@ -35,6 +35,7 @@ use crate::cluster::{Cluster, ClusterBuilder, Node, wait_until};
 
 pub const REGIONS: [&str; 3] = ["central", "west", "europe"];
 const ROUND_TRIPS_MS: [[u64; 3]; 3] = [[0, 65, 80], [65, 0, 140], [80, 140, 0]];
+const PROXY_THREAD_COUNT: usize = 4;
 const PROBES_PER_SECOND: f64 = 4.0;
 const MAX_RUN_TIME: Duration = Duration::from_secs(86_400);
 
@@ -86,7 +87,10 @@ pub struct FaultRun {
     loads: Vec<JoinHandle<anyhow::Result<()>>>,
     histories: Vec<PathBuf>,
     faults: RefCell<Vec<Fault>>,
+    /// Runs the clients and their proxies.
     runtime: Runtime,
+    /// Runs the proxies between nodes, which a burst of client retries must not delay.
+    _proxy_runtime: Runtime,
 }
 
 impl RunConfig {
@@ -115,7 +119,12 @@ impl FaultRun {
         crate::raise_open_file_limit();
         eprintln!("{config:?}");
         let runtime = Runtime::new().unwrap();
-        let network = Network::new(runtime.handle().clone());
+        let proxy_runtime = Builder::new_multi_thread()
+            .worker_threads(PROXY_THREAD_COUNT)
+            .enable_all()
+            .build()
+            .unwrap();
+        let network = Network::default();
         let cluster = ClusterBuilder::new(&config.binary)
             .ledger_count(config.replicas)
             .signer_count(config.signers)
@@ -123,7 +132,7 @@ impl FaultRun {
             .signer_toml(&format!("threads = {}", config.signer_threads))
             .map_address(|from, slot, address| {
                 let to = format!("ledger-{slot}");
-                network.add_link(from, &to, address, get_round_trip(from, &to))
+                network.add_link(&proxy_runtime, from, &to, address, get_round_trip(from, &to))
             })
             .start();
         let spec = WorkloadSpec {
@@ -151,6 +160,7 @@ impl FaultRun {
             workload,
             admin,
             runtime,
+            _proxy_runtime: proxy_runtime,
         }
     }
 
@@ -252,7 +262,13 @@ impl FaultRun {
         signers.sort_by_key(|signer| get_round_trip(&name, &signer.name));
         for signer in signers {
             let round_trip = get_round_trip(&name, &signer.name);
-            let address = self.network.add_link(&name, &signer.name, signer.address, round_trip);
+            let address = self.network.add_link(
+                &self.runtime,
+                &name,
+                &signer.name,
+                signer.address,
+                round_trip,
+            );
             config.endpoints.push(format!("https://{address}"));
             let endpoints =
                 config.regions.entry(REGIONS[get_region(&signer.name)].into()).or_default();

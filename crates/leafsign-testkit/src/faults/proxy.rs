@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -21,9 +21,9 @@ const MAX_CHUNK_COUNT: usize = 1024;
 /// Timers fire on the next millisecond, so they are late by this much on average.
 const TIMER_LATENESS: Duration = Duration::from_micros(500);
 
-/// The proxied links between named nodes. They run until `runtime` shuts down.
+/// The proxied links between named nodes.
+#[derive(Default)]
 pub struct Network {
-    runtime: Handle,
     directions: Mutex<Vec<Direction>>,
 }
 
@@ -40,13 +40,11 @@ struct Path {
 }
 
 impl Network {
-    pub fn new(runtime: Handle) -> Self {
-        Self { runtime, directions: Mutex::default() }
-    }
-
     /// Returns the address at which node `from` reaches node `to`, which listens on `target`.
+    /// The proxy runs until `runtime` shuts down.
     pub fn add_link(
         &self,
+        runtime: &Runtime,
         from: &str,
         to: &str,
         target: SocketAddr,
@@ -61,10 +59,10 @@ impl Network {
             });
             Path { delay: (round_trip / 2).saturating_sub(TIMER_LATENESS), is_cut: cut_receiver }
         });
-        let listener = self.runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+        let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
         let listener = listener.expect("a loopback port is free");
         let address = listener.local_addr().expect("the listener is bound");
-        self.runtime.spawn(async move {
+        runtime.spawn(async move {
             loop {
                 let (client, _) =
                     listener.accept().await.expect("the limit on open files suffices");
@@ -173,11 +171,16 @@ mod tests {
 
     #[test]
     fn delays_and_holds_each_direction() {
-        let runtime = tokio::runtime::Runtime::new().unwrap();
-        let network = Network::new(runtime.handle().clone());
+        let runtime = Runtime::new().unwrap();
+        let network = Network::default();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let address =
-            network.add_link("a", "b", listener.local_addr().unwrap(), Duration::from_millis(81));
+        let address = network.add_link(
+            &runtime,
+            "a",
+            "b",
+            listener.local_addr().unwrap(),
+            Duration::from_millis(81),
+        );
         let mut client = TcpStream::connect(address).unwrap();
         let (mut server, _) = listener.accept().unwrap();
 
