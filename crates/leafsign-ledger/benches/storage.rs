@@ -2,6 +2,8 @@
 //!
 //! `cargo bench -p leafsign-ledger --bench storage -- --help`
 
+mod report;
+
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -10,20 +12,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Parser;
 use leafsign_ledger::storage::{
     Archive, BindingRecord, FileSystem, OsFileSystem, RaftLog, StorageOptions,
 };
 
-const BATCH_LEN: u64 = 2000;
+use report::{BATCH_LEN, COLUMNS, compute_percentiles_ms, format_row, read_rss_mb};
+
 /// 256 MiB of archive.
 const BATCHES_PER_CHECKPOINT: u64 = 1750;
 const RETRY_COUNT: u64 = 100_000;
 
 #[derive(Parser)]
 struct Args {
-    /// Bindings to append; each takes 83 bytes of disk.
+    /// Bindings to append; each takes 82 bytes of disk.
     #[arg(long, default_value_t = 10_000_000)]
     binding_count: u64,
     /// Rows of output.
@@ -72,7 +75,7 @@ fn main() -> Result<()> {
     drop(archive);
     let start = Instant::now();
     let archive = Archive::open(file_system, &options, len)?;
-    eprintln!("open: {:.2?}, RSS {} MB", start.elapsed(), read_rss_bytes()? / 1_000_000);
+    eprintln!("open: {:.2?}, RSS {} MB", start.elapsed(), read_rss_mb()?);
     measure_retries(&archive, binding_count)
 }
 
@@ -81,7 +84,7 @@ fn fill_archive(archive: &mut Archive, args: &Args, directory: &Path) -> Result<
     let batches_per_row = (args.binding_count / BATCH_LEN / args.row_count).max(1);
     let fill_start = Instant::now();
     let mut checkpoints = Vec::new();
-    println!("bindings,bindings_per_second,batch_p50_ms,batch_p99_ms,batch_max_ms,rss_mb,disk_mb");
+    println!("{COLUMNS},disk_mb");
     for row in 0..args.row_count {
         let mut latencies = Vec::new();
         for batch_index in row * batches_per_row..(row + 1) * batches_per_row {
@@ -99,15 +102,8 @@ fn fill_archive(archive: &mut Archive, args: &Args, directory: &Path) -> Result<
             }
             latencies.push(start.elapsed());
         }
-        let busy_time: Duration = latencies.iter().sum();
-        let rate = (batches_per_row * BATCH_LEN) as f64 / busy_time.as_secs_f64();
-        let [p50, p99, max] = compute_percentiles_ms(latencies);
-        println!(
-            "{},{rate:.0},{p50:.2},{p99:.2},{max:.2},{},{}",
-            (row + 1) * batches_per_row * BATCH_LEN,
-            read_rss_bytes()? / 1_000_000,
-            sum_file_lens(directory)? / 1_000_000
-        );
+        let columns = format_row((row + 1) * batches_per_row * BATCH_LEN, latencies)?;
+        println!("{columns},{}", sum_file_lens(directory)? / 1_000_000);
     }
     checkpoints.into_iter().try_for_each(|job| job.join().expect("a checkpoint panicked"))?;
     Ok(args.row_count * batches_per_row * BATCH_LEN)
@@ -177,19 +173,6 @@ fn create_binding(number: u64) -> BindingRecord {
             (number as u32).wrapping_mul(0x9e37_79b1)
         ),
     }
-}
-
-/// Returns the median, the 99th percentile and the maximum.
-fn compute_percentiles_ms(mut latencies: Vec<Duration>) -> [f64; 3] {
-    latencies.sort();
-    [50, 99, 100]
-        .map(|percent| latencies[(latencies.len() - 1) * percent / 100].as_secs_f64() * 1e3)
-}
-
-fn read_rss_bytes() -> Result<u64> {
-    let status = fs::read_to_string("/proc/self/status")?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).context("no VmRSS")?;
-    Ok(value.trim_end_matches("kB").trim().parse::<u64>()? * 1024)
 }
 
 /// Skips a file that is removed meanwhile.

@@ -1,174 +1,214 @@
 //! A multimap from fingerprints to block numbers, at about 7 bytes per entry.
 //!
-//! 18 bits of a fingerprint select a shard, and 24 more, the remainder, are stored beside a 24-bit
-//! locator. Shards grow one at a time and by a small factor, so growth neither stalls an insertion
-//! nor doubles the memory.
+//! 12 bits of a fingerprint select a shard and 6 a bucket in it. 24 more, the remainder, are stored
+//! beside a 24-bit locator. Shards grow one at a time and by an eighth, so growth neither stalls an
+//! insertion for long nor doubles the memory.
+//!
+//! A bucket is an ordered hash table with linear probing: its entries are in ascending order, and
+//! no empty slot lies between an entry and its home slot.
 
-use std::collections::BTreeSet;
-use std::hint::black_box;
+use std::hint::{black_box, select_unpredictable};
+use std::ops::Range;
 use std::thread;
 
 /// 48 bits of a keyed hash, little-endian, of which the table uses the upper 42.
 pub type Fingerprint = [u8; 6];
 
-const SHARD_BITS: u32 = 18;
-const SHARD_COUNT: usize = 1 << SHARD_BITS;
+const SHARD_COUNT: usize = 1 << 12;
+const BUCKETS_PER_SHARD: usize = 1 << 6;
 const REMAINDER_BITS: u32 = 24;
 const LOCATOR_BITS: u32 = 24;
+const ENTRY_BITS: u32 = REMAINDER_BITS + LOCATOR_BITS;
 /// A locator is a block number modulo this value, which excludes the locator of `EMPTY`.
 const LOCATOR_MODULUS: u64 = (1 << LOCATOR_BITS) - 1;
 /// Greater than every entry.
-const EMPTY: u64 = (1 << (REMAINDER_BITS + LOCATOR_BITS)) - 1;
-/// The shards take 6 MiB even when empty, so they are allocated only at this many entries.
-const MAX_SMALL_LEN: usize = 1024;
-const PREFETCH_BATCH_LEN: usize = 256;
+const EMPTY: u64 = (1 << ENTRY_BITS) - 1;
+const MAX_LOAD_PERCENT: usize = 92;
+const GROWTH_FACTOR: f64 = 1.125;
+const PREFETCH_BATCH_LEN: usize = 128;
 
-#[derive(Default)]
 pub struct FingerprintTable {
-    /// Holds all entries, with their shard indexes, while `shards` is empty.
-    small_entries: BTreeSet<(usize, u64)>,
     shards: Vec<Shard>,
 }
 
 impl FingerprintTable {
-    pub fn with_capacity(expected_count: usize) -> Self {
-        let mut table = Self::default();
-        if expected_count >= MAX_SMALL_LEN {
-            table.allocate_shards(expected_count / SHARD_COUNT);
-        }
-        table
+    pub fn new() -> Self {
+        let create_shard = |index| Shard { slots: Box::default(), len: 0, index: index as u32 };
+        Self { shards: (0..SHARD_COUNT).map(create_shard).collect() }
     }
 
-    /// Returns, in descending order, the blocks below `block_count` that may have `fingerprint`.
+    /// Returns, in descending order, the blocks below `block_count` that may have `fingerprint`,
+    /// each once per matching entry.
     pub fn find_blocks(&self, fingerprint: Fingerprint, block_count: u64) -> Vec<u64> {
-        let (shard_index, lowest) = create_entry(fingerprint, 0);
-        let limit = lowest + LOCATOR_MODULUS;
+        let (shard_index, item) = create_item(fingerprint, 0);
+        let (bucket, lowest) = (self.shards[shard_index].get_bucket(item), item.entry());
+        let entries = bucket[find_position(bucket, lowest)..].iter().map(decode_slot);
         let mut numbers = Vec::new();
-        let mut add_entry = |entry: u64| {
+        for entry in entries.take_while(|&entry| entry < lowest + LOCATOR_MODULUS) {
             numbers.extend((entry - lowest..block_count).step_by(LOCATOR_MODULUS as usize));
-        };
-        match self.shards.get(shard_index) {
-            Some(shard) => {
-                let entries = shard.slots[shard.find_position(lowest)..].iter().map(decode_slot);
-                entries.take_while(|&entry| entry < limit).for_each(add_entry);
-            }
-            None => {
-                let entries = self.small_entries.range((shard_index, lowest)..(shard_index, limit));
-                entries.for_each(|&(_, entry)| add_entry(entry));
-            }
         }
         numbers.sort_unstable_by(|left, right| right.cmp(left));
-        numbers.dedup();
         numbers
     }
 
     pub fn insert(&mut self, fingerprint: Fingerprint, block_number: u64) {
-        let (shard_index, entry) = create_entry(fingerprint, block_number);
-        if let Some(shard) = self.shards.get_mut(shard_index) {
-            return shard.insert(entry);
-        }
-        self.small_entries.insert((shard_index, entry));
-        if self.small_entries.len() >= MAX_SMALL_LEN {
-            self.allocate_shards(0);
-        }
+        let (shard_index, item) = create_item(fingerprint, block_number);
+        self.shards[shard_index].insert(item);
     }
 
-    /// Inserts the fingerprints of consecutive blocks. Each thread fills its own range of shards.
+    /// Inserts the fingerprints of consecutive blocks; each thread fills its own range of shards.
+    /// Shards first grow to their part of `expected_count`, the table's final size.
     pub fn insert_blocks(
         &mut self,
         first_number: u64,
         blocks: &[&[Fingerprint]],
+        expected_count: usize,
         thread_count: usize,
     ) {
-        if self.shards.is_empty() {
-            for (number, fingerprints) in (first_number..).zip(blocks) {
-                fingerprints.iter().for_each(|&fingerprint| self.insert(fingerprint, number));
-            }
-            return;
-        }
+        let fill_range = |shards| fill_shards(shards, first_number, blocks, expected_count);
         let range_len = SHARD_COUNT.div_ceil(thread_count.max(1));
         let (first_range, other_shards) = self.shards.split_at_mut(range_len);
         thread::scope(|scope| {
-            for (range_index, shards) in (1..).zip(other_shards.chunks_mut(range_len)) {
-                let first_shard = range_index * range_len;
-                scope.spawn(move || fill_shards(shards, first_shard, first_number, blocks));
+            for shards in other_shards.chunks_mut(range_len) {
+                scope.spawn(move || fill_range(shards));
             }
-            fill_shards(first_range, 0, first_number, blocks);
+            fill_range(first_range);
         });
     }
 
     pub fn prefetch_slots(&self, fingerprints: &[Fingerprint]) {
-        if !self.shards.is_empty() {
-            for batch in fingerprints.chunks(PREFETCH_BATCH_LEN) {
-                let entries = batch.iter().map(|&fingerprint| create_entry(fingerprint, 0));
-                prefetch_entries(&self.shards, entries);
-            }
-        }
-    }
-
-    fn allocate_shards(&mut self, expected_shard_len: usize) {
-        // Capacities are spread over the whole growth cycle, so that shards grow at different times.
-        let create_shard = |index| {
-            Shard::with_capacity(expected_shard_len * (142 + index * 16 / SHARD_COUNT) / 128)
-        };
-        self.shards = (0..SHARD_COUNT).map(create_shard).collect();
-        for (shard_index, entry) in std::mem::take(&mut self.small_entries) {
-            self.shards[shard_index].insert(entry);
+        for batch in fingerprints.chunks(PREFETCH_BATCH_LEN) {
+            prefetch_items(batch.iter().map(|&fingerprint| {
+                let (shard_index, item) = create_item(fingerprint, 0);
+                (&self.shards[shard_index], item)
+            }));
         }
     }
 }
 
-/// Returns the shard index and the entry.
-fn create_entry(fingerprint: Fingerprint, block_number: u64) -> (usize, u64) {
-    let bits = decode_slot(&fingerprint) >> (48 - SHARD_BITS - REMAINDER_BITS);
-    let remainder = bits & ((1 << REMAINDER_BITS) - 1);
-    (
-        (bits >> REMAINDER_BITS) as usize,
-        (remainder << LOCATOR_BITS) | (block_number % LOCATOR_MODULUS),
-    )
+/// A bucket index, above the bits of an entry.
+#[derive(Clone, Copy)]
+struct Item(u64);
+
+impl Item {
+    fn bucket_index(self) -> usize {
+        (self.0 >> ENTRY_BITS) as usize
+    }
+
+    fn entry(self) -> u64 {
+        self.0 & EMPTY
+    }
 }
 
-/// Inserts those fingerprints that belong to `shards`, whose first has index `first_shard`.
+/// Returns the shard index and the item.
+fn create_item(fingerprint: Fingerprint, block_number: u64) -> (usize, Item) {
+    let key_count = (BUCKETS_PER_SHARD as u64) << REMAINDER_BITS;
+    let bits = decode_slot(&fingerprint) / ((1 << 48) / (SHARD_COUNT as u64 * key_count));
+    let item = Item(((bits % key_count) << LOCATOR_BITS) | (block_number % LOCATOR_MODULUS));
+    ((bits / key_count) as usize, item)
+}
+
+/// Inserts those fingerprints that belong to `shards`, one shard after the other for locality.
 fn fill_shards(
     shards: &mut [Shard],
-    first_shard: usize,
     first_number: u64,
     blocks: &[&[Fingerprint]],
+    expected_count: usize,
 ) {
-    let shard_count = shards.len();
-    let mut insert_batch = |batch: &[(usize, u64)]| {
-        prefetch_entries(shards, batch.iter().copied());
-        batch.iter().for_each(|&(index, entry)| shards[index].insert(entry));
-    };
-    let mut batch = [(0, 0); PREFETCH_BATCH_LEN];
-    let mut batch_len = 0;
+    let first_index = shards[0].index as usize;
+    let mut item_lists = vec![Vec::new(); shards.len()];
     for (number, fingerprints) in (first_number..).zip(blocks) {
         for &fingerprint in *fingerprints {
-            let (shard_index, entry) = create_entry(fingerprint, number);
-            let index = shard_index.wrapping_sub(first_shard);
-            // The write is unconditional, because a branch on the shard would be unpredictable.
-            batch[batch_len] = (index, entry);
-            batch_len += usize::from(index < shard_count);
-            if batch_len == PREFETCH_BATCH_LEN {
-                insert_batch(&batch);
-                batch_len = 0;
+            let (shard_index, item) = create_item(fingerprint, number);
+            if let Some(items) = item_lists.get_mut(shard_index.wrapping_sub(first_index)) {
+                items.push(item);
             }
         }
     }
-    insert_batch(&batch[..batch_len]);
+    for (shard, items) in shards.iter_mut().zip(item_lists) {
+        shard.reserve_buckets(expected_count / (SHARD_COUNT * BUCKETS_PER_SHARD));
+        for batch in items.chunks(PREFETCH_BATCH_LEN) {
+            prefetch_items(batch.iter().map(|&item| (&*shard, item)));
+            batch.iter().for_each(|&item| shard.insert(item));
+        }
+    }
 }
 
-/// Loads the shard headers, then the slots. No load depends on another in the same loop, so the
-/// CPU overlaps their cache and TLB misses.
-fn prefetch_entries(shards: &[Shard], entries: impl Iterator<Item = (usize, u64)> + Clone) {
-    black_box(entries.clone().fold(0, |sum, (index, _)| sum ^ shards[index].slots.len()));
-    black_box(entries.fold(0, |sum, (index, entry)| sum ^ shards[index].touch_slots(entry)));
+/// Reads the cache lines that an insertion of each item usually needs. The second loop has few
+/// instructions and no load that depends on another, so the CPU overlaps many cache and TLB misses.
+fn prefetch_items<'a>(items: impl Iterator<Item = (&'a Shard, Item)>) {
+    let mut addresses = [[&0; 3]; PREFETCH_BATCH_LEN];
+    for (addresses, (shard, item)) in addresses.iter_mut().zip(items) {
+        let bucket = shard.get_bucket(item);
+        if let Some(last) = bucket.len().checked_sub(1) {
+            let first = get_home(bucket, item.entry()).saturating_sub(1);
+            // 10 slots are just under one cache line.
+            *addresses = [0, 10, 20].map(|distance| &bucket[last.min(first + distance)][0]);
+        }
+    }
+    black_box(black_box(&addresses).as_flattened().iter().fold(0, |sum, &&byte| sum ^ byte));
+}
+
+/// `BUCKETS_PER_SHARD` buckets of equal length.
+struct Shard {
+    slots: Box<[Slot]>,
+    len: u32,
+    index: u32,
+}
+
+impl Shard {
+    fn bucket_len(&self) -> usize {
+        self.slots.len() / BUCKETS_PER_SHARD
+    }
+
+    fn get_bucket_range(&self, item: Item) -> Range<usize> {
+        let start = item.bucket_index() * self.bucket_len();
+        start..start + self.bucket_len()
+    }
+
+    fn get_bucket(&self, item: Item) -> &[Slot] {
+        &self.slots[self.get_bucket_range(item)]
+    }
+
+    fn insert(&mut self, item: Item) {
+        loop {
+            let range = self.get_bucket_range(item);
+            let is_below_max_load = self.len as usize * 100 < self.slots.len() * MAX_LOAD_PERCENT;
+            if is_below_max_load && insert_entry(&mut self.slots[range], item.entry()) {
+                self.len += 1;
+                return;
+            }
+            self.grow_buckets(self.bucket_len() + 2);
+        }
+    }
+
+    /// Makes room for a Poisson-distributed number of entries per bucket, with mean `mean_len`.
+    fn reserve_buckets(&mut self, mean_len: usize) {
+        let min_len = (mean_len * 100 / MAX_LOAD_PERCENT).max(mean_len + 3 * mean_len.isqrt());
+        if self.bucket_len() < min_len {
+            self.grow_buckets(min_len);
+        }
+    }
+
+    /// Grows to the next length of at least `min_len` in a geometric sequence. Each shard has its
+    /// own phase in that sequence, so the shards grow in turn.
+    fn grow_buckets(&mut self, min_len: usize) {
+        let phase = f64::from(self.index) / SHARD_COUNT as f64;
+        let exponent = ((min_len as f64).log(GROWTH_FACTOR) - phase).ceil() + phase;
+        let bucket_len = min_len.max(GROWTH_FACTOR.powf(exponent) as usize);
+        let mut slots = vec![[u8::MAX; 6]; bucket_len * BUCKETS_PER_SHARD];
+        let old_buckets = self.slots.chunks(self.bucket_len().max(1));
+        old_buckets.zip(slots.chunks_mut(bucket_len)).for_each(|(old, new)| copy_bucket(old, new));
+        self.slots = slots.into();
+    }
 }
 
 type Slot = [u8; 6];
 
-fn decode_slot(&[b0, b1, b2, b3, b4, b5]: &Slot) -> u64 {
-    u64::from(u32::from_le_bytes([b0, b1, b2, b3])) | u64::from(u16::from_le_bytes([b4, b5])) << 32
+fn decode_slot(slot: &Slot) -> u64 {
+    let mut bytes = [0; 8];
+    bytes[..6].copy_from_slice(slot);
+    u64::from_le_bytes(bytes)
 }
 
 fn encode_slot(entry: u64) -> Slot {
@@ -176,71 +216,58 @@ fn encode_slot(entry: u64) -> Slot {
     slot
 }
 
-/// An ordered hash table with linear probing. Entries are in ascending order, and no empty slot
-/// lies between an entry and its home slot.
-struct Shard {
-    slots: Box<[Slot]>,
-    len: usize,
+fn is_empty(slot: &Slot) -> bool {
+    decode_slot(slot) == EMPTY
 }
 
-impl Shard {
-    fn with_capacity(capacity: usize) -> Self {
-        Self { slots: vec![encode_slot(EMPTY); capacity].into(), len: 0 }
-    }
+fn get_home(bucket: &[Slot], entry: u64) -> usize {
+    (((entry >> LOCATOR_BITS) * bucket.len() as u64) >> REMAINDER_BITS) as usize
+}
 
-    fn get_home(&self, entry: u64) -> usize {
-        (((entry >> LOCATOR_BITS) * self.slots.len() as u64) >> REMAINDER_BITS) as usize
+/// Returns the position of the first entry that is at least `entry` in its cluster.
+fn find_position(bucket: &[Slot], entry: u64) -> usize {
+    let mut position = get_home(bucket, entry);
+    while position > 0 && (entry..EMPTY).contains(&decode_slot(&bucket[position - 1])) {
+        position -= 1;
     }
-
-    /// Returns the position of the first entry that is at least `entry` in its cluster.
-    fn find_position(&self, entry: u64) -> usize {
-        let mut position = self.get_home(entry);
-        while position > 0 && (entry..EMPTY).contains(&decode_slot(&self.slots[position - 1])) {
-            position -= 1;
-        }
-        while self.slots.get(position).is_some_and(|slot| decode_slot(slot) < entry) {
-            position += 1;
-        }
-        position
+    while bucket.get(position).is_some_and(|slot| decode_slot(slot) < entry) {
+        position += 1;
     }
+    position
+}
 
-    /// Reads one byte from each of the cache lines that an insertion of `entry` usually needs.
-    fn touch_slots(&self, entry: u64) -> u8 {
-        let Some(last) = self.slots.len().checked_sub(1) else { return 0 };
-        let first = self.get_home(entry).saturating_sub(1);
-        [0, 10, 20].iter().fold(0, |sum, distance| sum ^ self.slots[last.min(first + distance)][0])
+/// Returns false if `bucket` is full.
+fn insert_entry(bucket: &mut [Slot], entry: u64) -> bool {
+    let mut position = find_position(bucket, entry);
+    if let Some(distance) = bucket[position..].iter().position(is_empty) {
+        bucket.copy_within(position..position + distance, position + 1);
+    } else if let Some(empty) = bucket[..position].iter().rposition(is_empty) {
+        bucket.copy_within(empty + 1..position, empty);
+        position -= 1;
+    } else {
+        return false;
     }
+    bucket[position] = encode_slot(entry);
+    true
+}
 
-    fn insert(&mut self, entry: u64) {
-        if self.len >= self.slots.len() * 59 / 64 {
-            self.grow(entry);
+/// Copies the entries of `old` into `new`, which is empty and longer.
+fn copy_bucket(old: &[Slot], new: &mut [Slot]) {
+    let mut next_position = 0;
+    for (index, slot) in old.iter().enumerate() {
+        let entry = decode_slot(slot);
+        // An empty slot is copied too and then overwritten, which avoids an unpredictable branch.
+        let home = select_unpredictable(entry == EMPTY, 0, get_home(new, entry));
+        let position = home.max(next_position);
+        if position == new.len() {
+            // The last cluster reached the end, so insertions must shift it towards the start.
+            for slot in old[index..].iter().filter(|slot| !is_empty(slot)) {
+                assert!(insert_entry(new, decode_slot(slot)), "new is shorter than old");
+            }
+            return;
         }
-        let is_empty = |slot: &Slot| decode_slot(slot) == EMPTY;
-        let mut position = self.find_position(entry);
-        if let Some(distance) = self.slots[position..].iter().position(is_empty) {
-            self.slots.copy_within(position..position + distance, position + 1);
-        } else {
-            let empty = self.slots.iter().rposition(is_empty).expect("the load is below 1");
-            self.slots.copy_within(empty + 1..position, empty);
-            position -= 1;
-        }
-        self.slots[position] = encode_slot(entry);
-        self.len += 1;
-    }
-
-    /// Grows by about an eighth. `entry` varies the factor, which keeps shards out of phase.
-    fn grow(&mut self, entry: u64) {
-        let jitter = (entry >> LOCATOR_BITS) as usize % 8;
-        let capacity = self.slots.len() * (141 + jitter) / 128 + 8 + jitter;
-        let mut grown = Self { len: self.len, ..Self::with_capacity(capacity) };
-        let (mut next_position, mut last_position) = (0, capacity - self.len);
-        for slot in self.slots.iter().filter(|slot| decode_slot(slot) != EMPTY) {
-            // `last_position` leaves room for the remaining entries.
-            let position = grown.get_home(decode_slot(slot)).max(next_position).min(last_position);
-            grown.slots[position] = *slot;
-            (next_position, last_position) = (position + 1, last_position + 1);
-        }
-        *self = grown;
+        new[position] = *slot;
+        next_position = position + usize::from(entry != EMPTY);
     }
 }
 
@@ -252,13 +279,13 @@ mod tests {
 
     use super::*;
 
-    fn create_fingerprint(shard_index: u64, remainder: u64) -> Fingerprint {
-        encode_slot((shard_index << REMAINDER_BITS | remainder) << 6)
+    fn create_fingerprint(bucket_index: u64, remainder: u64) -> Fingerprint {
+        encode_slot((bucket_index << REMAINDER_BITS | remainder) << 6)
     }
 
     #[test]
     fn returns_every_block_that_shares_a_locator() {
-        let mut table = FingerprintTable::default();
+        let mut table = FingerprintTable::new();
         table.insert([7; 6], LOCATOR_MODULUS + 3);
         let expected = [2 * LOCATOR_MODULUS + 3, LOCATOR_MODULUS + 3, 3];
         assert_eq!(table.find_blocks([7; 6], 2 * LOCATOR_MODULUS + 4), expected);
@@ -267,7 +294,7 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig { cases: 64, ..ProptestConfig::default() })]
 
-        /// All entries are in one shard. `skew` crowds them at its start or end, with duplicates.
+        /// All entries are in one bucket. `skew` crowds them at its start or end, with duplicates.
         #[test]
         fn matches_multimap(seed: u64, count in 0..4000u64, skew in 0..20u32, is_reversed: bool) {
             let mut rng = fastrand::Rng::with_seed(seed);
@@ -276,7 +303,7 @@ mod tests {
                 let remainder = rng.u64(..=max_remainder) >> rng.u32(..=skew);
                 create_fingerprint(5, if is_reversed { max_remainder - remainder } else { remainder })
             };
-            let mut table = FingerprintTable::default();
+            let mut table = FingerprintTable::new();
             let mut expected = BTreeMap::<_, Vec<u64>>::new();
             for number in 0..count {
                 let fingerprint = generate_fingerprint();

@@ -10,9 +10,9 @@ use std::ops::Range;
 use siphasher::sip::SipHasher13;
 
 use super::fingerprint_table::{Fingerprint, FingerprintTable};
-use super::frame::HEADER_LEN;
+use super::frame::{HEADER_LEN, get_frame_len};
 use super::index_file::{Block, IndexFile};
-use super::record::{BINDING_FIELDS_LEN, BindingRecord, Record, parse_records_at};
+use super::record::{BINDING_FIELDS_LEN, BindingRecord, Record, parse_records, parse_records_at};
 use super::unindexed::UnindexedArchive;
 use crate::storage::{FileSystem, Result, StorageOptions};
 
@@ -39,7 +39,7 @@ impl RequestIndex {
         Ok(Self {
             file,
             hasher: SipHasher13::new_with_key(&hash_key),
-            table: FingerprintTable::default(),
+            table: FingerprintTable::new(),
             blocks: Vec::new(),
             open_fingerprints: Vec::new(),
         })
@@ -52,19 +52,23 @@ impl RequestIndex {
         options: &StorageOptions,
     ) -> Result<()> {
         let max_count = records.len() / (HEADER_LEN + BINDING_FIELDS_LEN) as u64;
-        let expected_count = self.file.estimate_fingerprint_count()?.min(max_count);
-        self.table = FingerprintTable::with_capacity(expected_count as usize);
+        let expected_count = self.file.estimate_fingerprint_count()?.min(max_count) as usize;
         let mut last_fingerprints = Vec::new();
         self.file.read_blocks(records.len(), |blocks| {
             let first_number = self.blocks.len() as u64;
             let fingerprint_lists: Vec<_> = blocks.iter().map(|block| block.1).collect();
-            self.table.insert_blocks(first_number, &fingerprint_lists, options.thread_count);
+            self.table.insert_blocks(
+                first_number,
+                &fingerprint_lists,
+                expected_count,
+                options.thread_count,
+            );
             self.blocks.extend(blocks.iter().map(|block| block.0));
             last_fingerprints = fingerprint_lists[blocks.len() - 1].to_vec();
         })?;
         if !self.is_last_block_current(records, &last_fingerprints)? {
             self.file.discard_blocks();
-            self.table = FingerprintTable::default();
+            self.table = FingerprintTable::new();
             self.blocks.clear();
         }
         // Discarded blocks must be durably gone before other records take their offsets.
@@ -87,21 +91,17 @@ impl RequestIndex {
         request: Request,
     ) -> Result<Option<BindingRecord>> {
         let fingerprint = self.compute_fingerprint(request);
-        for number in self.table.find_blocks(fingerprint, self.blocks.len() as u64) {
-            let block = self.blocks[number as usize];
+        let numbers = self.table.find_blocks(fingerprint, self.blocks.len() as u64);
+        for equal_numbers in numbers.chunk_by(u64::eq) {
+            let block = self.blocks[equal_numbers[0] as usize];
             let bytes = records.read_unverified(block.start(), block.len())?;
-            let mut latest = None;
-            // Every record is verified: damage to a request ID must not read as "not found".
-            for item in parse_records_at(&bytes, block.start()) {
-                match item?.1 {
-                    Record::Binding(binding) if get_request(&binding) == request => {
-                        latest = Some(binding);
-                    }
-                    _ => {}
-                }
+            let mut matches = find_intact_bindings(&bytes, request);
+            // An entry without a match is a collision, or damage that must not read as "not found".
+            if matches.len() < equal_numbers.len() {
+                parse_records_at(&bytes, block.start()).try_for_each(|item| item.map(drop))?;
             }
-            if latest.is_some() {
-                return Ok(latest);
+            if let Some(latest) = matches.pop() {
+                return Ok(Some(latest));
             }
         }
         Ok(None)
@@ -176,7 +176,8 @@ impl RequestIndex {
 
     fn compute_fingerprint(&self, (team_id, key_id, request_id): Request) -> Fingerprint {
         let mut hasher = self.hasher;
-        hasher.write(&(u128::from(team_id) << 64 | u128::from(key_id)).to_le_bytes());
+        hasher.write_u64(team_id.into());
+        hasher.write_u64(key_id);
         hasher.write(request_id.as_bytes());
         let [fingerprint @ .., _, _] = hasher.finish().to_le_bytes();
         fingerprint
@@ -185,4 +186,19 @@ impl RequestIndex {
 
 fn get_request(binding: &BindingRecord) -> Request<'_> {
     (binding.team_id, binding.key_id, &binding.request_id)
+}
+
+/// Returns the bindings for `request` in `records`. It verifies only the records that end with the
+/// request ID, so damage can hide a binding.
+fn find_intact_bindings(mut records: &[u8], request: Request) -> Vec<BindingRecord> {
+    let mut bindings = Vec::new();
+    while let Some(record) = get_frame_len(records).and_then(|len| records.split_off(..len)) {
+        if record.ends_with(request.2.as_bytes())
+            && let Some(Ok((_, Record::Binding(binding)))) = parse_records(record).next()
+            && get_request(&binding) == request
+        {
+            bindings.push(binding);
+        }
+    }
+    bindings
 }

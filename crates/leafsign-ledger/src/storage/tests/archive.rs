@@ -168,6 +168,16 @@ fn opens_without_reading_indexed_records_and_reports_their_damage_on_lookup() {
 }
 
 #[test]
+fn reports_damage_to_latest_duplicate() {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    (0..2).for_each(|leaf_index| archive.append_binding(&create_binding(0, leaf_index)).unwrap());
+    archive.flush().unwrap();
+    disk.flip_bit("archive", (16 + archive.len() - 1) * 8);
+    assert!(is_corrupt(find_number(&archive, 0)));
+}
+
+#[test]
 fn rebuilds_index_of_another_archive() {
     let (disk, other_disk) = (MemoryFileSystem::new(), MemoryFileSystem::new());
     // Request IDs of equal length give both archives the same record boundaries.
