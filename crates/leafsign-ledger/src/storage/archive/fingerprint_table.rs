@@ -8,8 +8,10 @@
 //! no empty slot lies between an entry and its home slot.
 
 use std::hint::{black_box, select_unpredictable};
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 use std::thread;
+
+use memmap2::{MmapMut, MmapOptions};
 
 /// 48 bits of a keyed hash, little-endian, of which the table uses the upper 42.
 pub type Fingerprint = [u8; 6];
@@ -25,6 +27,7 @@ const LOCATOR_MODULUS: u64 = (1 << LOCATOR_BITS) - 1;
 const EMPTY: u64 = (1 << ENTRY_BITS) - 1;
 const MAX_LOAD_PERCENT: usize = 92;
 const GROWTH_FACTOR: f64 = 1.125;
+const MIN_MAPPED_LEN: usize = 32 << 10;
 const PREFETCH_BATCH_LEN: usize = 128;
 
 pub struct FingerprintTable {
@@ -33,7 +36,7 @@ pub struct FingerprintTable {
 
 impl FingerprintTable {
     pub fn new() -> Self {
-        let create_shard = |index| Shard { slots: Box::default(), len: 0, index: index as u32 };
+        let create_shard = |index| Shard { slots: SlotArray::new(0), len: 0, index: index as u32 };
         Self { shards: (0..SHARD_COUNT).map(create_shard).collect() }
     }
 
@@ -151,7 +154,7 @@ fn prefetch_items<'a>(items: impl Iterator<Item = (&'a Shard, Item)>) {
 
 /// `BUCKETS_PER_SHARD` buckets of equal length.
 struct Shard {
-    slots: Box<[Slot]>,
+    slots: SlotArray,
     len: u32,
     index: u32,
 }
@@ -196,10 +199,50 @@ impl Shard {
         let phase = f64::from(self.index) / SHARD_COUNT as f64;
         let exponent = ((min_len as f64).log(GROWTH_FACTOR) - phase).ceil() + phase;
         let bucket_len = min_len.max(GROWTH_FACTOR.powf(exponent) as usize);
-        let mut slots = vec![[u8::MAX; 6]; bucket_len * BUCKETS_PER_SHARD];
+        let mut slots = SlotArray::new(bucket_len * BUCKETS_PER_SHARD);
         let old_buckets = self.slots.chunks(self.bucket_len().max(1));
         old_buckets.zip(slots.chunks_mut(bucket_len)).for_each(|(old, new)| copy_bucket(old, new));
-        self.slots = slots.into();
+        self.slots = slots;
+    }
+}
+
+/// Large arrays bypass the allocator. Shards are allocated and freed on different threads, and
+/// per-thread arenas would retain the freed memory.
+enum SlotArray {
+    Heap(Vec<Slot>),
+    Mapped(MmapMut),
+}
+
+impl SlotArray {
+    fn new(len: usize) -> Self {
+        let byte_len = len * size_of::<Slot>();
+        if byte_len < MIN_MAPPED_LEN {
+            return Self::Heap(vec![encode_slot(EMPTY); len]);
+        }
+        let mapping = MmapOptions::new().len(byte_len).populate().map_anon();
+        let mut mapping = mapping.expect("no memory is left for the request ID index");
+        mapping.fill(u8::MAX);
+        Self::Mapped(mapping)
+    }
+}
+
+impl Deref for SlotArray {
+    type Target = [Slot];
+
+    fn deref(&self) -> &[Slot] {
+        match self {
+            Self::Heap(slots) => slots,
+            Self::Mapped(mapping) => mapping.as_chunks().0,
+        }
+    }
+}
+
+impl DerefMut for SlotArray {
+    fn deref_mut(&mut self) -> &mut [Slot] {
+        match self {
+            Self::Heap(slots) => slots,
+            Self::Mapped(mapping) => mapping.as_chunks_mut().0,
+        }
     }
 }
 
