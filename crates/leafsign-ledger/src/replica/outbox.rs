@@ -1,0 +1,71 @@
+//! Proposals that wait for the leader's next entry, or for a follower's next frame to the leader.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Host;
+use crate::state::Proposal;
+
+/// Bounds consensus writes and forwarded frames to about 1,000 a second, whatever the load.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_BATCH_LEN: usize = 2 << 20;
+const MAX_QUEUED_LEN: usize = 64 << 20;
+
+#[derive(Default)]
+pub struct Outbox {
+    queue: Mutex<Queue>,
+    has_proposals: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    proposals: VecDeque<Proposal>,
+    queued_len: usize,
+    taken_at: Duration,
+}
+
+impl Outbox {
+    /// Drops the proposals if the outbox is full; their origin forwards them again.
+    pub fn push_proposals(&self, proposals: impl IntoIterator<Item = Proposal>) {
+        let mut queue = self.queue.lock();
+        if queue.queued_len < MAX_QUEUED_LEN {
+            for proposal in proposals {
+                queue.queued_len += proposal.command.len();
+                queue.proposals.push_back(proposal);
+            }
+            self.has_proposals.notify_one();
+        }
+    }
+
+    pub fn clear(&self) {
+        *self.queue.lock() = Queue::default();
+    }
+
+    /// Waits for a proposal. Only right after another batch does it wait for more.
+    pub async fn wait_for_batch(&self, host: &dyn Host) {
+        while self.queue.lock().proposals.is_empty() {
+            self.has_proposals.notified().await;
+        }
+        if host.get_monotonic_time() < self.queue.lock().taken_at + MIN_BATCH_INTERVAL {
+            // The timer rounds up to its next millisecond tick, so this waits for one tick at most.
+            tokio::time::sleep(Duration::from_micros(1)).await;
+        }
+    }
+
+    pub fn take_batch(&self, now: Duration) -> Vec<Proposal> {
+        let mut queue = self.queue.lock();
+        queue.taken_at = now;
+        let rest_len = queue.queued_len.saturating_sub(MAX_BATCH_LEN);
+        let mut batch = Vec::new();
+        while queue.queued_len > rest_len
+            && let Some(proposal) = queue.proposals.pop_front()
+        {
+            queue.queued_len -= proposal.command.len();
+            batch.push(proposal);
+        }
+        batch
+    }
+}
