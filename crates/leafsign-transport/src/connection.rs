@@ -25,9 +25,10 @@ pub const MAX_CLIENT_FRAME_LEN: usize = 4 << 20;
 /// Time allowed for the TCP and TLS handshakes together.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
-/// A connection that delivers no byte for this long is closed. After a partition, a new connection
-/// works at once, while the old one would wait for TCP's exponential backoff.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection that delivers no byte for this long is reported as silent.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(600);
+/// A connection that stays silent for this long is closed.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE: u32 = u32::MAX;
 const HEADER_LEN: usize = 4;
 /// The plaintext of one full TLS record.
@@ -81,12 +82,14 @@ impl SendQueue {
 }
 
 /// Exchanges frames with `peer` until the connection fails, and returns the cause.
+/// `on_silence` gets `true` when the peer goes silent, and `false` when it is heard again.
 pub(crate) async fn run_connection(
     stream: TlsStream<tokio::net::TcpStream>,
     peer: Role,
     credentials: &Credentials,
     queue: &SendQueue,
     on_frame: impl Fn(Bytes),
+    on_silence: impl Fn(bool),
 ) -> io::Error {
     let (_, session) = stream.get_ref();
     if session.alpn_protocol() != Some(&get_protocol_name()) {
@@ -95,7 +98,7 @@ pub(crate) async fn run_connection(
     let certificate = session.peer_certificates().expect("links use mutual TLS")[0].clone();
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
-        Err(error) = read_frames(reader, get_max_frame_len(peer), on_frame) => error,
+        Err(error) = read_frames(reader, get_max_frame_len(peer), on_frame, on_silence) => error,
         Err(error) = write_frames(writer, queue) => error,
         error = credentials.wait_for_revocation(&certificate) => {
             io::Error::new(io::ErrorKind::InvalidData, error)
@@ -114,10 +117,11 @@ async fn read_frames(
     mut reader: impl AsyncRead + Unpin,
     max_frame_len: usize,
     on_frame: impl Fn(Bytes),
+    on_silence: impl Fn(bool),
 ) -> io::Result<Infallible> {
     let mut buffer = BytesMut::new();
     loop {
-        fill_buffer(&mut reader, &mut buffer, HEADER_LEN).await?;
+        fill_buffer(&mut reader, &mut buffer, HEADER_LEN, &on_silence).await?;
         let frame_len = match buffer.get_u32() {
             KEEPALIVE => continue,
             frame_len => frame_len as usize,
@@ -126,7 +130,7 @@ async fn read_frames(
             let message = format!("frame_len {frame_len} exceeds max_frame_len {max_frame_len}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        fill_buffer(&mut reader, &mut buffer, frame_len).await?;
+        fill_buffer(&mut reader, &mut buffer, frame_len, &on_silence).await?;
         let frame = buffer.split_to(frame_len).freeze();
         if frame_len > 16 * BUFFER_LEN {
             // Otherwise the connection would keep the allocation of its largest frame.
@@ -141,14 +145,23 @@ async fn fill_buffer(
     reader: &mut (impl AsyncRead + Unpin),
     buffer: &mut BytesMut,
     min_len: usize,
+    on_silence: impl Fn(bool),
 ) -> io::Result<()> {
     if buffer.len() < min_len {
         buffer.reserve(BUFFER_LEN.max(min_len - buffer.len()));
     }
     while buffer.len() < min_len {
-        let Ok(result) = timeout(SILENCE_TIMEOUT, reader.read_buf(buffer)).await else {
-            let message = format!("the peer sent nothing for {SILENCE_TIMEOUT:?}");
-            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        let result = match timeout(SILENCE_THRESHOLD, reader.read_buf(buffer)).await {
+            Ok(result) => result,
+            Err(_) => {
+                on_silence(true);
+                let Ok(result) = timeout(SILENCE_TIMEOUT, reader.read_buf(buffer)).await else {
+                    let message = format!("the peer sent nothing for {SILENCE_TIMEOUT:?}");
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+                };
+                on_silence(false);
+                result
+            }
         };
         match result {
             Ok(1..) => {}
@@ -187,7 +200,7 @@ mod tests {
     async fn rejects_oversized_frame_from_its_header() {
         let input = [&KEEPALIVE.to_be_bytes()[..], &[0, 0, 0, 2, 7, 8], &[0, 0, 0, 3]].concat();
         let frames = Mutex::new(Vec::new());
-        let Err(error) = read_frames(&input[..], 2, |frame| frames.lock().push(frame)).await;
+        let Err(error) = read_frames(&input[..], 2, |frame| frames.lock().push(frame), drop).await;
         assert_eq!(error.to_string(), "frame_len 3 exceeds max_frame_len 2");
         assert_eq!(frames.into_inner(), [&[7, 8][..]]);
     }

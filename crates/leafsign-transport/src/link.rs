@@ -11,6 +11,7 @@ use leafsign_protocol::Slot;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
@@ -112,15 +113,49 @@ impl Drop for Link {
 impl Shared {
     async fn maintain_connection(self: Arc<Self>, on_frame: impl Fn(Bytes)) {
         let peer = Role::Replica(self.slot);
+        let mut replacement = None;
         loop {
-            let stream = self.dial_until_connected().await;
+            let stream = match replacement.take() {
+                Some(stream) => stream,
+                None => self.dial_until_connected().await,
+            };
             let queue = Arc::new(SendQueue::new(self.credentials.get_role(), peer));
             self.connection_count.fetch_add(1, Ordering::Relaxed);
             *self.queue.lock() = Some(queue.clone());
             tracing::debug!(%peer, "link is up");
-            let error = run_connection(stream, peer, &self.credentials, &queue, &on_frame).await;
-            *self.queue.lock() = None;
-            sleep(self.record_error(&error)).await;
+            let (silence, is_silent) = watch::channel(false);
+            let on_silence = |is_silent| _ = silence.send_replace(is_silent);
+            let connection =
+                run_connection(stream, peer, &self.credentials, &queue, &on_frame, on_silence);
+            tokio::select! {
+                biased;
+                error = connection => {
+                    *self.queue.lock() = None;
+                    sleep(self.record_error(&error)).await;
+                }
+                stream = self.dial_during_silence(is_silent) => {
+                    tracing::info!(%peer, "replaced a silent connection");
+                    replacement = Some(stream);
+                }
+            }
+        }
+    }
+
+    /// Returns a new connection that was established while the current one stayed silent.
+    ///
+    /// After a partition, a new connection works at once, while the old one waits for TCP's
+    /// exponential backoff. A peer that was only slow answers on the old one first, and loses no frame.
+    async fn dial_during_silence(
+        self: &Arc<Self>,
+        mut is_silent: watch::Receiver<bool>,
+    ) -> TlsStream<TcpStream> {
+        loop {
+            let _ = is_silent.wait_for(|is_silent| *is_silent).await;
+            tokio::select! {
+                biased;
+                _ = is_silent.wait_for(|is_silent| !is_silent) => {}
+                stream = self.dial_until_connected() => return stream,
+            }
         }
     }
 

@@ -136,7 +136,8 @@ impl Shared {
         let queue = Arc::new(SendQueue::new(self.credentials.get_role(), peer.role));
         self.queues.write().insert(address, queue.clone());
         let on_frame = |frame| (self.on_frame)(address, frame);
-        let error = run_connection(stream, peer.role, &self.credentials, &queue, on_frame).await;
+        let error =
+            run_connection(stream, peer.role, &self.credentials, &queue, on_frame, drop).await;
         tracing::debug!(peer = peer.name, %error, "connection ended");
         // A replica's newer connection may have taken the address over.
         let mut queues = self.queues.write();

@@ -212,10 +212,36 @@ async fn replaces_a_connection_that_goes_silent() {
     let (link, _) = start_link(proxy_address, authority.load_credentials(Role::Signer));
     wait_until(|| server.get_connection_count() == 1).await;
     partition.send(()).unwrap();
-    wait_for_error(&link, "sent nothing").await;
+    wait_until(|| link.get_connection_number() > Some(1)).await;
     wait_until(|| {
         link.send(Bytes::from("request"));
         frames.try_recv().is_ok()
     })
     .await;
+    assert_eq!(link.get_last_error(), None, "the link waited for the old connection to fail");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_the_connection_to_a_peer_that_stalls() {
+    let authority = TestAuthority::new();
+    let credentials = authority.load_credentials(REPLICA_0);
+    let server_runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let started = server_runtime.spawn(async { start_server(credentials) });
+    let (server, mut frames) = started.await.unwrap();
+    let (link, _) =
+        start_link(server.get_local_address(), authority.load_credentials(Role::Signer));
+    wait_until(|| server.get_connection_count() == 1).await;
+    let stall = server_runtime.spawn(async { std::thread::sleep(Duration::from_secs(2)) });
+    let mut sent_count = 0;
+    while !stall.is_finished() {
+        link.send(Bytes::from("request"));
+        sent_count += 1;
+        sleep(Duration::from_millis(20)).await;
+    }
+    for _ in 0..sent_count {
+        timeout(TIMEOUT, frames.recv()).await.unwrap();
+    }
+    assert_eq!(link.get_connection_number(), Some(1));
+    server_runtime.shutdown_background();
 }

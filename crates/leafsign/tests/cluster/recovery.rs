@@ -172,6 +172,16 @@ fn reuses_no_leaf_across_restores_of_an_old_a_newer_and_the_old_copy() {
         let (latest, new) =
             (format!("receipts/{}.json", number - 1), format!("receipts/{number}.json"));
         let variables = format!("LATEST_RECEIPT={latest} NEW_RECEIPT={new}");
+        let plan_skip = |assertion: &str| {
+            let script = format!(
+                "leafsign recover --restored {assertion} --receipt-output r --dry-run --json"
+            );
+            let plan: serde_json::Value =
+                serde_json::from_str(&recorded.run_shell(&script)).unwrap();
+            plan["losses"][0]["skipped"].as_u64().unwrap()
+        };
+        // No node remembers the earlier restore, so only the receipt can account for it.
+        assert!(plan_skip(&format!("--receipt {latest}")) > plan_skip("--no-earlier-restore"));
         let mut runbook = Runbook::open(LATER_RESTORE);
         runbook.run_step(&recorded, &variables);
         recorded.assert_restored(kept_round_count);

@@ -8,8 +8,7 @@ use leafsign_testkit::cluster::{Node, wait_until};
 
 use crate::signing_fixture::{Fixture, create_builder};
 
-/// More than one lower tree, so that every round also spends a top leaf.
-pub const ROUND_LEN: usize = 50;
+const ROUND_LEN: usize = 50;
 const RUNBOOKS: &str = include_str!("../../../../docs/recovery.md");
 
 pub struct RecordedCluster {
@@ -25,10 +24,10 @@ pub struct Runbook {
 }
 
 impl RecordedCluster {
-    /// Starts a cluster and signs one round. The key's rate is so low that restores of different
-    /// copies would skip to the same leaves if they ignored each other.
+    /// Starts a cluster and signs one round.
     pub fn start() -> Self {
-        let fixture = Fixture::start_with_key(create_builder(), "--params h10w4/h5w4 --max-rate 1");
+        let fixture =
+            Fixture::start_with_key(create_builder(), "--params h10w4/h10w4 --max-rate 100");
         let public_key = fixture.get_public_key("key");
         let mut cluster =
             Self { fixture, public_key, checker: LeafChecker::default(), rounds: Vec::new() };
