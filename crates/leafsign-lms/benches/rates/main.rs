@@ -10,7 +10,7 @@ use std::hint::black_box;
 
 use leafsign_lms::*;
 use purecrypto::lms::{self as peer, LmotsType, LmsType};
-use timing::{Case, measure_alternately};
+use timing::{Case, Rates, measure_alternately};
 
 const MESSAGE_LEN: usize = 32;
 const SUBTREE_LEAF_COUNT: u32 = 32;
@@ -18,7 +18,10 @@ const SUBTREE_LEAF_COUNT: u32 = 32;
 fn main() {
     let section = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     match section.as_deref() {
-        None => (compare_with_peer(), compare_families()).0,
+        None => {
+            compare_with_peer();
+            compare_families();
+        }
         Some("peer") => compare_with_peer(),
         Some("families") => compare_families(),
         Some("work") => work::compare_options(),
@@ -96,9 +99,12 @@ fn print_ratios(title: &str, peer_case: Case, run_backend: impl Fn(Backend)) {
     let all_rates = measure_alternately(cases.collect());
     println!("{title}");
     for rates in &all_rates {
-        let (ratio, range) =
-            (rates.median / all_rates[0].median, format!("({:.0}-{:.0})", rates.min, rates.max));
-        println!("  {:11}{:8.0} {range:18}{ratio:5.2}x", rates.name, rates.median);
+        let Rates { name, min, median, max } = rates;
+        let (ratio, fastest_ratio) = (median / all_rates[0].median, max / all_rates[0].max);
+        let range = format!("({min:.0}-{max:.0})");
+        println!(
+            "  {name:11}{median:8.0} {range:18}{ratio:5.2}x  (fastest runs: {fastest_ratio:.2}x)"
+        );
     }
 }
 

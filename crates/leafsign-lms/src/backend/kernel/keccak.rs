@@ -5,7 +5,7 @@
 
 #![allow(clippy::needless_range_loop)]
 
-use super::{Chain, Inputs};
+use super::{Chain, Inputs, align_stack_frame};
 use crate::hash::Node;
 
 /// The rate of SHAKE256 in bytes.
@@ -65,6 +65,7 @@ pub(super) fn advance_chains<V: KeccakWords<LANES>, const LANES: usize, const N:
     // Word 2 ends with the step number and the first byte of the value; word `last` with padding.
     const STEP_MASK: u64 = 0xff << 48;
     const LAST_BYTE_MASK: u64 = 0xff << 56;
+    align_stack_frame();
     let (chains, last) = (&mut chains[..LANES], 2 + N / 8);
     let mut input = [zero; 7];
     for index in 0..last + 1 {
@@ -97,6 +98,7 @@ pub(super) fn hash_inputs<V: KeccakWords<LANES>, const LANES: usize>(
     inputs: Inputs,
     outputs: &mut [Node],
 ) {
+    align_stack_frame();
     let mut state = [zero; 25];
     for offset in (0..inputs.padded_len).step_by(BLOCK_LEN) {
         let blocks: [&[u8; BLOCK_LEN]; LANES] =

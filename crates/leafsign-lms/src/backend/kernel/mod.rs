@@ -126,6 +126,13 @@ impl Kernel {
     }
 }
 
+/// Makes the compiler align the caller's stack frame to a cache line. Otherwise it spills vectors
+/// to unaligned addresses, and the speed of a kernel depends on the depth of its call stack.
+#[inline(always)]
+fn align_stack_frame() {
+    core::hint::black_box(&mut core::mem::MaybeUninit::<Chain>::uninit());
+}
+
 /// Padded hash inputs of equal length.
 #[derive(Clone, Copy)]
 struct Inputs<'a> {

@@ -6,6 +6,7 @@
 #![allow(clippy::needless_range_loop)]
 
 use super::super::{Chain, Inputs, SHA256_BLOCK_LEN, SHA256_IV, SHA256_PADDING_BYTE, VALUE_OFFSET};
+use crate::backend::kernel::align_stack_frame;
 use crate::hash::Node;
 
 #[rustfmt::skip]
@@ -60,6 +61,7 @@ pub(super) fn advance_chains<V: Sha256Words<LANES>, const LANES: usize, const N:
     chains: &mut [Chain],
     step_count: u32,
 ) {
+    align_stack_frame();
     // Word 5 ends with the step number and the first byte of the value; word `last` with padding.
     let (chains, last) = (&mut chains[..LANES], 5 + N / 4);
     let (step_mask, last_byte_mask) = (zero.splat(0xff00), zero.splat(0xff));
@@ -89,6 +91,7 @@ pub(super) fn hash_inputs<V: Sha256Words<LANES>, const LANES: usize>(
     inputs: Inputs,
     outputs: &mut [Node],
 ) {
+    align_stack_frame();
     let (outputs, mut state) = (&mut outputs[..LANES], splat_iv(zero));
     for offset in (0..inputs.padded_len).step_by(SHA256_BLOCK_LEN) {
         state =
