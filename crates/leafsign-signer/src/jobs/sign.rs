@@ -2,8 +2,10 @@
 //! against it, and verifies each signature from the message before it returns it.
 
 use std::io::{self, Read, Seek};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
+use bytes::Bytes;
 use leafsign_lms::{
     Message, MessageHasher, SignError, Subtree, VerifyJob, sign_batch, verify_batch,
 };
@@ -14,6 +16,7 @@ use super::{SubtreeId, Tree};
 use crate::core::{Binding, Call, CallId};
 
 const READ_BUFFER_LEN: usize = 128 << 10;
+const READ_QUEUE_LEN: usize = 8;
 
 /// Signs each job's message, all in one pass over the hash lanes.
 pub fn sign_messages(jobs: &[(&SignJob, &[u8])]) -> Vec<Result<Signature, SignJobError>> {
@@ -43,28 +46,28 @@ pub fn sign_messages(jobs: &[(&SignJob, &[u8])]) -> Vec<Result<Signature, SignJo
         .collect()
 }
 
-/// Signs a message of any length in fixed memory. It reads `message` once to sign and once to verify.
+/// Signs a message of any length in fixed memory, with one read.
 pub fn sign_stream(
     job: &SignJob,
     message: &mut (impl Read + Seek),
 ) -> Result<Signature, SignJobError> {
-    // Both digests come from one read, so a changed file cannot get a leaf to sign other bytes.
+    // All digests come from one read, so a changed file cannot get a leaf to sign other bytes.
+    // Verification hashes the message itself, and checks its prefix against the signature.
     let mut binding_hasher = Sha256::new();
-    let mut hasher = MessageHasher::new(&job.tree.secret, job.binding.get_leaf().leaf_index);
-    read_chunks(message, |chunk| {
-        binding_hasher.update(chunk);
-        hasher.update(chunk);
-    })?;
+    let create_hasher = || MessageHasher::new(&job.tree.secret, job.binding.get_leaf().leaf_index);
+    let (mut sign_hasher, mut verify_hasher) = (create_hasher(), create_hasher());
+    let consumers: [Consumer<'_>; 3] = [
+        &mut |chunk| binding_hasher.update(chunk),
+        &mut |chunk| sign_hasher.update(chunk),
+        &mut |chunk| verify_hasher.update(chunk),
+    ];
+    read_in_parallel(message, consumers).map_err(|error| SignJobError::Read(error.kind()))?;
     if MessageDigest(binding_hasher.finalize().into()) != job.binding.get_message_digest() {
         return Err(SignJobError::WrongMessage);
     }
     let signature =
-        sign_batch(&[job.to_lms_job(Message::Digest(&hasher.finish()))]).swap_remove(0)?;
-
-    let mut hasher = MessageHasher::for_lms_signature(&job.tree.public_key, &signature)
-        .map_err(SignError::SelfVerification)?;
-    read_chunks(message, |chunk| hasher.update(chunk))?;
-    verify_batch(&[job.to_verify_job(Message::Digest(&hasher.finish()), &signature)])[0]
+        sign_batch(&[job.to_lms_job(Message::Digest(&sign_hasher.finish()))]).swap_remove(0)?;
+    verify_batch(&[job.to_verify_job(Message::Digest(&verify_hasher.finish()), &signature)])[0]
         .map_err(SignError::SelfVerification)?;
     Ok(job.to_signature(&signature))
 }
@@ -151,17 +154,32 @@ impl SignJob {
     }
 }
 
-fn read_chunks(
+type Consumer<'a> = &'a mut (dyn FnMut(&[u8]) + Send);
+
+/// Passes all of `message` to each consumer, on a thread of its own.
+fn read_in_parallel(
     message: &mut (impl Read + Seek),
-    mut consume: impl FnMut(&[u8]),
-) -> Result<(), SignJobError> {
-    let convert_error = |error: io::Error| SignJobError::Read(error.kind());
-    message.rewind().map_err(convert_error)?;
-    let mut buffer = vec![0; READ_BUFFER_LEN];
-    loop {
-        match message.read(&mut buffer).map_err(convert_error)? {
-            0 => return Ok(()),
-            byte_count => consume(&buffer[..byte_count]),
+    consumers: [Consumer<'_>; 3],
+) -> io::Result<()> {
+    message.rewind()?;
+    thread::scope(|scope| {
+        let mut senders = Vec::new();
+        for consume in consumers {
+            let (sender, receiver) = mpsc::sync_channel::<Bytes>(READ_QUEUE_LEN);
+            let consume_all = move || receiver.iter().for_each(|chunk| consume(&chunk));
+            thread::Builder::new().spawn_scoped(scope, consume_all)?;
+            senders.push(sender);
         }
-    }
+        loop {
+            let mut chunk = vec![0; READ_BUFFER_LEN];
+            match message.read(&mut chunk)? {
+                0 => return Ok(()),
+                byte_count => chunk.truncate(byte_count),
+            }
+            let chunk = Bytes::from(chunk);
+            for sender in &senders {
+                sender.send(chunk.clone()).expect("a consumer runs until its sender is dropped");
+            }
+        }
+    })
 }
