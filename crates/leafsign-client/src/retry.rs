@@ -92,7 +92,7 @@ impl Client {
         let mut next_attempt_at = call.started_at;
         let result = loop {
             let now = Instant::now();
-            if now >= deadline || (running.is_empty() && call.paused_until >= deadline) {
+            if now >= deadline || (running.is_empty() && !call.can_retry(now, extra_time)) {
                 break Err(call.create_timeout_error());
             }
             if now >= next_attempt_at {
@@ -278,6 +278,14 @@ impl<'a> Call<'a> {
         self.failed_indexes.push(endpoint_index);
         self.last_cause =
             Some(format!("{}: {cause}", self.client.pool.format_endpoint(endpoint_index)));
+    }
+
+    /// The timeout is extended only by time that an attempt has really used, so a long upload
+    /// gives up on an unreachable cluster as soon as a small request does.
+    fn can_retry(&self, now: Instant, extra_time: Duration) -> bool {
+        let durations = self.attempts.iter().map(|attempt| attempt.end - attempt.start);
+        let used_time = durations.max().unwrap_or_default().min(extra_time);
+        now.max(self.paused_until) < self.started_at + self.client.timeout + used_time
     }
 
     fn get_backoff(&self) -> Duration {

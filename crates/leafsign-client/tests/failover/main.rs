@@ -15,6 +15,7 @@ use leafsign_client::{
 use leafsign_lms::{HashFamily, TreeParams, TreeSecret, TreeSummary};
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::TeamSpec;
+use leafsign_protocol::http::CreateKeyBody;
 use mock::{Action, MockSigners};
 use serde_json::{Value, json};
 
@@ -170,6 +171,19 @@ async fn reports_signers_explanation_at_deadline() {
         "{error}"
     );
     assert!(reply.attempts.len() <= 8, "{:?}", reply.attempts);
+}
+
+#[tokio::test]
+async fn key_creation_gives_up_on_unavailable_cluster() {
+    let mocks = MockSigners::start(1, |request| match request.method {
+        Method::GET => Action::Refuse(ErrorCode::NotFound),
+        _ => Action::Refuse(ErrorCode::Unavailable),
+    })
+    .await;
+    let client = create_client(&mocks).with_timeout(Duration::from_secs(2));
+    let body = CreateKeyBody { name: "key".into(), ..CreateKeyBody::default() };
+    let result = tokio::time::timeout(Duration::from_secs(60), client.create_key(&body)).await;
+    assert!(matches!(result, Ok(Err(Error::Unavailable { .. }))), "{result:?}");
 }
 
 #[tokio::test]
