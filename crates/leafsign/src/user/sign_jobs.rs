@@ -1,7 +1,7 @@
 //! Signs many files in bounded memory: small files and digests in batches, large files streamed.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -200,8 +200,16 @@ fn write_signature(path: PathBuf, signature: Signature, format: SignatureFormat)
             convert_signature_to_lms(&signature.bytes).map_err(|error| error.to_string())?
         }
     };
-    write_file(&path, bytes).map_err(|error| format!("{error:#}"))?;
+    if !is_file_equal(&path, bytes) {
+        write_file(&path, bytes).map_err(|error| format!("{error:#}"))?;
+    }
     Ok(SignedFile { leaf_index: signature.leaf_index, replayed: signature.replayed })
+}
+
+/// A rerun leaves an identical signature, and so its modification time, alone.
+fn is_file_equal(path: &Path, bytes: &[u8]) -> bool {
+    path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() == bytes.len() as u64)
+        && std::fs::read(path).is_ok_and(|content| content == bytes)
 }
 
 #[cfg(test)]
