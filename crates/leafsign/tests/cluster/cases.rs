@@ -103,6 +103,27 @@ fn retry_in_another_region_after_dropped_reply_is_identical() {
 }
 
 #[test]
+fn first_signature_after_failover_hashes_one_subtree() {
+    // One tree of 1,024 subtrees, so no other tree is being built.
+    let fixture = Fixture::start("h15w2");
+    fixture.sign_batch_on(0, "before", 100);
+    fixture.cluster.signer(0).kill();
+    let get_counter = |name: &str| -> u64 {
+        let url = format!("http://{}/metrics", fixture.cluster.signer(1).metrics_address);
+        let script = format!(
+            "curl --silent {url} | awk '$1 == \"leafsign_signer_{name}_total\" {{ print $2 }}'"
+        );
+        fixture.run_shell(&script).trim().parse().unwrap()
+    };
+    let built_leaf_count = get_counter("built_leaves");
+    assert!(fixture.sign_on(1, "before-70").unwrap().replayed);
+    assert_eq!(get_counter("demanded_subtrees"), 1);
+    fixture.sign_on(1, "new").unwrap();
+    assert!(get_counter("demanded_subtrees") <= 2);
+    assert_eq!(get_counter("built_leaves"), built_leaf_count);
+}
+
+#[test]
 fn every_signing_path_is_in_ledger_after_crash() {
     let fixture = Fixture::start("h5w4/h5w4");
     fixture.run_shell("echo 1 > single; echo 2 > batched1; echo 3 > batched2; head -c 9000000 /dev/urandom > streamed");
