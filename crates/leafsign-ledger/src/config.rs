@@ -85,7 +85,7 @@ impl Default for Timing {
             max_pause_ms: 10_000,
             max_clock_error_ms: 10_000,
             session_timeout_ms: 5_000,
-            election_timeout_ms: 350,
+            election_timeout_ms: 320,
             checkpoint_interval_ms: 10_000,
         }
     }
@@ -98,7 +98,7 @@ impl Timing {
 
     /// A replica that applies no entry for this long is out of contact with a majority.
     pub(crate) fn get_commit_timeout(&self) -> Duration {
-        4 * self.get_election_timeout()
+        5 * self.get_election_timeout()
     }
 
     pub(crate) fn is_clock_skewed(&self, first_ms: u64, second_ms: u64) -> bool {

@@ -18,7 +18,7 @@ use crate::disk::LogEntry;
 use crate::replica::Node;
 
 /// Bytes of entries in one replication request, unless a single entry is larger.
-const MAX_REQUEST_LEN: usize = 1 << 20;
+pub const MAX_REQUEST_LEN: usize = 1 << 20;
 
 /// Group commit: one fsync acknowledges every append that came before it.
 #[derive(Default)]

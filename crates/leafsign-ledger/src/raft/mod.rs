@@ -162,9 +162,9 @@ impl Group {
         self.raft.runtime_config().heartbeat(is_enabled);
     }
 
-    /// Starts a pre-vote, and an election if it succeeds.
-    pub async fn start_election(&self) {
-        let _ = self.raft.trigger().elect(true).await;
+    /// Starts an election; with `needs_pre_vote`, only if a pre-vote succeeds.
+    pub async fn start_election(&self, needs_pre_vote: bool) {
+        let _ = self.raft.trigger().elect(needs_pre_vote).await;
     }
 
     pub async fn transfer_leadership(&self, successor: ReplicaId) {
@@ -229,6 +229,8 @@ fn create_config(node: &Node) -> Result<Arc<Config>, ReplicaError> {
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
+        // Requests are limited by their bytes instead.
+        max_payload_entries: 8192,
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         backoff: Some("50ms 50ms 50ms".into()),

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::Group;
-use super::types::{Types, to_position};
+use super::log_store::MAX_REQUEST_LEN;
+use super::types::{Types, to_log_id, to_position, to_raft_entry};
 use crate::replica::{Node, Request, Response};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -139,21 +140,50 @@ impl Network {
 
     fn call_append(
         &self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
+        is_probe: bool,
         timeout: Duration,
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> + use<> {
-        let target = self.target;
+        let (target, prev_log_id) = (self.target, request.prev_log_id);
+        if is_probe {
+            self.prepend_missing_entries(&mut request);
+        }
         let call = self.call(RaftRequest::Append(request), timeout);
         async move {
             match call.await? {
                 RaftResponse::Appended(log_id) => Ok(Ok(log_id)),
                 RaftResponse::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
-                RaftResponse::Conflict { log_id, hint } => {
-                    Ok(Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }))
-                }
+                // A log that lacks an earlier entry of this leader's log also lacks `prev_log_id`.
+                RaftResponse::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
+                    log_id: prev_log_id.unwrap_or(log_id),
+                    hint: hint.map(ConflictHint::new),
+                })),
                 _ => Err(create_unreachable_error(target)),
             }
         }
+    }
+
+    /// Starts `request` at the end of the log that the target's last heartbeat reported. A new
+    /// leader's first request would otherwise cost one more round trip, to learn of that end.
+    fn prepend_missing_entries(&self, request: &mut AppendEntriesRequest<Types>) -> Option<()> {
+        let prev = to_position(request.prev_log_id.as_ref()?);
+        let target_last = self
+            .node
+            .find_last_log(self.target)
+            .filter(|last| last.index < prev.index && !request.entries.is_empty())?;
+        let entries = self
+            .node
+            .disk
+            .log
+            .lock()
+            .read_entries(target_last.index..prev.index + 1, MAX_REQUEST_LEN)
+            .ok()?;
+        // Ending at `prev` proves that these are the leader's own entries.
+        if (entries.first()?.position, entries.last()?.position) == (target_last, prev) {
+            request.prev_log_id = Some(to_log_id(target_last));
+            request.entries.splice(..0, entries.into_iter().skip(1).map(to_raft_entry));
+        }
+        Some(())
     }
 
     async fn call_vote(
@@ -183,7 +213,7 @@ impl RaftNetworkV2<Types> for Network {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.call_append(request, CALL_TIMEOUT).await
+        self.call_append(request, false, CALL_TIMEOUT).await
     }
 
     /// Pipelines the requests; the library's default waits for each response.
@@ -208,7 +238,7 @@ impl RaftNetworkV2<Types> for Network {
                 !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
             )
         });
-        let calls = requests.then(move |request| {
+        let calls = requests.enumerate().then(move |(index, request)| {
             let window = window.clone();
             async move {
                 let proposals = request
@@ -224,7 +254,7 @@ impl RaftNetworkV2<Types> for Network {
                 let queued_len = MAX_PIPELINED_LEN - window.available_permits();
                 let timeout =
                     CALL_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
-                (network.call_append(request, timeout), permit)
+                (network.call_append(request, index == 0, timeout), permit)
             }
         });
         let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));

@@ -49,7 +49,7 @@ pub async fn run_elections(node: Arc<Node>, group: Arc<Group>) {
             sleep((timeout - silence).min(4 * CHECK_INTERVAL)).await;
             continue;
         }
-        group.start_election().await;
+        group.start_election(!has_implicit_pre_vote(&node, &view)).await;
         // The jitter separates candidates that disagree about the order.
         sleep(Duration::from_millis(node.host.get_random_u64() % 150)).await;
         waiting_since = node.host.get_monotonic_time();
@@ -112,6 +112,22 @@ fn count_better_candidates(node: &Node, view: &GroupView) -> u32 {
         peer.role == Role::Follower && view.members.is_voter(peer.id) && get_order(peer) < own_order
     };
     node.list_peer_statuses().iter().filter(is_better).count() as u32
+}
+
+/// Returns whether the peers' heartbeats already show what a pre-vote would, a round trip later.
+/// That holds only for the first campaign against a leader that was heard until recently.
+fn has_implicit_pre_vote(node: &Node, view: &GroupView) -> bool {
+    let own = node.get_peer_status();
+    let peers = node.list_peer_statuses();
+    let would_grant = |id: ReplicaId| {
+        id == own.id
+            || peers.iter().any(|peer| {
+                (peer.id, peer.term) == (id, own.term)
+                    && peer.misses_leader
+                    && peer.disk.last_log <= own.disk.last_log
+            })
+    };
+    own.is_committing && view.leader.is_some() && view.members.has_quorum(would_grant)
 }
 
 /// Lower is better: more peers heard, then shorter round trips in steps of 10 ms.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::Role;
-use leafsign_protocol::{ReplicaId, Slot};
+use leafsign_protocol::{LogPosition, ReplicaId, Slot};
 
 use super::lifecycle::Task;
 use super::messages::{Echo, PeerFrame, PeerHeartbeat, PeerStatus};
@@ -91,6 +91,13 @@ impl Node {
                 PeerHeartbeat { counter: peers.counter, sent_us, echo, status: status.clone() };
             self.send_to_peer(status.id, slot, PeerMessage::Heartbeat(Box::new(heartbeat)));
         }
+    }
+
+    /// Returns the end of the log in the last heartbeat of `id`.
+    pub fn find_last_log(&self, id: ReplicaId) -> Option<LogPosition> {
+        let peers = self.peers.lock();
+        let status = &peers.peers.get(&id.slot)?.heartbeat.status;
+        status.disk.last_log.filter(|_| status.id == id)
     }
 
     /// Returns the statuses of the peers that answer.

@@ -141,6 +141,10 @@ impl Node {
             id,
             role: view.as_ref().map_or(Role::Detached, |view| view.role),
             term: view.as_ref().map(|view| view.vote.term).unwrap_or_default(),
+            misses_leader: view
+                .as_ref()
+                .and_then(|view| view.leader_silence)
+                .is_some_and(|silence| silence > self.config.timing.get_election_timeout() / 2),
             members: view.map(|view| view.members).unwrap_or_default(),
             is_committing: self.is_committing(),
             is_ready: self.get_readiness(id) == Readiness::Ready,
