@@ -4,6 +4,7 @@ mod config;
 mod host;
 mod metrics;
 
+use std::backtrace::Backtrace;
 use std::io::IsTerminal;
 use std::path::Path;
 
@@ -27,6 +28,12 @@ pub fn prepare_node(options: &GlobalOptions) -> anyhow::Result<&Path> {
     let config_path = options.config.as_deref().ok_or_else(missing_config)?;
     leafsign_transport::prepare_node_process().context("cannot set the process limits")?;
     start_logging(options.json || !std::io::stderr().is_terminal())?;
+    // A violated invariant must stop the node, not one task. Packaged crates lack the workspace's
+    // `panic = "abort"`.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %Backtrace::capture(), "the node panicked");
+        std::process::abort();
+    }));
     Ok(config_path)
 }
 

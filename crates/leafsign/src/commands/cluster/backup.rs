@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use leafsign_ledger::Timing;
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::storage::OsFileSystem;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{Checkpoint, OperatorRequest};
-use leafsign_transport::wait_for_termination;
+use leafsign_transport::{SystemClock, wait_for_termination};
 use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
@@ -159,7 +160,19 @@ async fn fetch_checkpoint(
         base.epoch() == checkpoint.mark.epoch() && base.position > checkpoint.mark.position
     };
     ensure!(!base.is_some_and(is_behind), "{slot} is behind the backup");
+    check_checkpoint_time(checkpoint.wall_time_ms, SystemClock.get_wall_time_ms())?;
     Ok(checkpoint)
+}
+
+/// A restore skips in proportion to the time since the checkpoint, so one that is dated in the
+/// future would skip too little.
+fn check_checkpoint_time(checkpoint_time_ms: u64, now_ms: u64) -> anyhow::Result<()> {
+    let lead_ms = checkpoint_time_ms.saturating_sub(now_ms);
+    ensure!(
+        lead_ms <= Timing::default().max_clock_error_ms,
+        "the ledger's clock is {lead_ms} ms ahead of this machine's; correct the wrong one"
+    );
+    Ok(())
 }
 
 async fn fetch_archive(
@@ -178,4 +191,16 @@ async fn fetch_archive(
         chunks.send(chunk).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::check_checkpoint_time;
+
+    #[test]
+    fn refuses_a_checkpoint_from_the_future() {
+        assert!(check_checkpoint_time(0, 50_000).is_ok());
+        assert!(check_checkpoint_time(60_000, 50_000).is_ok());
+        assert!(check_checkpoint_time(60_001, 50_000).is_err());
+    }
 }
