@@ -20,6 +20,9 @@ pub trait Host: Send + Sync + 'static {
     /// Called after each applied entry, with the state locked.
     #[cfg(feature = "simulation")]
     fn observe_entry(&self, _: crate::simulation::AppliedEntry<'_>) {}
+    /// Called after the state was replaced by a copy from a peer.
+    #[cfg(feature = "simulation")]
+    fn observe_catch_up(&self) {}
 }
 
 impl dyn Host {

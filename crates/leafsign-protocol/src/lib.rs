@@ -11,6 +11,8 @@ pub mod formats;
 pub mod http;
 mod ids;
 pub mod limits;
+#[cfg(feature = "mutants")]
+pub mod mutants;
 pub mod operator;
 mod refusal;
 pub mod signer;
@@ -41,4 +43,22 @@ pub fn encode<T: Serialize>(message: &T) -> Bytes {
 /// Decodes one frame.
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(frame)?)
+}
+
+/// Returns whether a test has switched on the named defect.
+#[cfg(feature = "mutants")]
+#[macro_export]
+macro_rules! is_mutant {
+    ($name:ident) => {
+        $crate::mutants::ACTIVE_MUTANT.get() == Some($crate::mutants::Mutant::$name)
+    };
+}
+
+/// Without the `mutants` feature no defect exists, and every hook is dead code.
+#[cfg(not(feature = "mutants"))]
+#[macro_export]
+macro_rules! is_mutant {
+    ($name:ident) => {
+        false
+    };
 }

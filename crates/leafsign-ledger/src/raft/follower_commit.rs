@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use leafsign_protocol::{LogPosition, ReplicaId, Slot};
+use leafsign_protocol::{LogPosition, ReplicaId, Slot, is_mutant};
 use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -38,6 +38,7 @@ impl FlushPoints {
         let points = self.points.lock();
         let acknowledgements = points.values().filter(|(position, _)| {
             (position.term, position.leader) == (last_log.term, last_log.leader)
+                || is_mutant!(CommitsEarlierTermOnFollower)
         });
         let has_quorum = |candidate: &LogPosition| {
             members.has_quorum(|voter| {

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
+use leafsign_protocol::is_mutant;
 use openraft::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
@@ -157,7 +158,11 @@ impl RaftLogStorage<Types> for LogStore {
             .map_err(|error| report_failure(&self.node, error))?;
         }
         drop(log);
-        self.node.log_syncer.callbacks.lock().push(callback);
+        if is_mutant!(AcknowledgesBeforeSync) {
+            callback.io_completed(Ok(()));
+        } else {
+            self.node.log_syncer.callbacks.lock().push(callback);
+        }
         self.node.log_syncer.has_appends.notify_one();
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use leafsign_protocol::operator::{
     KeyLoss, RECEIPT_VERSION, Receipt, ReceiptLine, RestorePlan, RestoreRequest,
 };
-use leafsign_protocol::{Epoch, encode};
+use leafsign_protocol::{Epoch, encode, is_mutant};
 use sha2::{Digest, Sha256};
 
 use super::{Review, Survey};
@@ -42,12 +42,19 @@ pub fn plan_restore(
     // Lines of keys that this log lacks stay as they are (R4).
     let mut lines: BTreeMap<_, _> =
         earlier_lines.map(|line| (line.public_key.clone(), line.clone())).collect();
+    if is_mutant!(DropsAbsentKeysFromReceipt) {
+        lines.retain(|line_key, _| {
+            state.keys.values().any(|key| hex::encode(&key.public_key) == *line_key)
+        });
+    }
     let mut losses = Vec::new();
     for key in state.keys.values() {
         let public_key = hex::encode(&key.public_key);
         let max_rate = key.leaves.pacing.rate;
         let mut intercept = review.ceiling_intercepts[&key.id];
-        if let Some(line) = lines.get(&public_key).filter(|_| !contains_earlier) {
+        if let Some(line) =
+            lines.get(&public_key).filter(|_| !contains_earlier && !is_mutant!(IgnoresReceipt))
+        {
             intercept = intercept.max(
                 1000 * i128::from(line.ceiling)
                     - i128::from(max_rate) * i128::from(line.wall_time_ms),

@@ -125,6 +125,8 @@ impl Node {
         tracing::info!(%source, byte_count = checkpoint.archive_len - base_len, "copying the archive");
         if self.copy_archive(id, source, &checkpoint, base_len).await? {
             self.access_disk(move |disk| disk.install_checkpoint(&checkpoint)).await?;
+            #[cfg(feature = "simulation")]
+            self.host.observe_catch_up();
             self.publish_replaced_state()
         } else {
             // The index must not find bindings that the state does not include.

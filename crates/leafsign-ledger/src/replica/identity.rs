@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::{ReplicaId, Slot};
+use leafsign_protocol::{ReplicaId, Slot, is_mutant};
 
 use crate::Host;
 
@@ -17,7 +17,7 @@ pub struct Identity {
 impl Identity {
     pub fn new(slot: Slot, max_pause_ms: u64, host: &dyn Host) -> Self {
         Self {
-            id: ReplicaId { slot, nonce: host.get_random_u64() },
+            id: ReplicaId { slot, nonce: generate_nonce(host) },
             max_pause_ms,
             wall_time_ms: host.get_wall_time_ms(),
             monotonic_time: host.get_monotonic_time(),
@@ -39,9 +39,13 @@ impl Identity {
 
     /// Gives up the current ID; nothing more is sent under it.
     pub fn replace_id(&mut self, host: &dyn Host, reason: &str) -> ReplicaId {
-        let new_id = ReplicaId { nonce: host.get_random_u64(), ..self.id };
+        let new_id = ReplicaId { nonce: generate_nonce(host), ..self.id };
         tracing::warn!(old_id = %self.id, %new_id, reason, "the replica gives up its Raft ID");
         self.id = new_id;
         new_id
     }
+}
+
+fn generate_nonce(host: &dyn Host) -> u64 {
+    if is_mutant!(ReusesRaftId) { 0 } else { host.get_random_u64() }
 }

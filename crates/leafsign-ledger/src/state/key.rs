@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::{KeyState, KeyStatus};
 use leafsign_protocol::signer::LeaseHint;
-use leafsign_protocol::{KeyId, SessionId, TreeId};
+use leafsign_protocol::{KeyId, SessionId, TreeId, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use super::entry::NewKey;
@@ -147,7 +147,10 @@ impl Key {
         let ceiling = self.leaves.get_ceiling(now_us);
         self.trees
             .range(self.first_uncertified as u32..)
-            .take_while(move |(index, _)| u64::from(**index) * self.get_tree_len() < ceiling)
+            .take_while(move |(index, _)| {
+                u64::from(**index) * self.get_tree_len() < ceiling
+                    || is_mutant!(CertifiesAboveCeiling)
+            })
             .filter(|(_, tree)| tree.certificate_offset.is_none())
             .map(|(index, tree)| (*index, *tree))
     }

@@ -26,6 +26,7 @@ use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::signer::{Outcome, SignerCommand};
 use leafsign_protocol::{
     Epoch, KeyId, LogPosition, Mark, Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
+    is_mutant,
 };
 use serde::{Deserialize, Serialize};
 
@@ -275,6 +276,9 @@ impl LedgerState {
         records: &mut dyn Records,
     ) -> Result<(), StorageError> {
         self.epoch = epoch;
+        if is_mutant!(RaisesCeilingAtColdStart) {
+            self.now.elapsed_us += 3600 * MICROS_PER_SECOND;
+        }
         let (actor, action) = match &start.cause {
             EpochCause::Bootstrap { admin_token_hash, key_fingerprint } => {
                 self.key_fingerprint = Some(*key_fingerprint);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use compact_str::CompactString;
-use leafsign_protocol::{Epoch, FencingToken, SessionId};
+use leafsign_protocol::{Epoch, FencingToken, SessionId, is_mutant};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ impl Sessions {
     }
 
     fn ensure_active_session(&mut self) {
-        if self.pending.len() == self.open.len() {
+        if self.pending.len() == self.open.len() || is_mutant!(ActivatesSessionAtOnce) {
             self.activate_next();
         }
     }

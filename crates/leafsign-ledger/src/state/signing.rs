@@ -3,7 +3,7 @@
 use leafsign_protocol::audit::AuditRecord;
 use leafsign_protocol::limits::check_request_id;
 use leafsign_protocol::signer::{BoundLeaf, Outcome, SignRequest, SignResult};
-use leafsign_protocol::{FencingToken, KeyId, Refusal, SessionId, TeamId};
+use leafsign_protocol::{FencingToken, KeyId, Refusal, SessionId, TeamId, is_mutant};
 
 use super::leaves::Lessee;
 use super::records::Records;
@@ -18,9 +18,9 @@ impl LedgerState {
         requests: Vec<SignRequest>,
         records: &mut dyn Records,
     ) -> Result<Outcome, StorageError> {
-        let Some(session) =
-            self.sessions.get(session_id).filter(|session| session.fencing_token == fencing_token)
-        else {
+        let Some(session) = self.sessions.get(session_id).filter(|session| {
+            session.fencing_token == fencing_token || is_mutant!(SkipsFencingCheck)
+        }) else {
             return Ok(Outcome::StaleFencingToken);
         };
         if !self.sessions.can_bind(session) {

@@ -1,7 +1,7 @@
 //! The only authority to use a one-time key.
 
 use leafsign_protocol::signer::{BoundLeaf, SignRequest, SignResult};
-use leafsign_protocol::{MessageDigest, Refusal};
+use leafsign_protocol::{MessageDigest, Refusal, is_mutant};
 
 use super::evidence::MarkRaised;
 
@@ -25,8 +25,8 @@ impl Binding {
         result: &SignResult,
         _: &MarkRaised,
     ) -> Option<Result<Self, Refusal>> {
-        let message_digest = result.request.message_digest;
-        (result.request == *request)
+        let message_digest = request.message_digest;
+        (result.request == *request || is_mutant!(MatchesBySequenceNumber))
             .then(|| result.result.clone().map(|leaf| Self { leaf, message_digest }))
     }
 

@@ -211,7 +211,7 @@ impl World {
                 self.checker.has_faulty_builder = true;
             }
         }
-        self.check_for_joint_revert();
+        self.note_rollbacks();
     }
 
     /// Returns the replicas and the signers, clones included.
@@ -459,9 +459,12 @@ impl World {
         self.signers.push(clone);
     }
 
-    /// Enters the limit if a signer's clock is far enough back to accept a reverted majority.
-    fn check_for_joint_revert(&mut self) {
+    /// Tells the checks how far the replicas are rolled back. The joint limit applies if a signer's
+    /// clock is far enough back to accept a reverted majority.
+    fn note_rollbacks(&mut self) {
         let tolerance_ms = self.settings.timing.max_clock_error_ms as i64;
+        self.checker.history.may_fork |=
+            self.replicas.iter().any(|replica| replica.truth.is_rolled_back);
         let resumed_count =
             self.replicas.iter().filter(|replica| replica.truth.resumed_id.is_some()).count();
         self.checker.history.may_repeat_terms |=

@@ -29,6 +29,8 @@ pub struct History {
     pub epoch_starts: Vec<Mark>,
     /// Whether an applied entry was abandoned since the last restore.
     pub has_unrestored_branch: bool,
+    /// Whether any replica was rolled back, or the operator has prepared a restore.
+    pub may_fork: bool,
     /// Whether a majority resumed old Raft IDs together. Until their clocks are corrected, they
     /// can commit among themselves, in terms that were used before; no signer listens to them.
     pub may_repeat_terms: bool,
@@ -73,7 +75,11 @@ impl History {
             let closings: Vec<_> = closed.map(|(id, _)| (*id, mark)).collect();
             self.closings.extend(closings);
         }
-        self.has_unrestored_branch |= entry.parent != self.timeline.last().map(|(_, last)| *last);
+        let is_fork = entry.parent != self.timeline.last().map(|(_, last)| *last);
+        ensure(!is_fork || self.may_fork, Property::Consensus, || {
+            format!("the history forks at {} although no disk was restored", mark.position)
+        })?;
+        self.has_unrestored_branch |= is_fork;
         if let Some(cause) = &entry.epoch_cause {
             self.epoch_starts.push(mark);
             self.has_unrestored_branch &= !matches!(cause, EpochCause::Restored { .. });

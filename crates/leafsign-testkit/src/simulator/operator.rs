@@ -199,6 +199,7 @@ impl World {
                 new_admin_token_hash: None,
             }))?;
         let Ok(OperatorReply::RestorePlan(plan)) = reply else { return Ok(reply) };
+        self.checker.history.may_fork = true;
         let epoch = plan.receipt.epoch;
         self.operator.latest_receipt = Some(plan.receipt);
         let delay_ms = choose(&mut self.rng, &[0, 0, 300]);

@@ -56,6 +56,8 @@ pub struct ReplicaTruth {
 #[derive(Default)]
 pub struct StepOutput {
     pub entries: Vec<Entry>,
+    /// Times that the replica skipped entries, by copying the state of a peer.
+    pub catch_up_count: u32,
     pub frames: Vec<(Address, Bytes)>,
     /// `Ok` after a clean shutdown.
     pub exit: Option<Result<(), ReplicaError>>,
@@ -272,5 +274,9 @@ impl Host for SimulatedHost {
 
     fn observe_entry(&self, entry: AppliedEntry<'_>) {
         self.state.lock().output.entries.push(Entry::from(entry));
+    }
+
+    fn observe_catch_up(&self) {
+        self.state.lock().output.catch_up_count += 1;
     }
 }

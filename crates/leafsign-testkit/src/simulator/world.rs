@@ -140,6 +140,11 @@ impl World {
         self.statuses.iter().flatten()
     }
 
+    /// Returns the replica that a signer submits to.
+    pub fn find_home(&self, signer_index: usize) -> Option<Slot> {
+        self.signers[signer_index].process.as_ref()?.core.get_metrics().home
+    }
+
     pub fn find_leader(&self) -> Option<Slot> {
         self.list_statuses().find_map(|status| status.leader.filter(|slot| *slot == status.id.slot))
     }
@@ -246,6 +251,9 @@ impl World {
         }
         let output = replica.run_step(now_ms, self.settings.step_ms);
         trace::check_for_panic()?;
+        for _ in 0..output.catch_up_count {
+            self.checker.count_event("catch_ups");
+        }
         for entry in output.entries {
             if self.checker.check_entry(now_ms, entry)? {
                 self.record_restore();

@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::signer::{Outcome, Readiness, SignResult};
-use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash};
+use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash, is_mutant};
 
 use super::{InFlight, Payload, PendingRequest};
 use crate::core::evidence::MarkRaised;
@@ -28,9 +28,13 @@ impl Core {
             return self.set_readiness(now, slot, Readiness::Sealed(reason));
         }
         // The mark rises before any binding exists, so a vouch covers every signature.
+        let earlier_state = self.evidence.saved;
         let mark_raised = entry
             .sent_mark
             .and_then(|sent_mark| self.evidence.raise_mark(context.time.wall_ms, mark, sent_mark));
+        if is_mutant!(BindsBeforeRaisingMark) {
+            self.evidence.saved = earlier_state;
+        }
         let Some(mark_raised) = mark_raised else { return self.submissions.insert_entry(entry) };
 
         let has_other_copies = entry.copy_count > 1;

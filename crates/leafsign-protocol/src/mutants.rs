@@ -1,0 +1,38 @@
+//! Deliberate defects, each of which removes one safety rule, to show that the simulator notices.
+//!
+//! This module exists only with the `mutants` feature, which only the test kit enables.
+
+use std::cell::Cell;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Mutant {
+    /// P5: a batch binds whatever its fencing token.
+    SkipsFencingCheck,
+    /// I2: a signer takes the reply with its sequence number, whichever request it answers.
+    MatchesBySequenceNumber,
+    /// I8: every incarnation of a slot has the same Raft ID.
+    ReusesRaftId,
+    /// I7: a replica acknowledges entries before their fsync.
+    AcknowledgesBeforeSync,
+    /// A restore ignores the lines of the earlier receipt.
+    IgnoresReceipt,
+    /// R1: a signer uses a binding without raising its mark.
+    BindsBeforeRaisingMark,
+    /// R2: a cold start refills every key's burst.
+    RaisesCeilingAtColdStart,
+    /// R3: a new session binds before an older one has acknowledged its opening.
+    ActivatesSessionAtOnce,
+    /// R4: a receipt drops the keys that the restored backup lacks.
+    DropsAbsentKeysFromReceipt,
+    /// R5: a disk that was emptied counts toward a cold start.
+    CountsEmptiedDisk,
+    /// R6: a lower tree is certified whatever the ceiling.
+    CertifiesAboveCeiling,
+    /// A follower counts acknowledgements of a later term toward entries of an earlier one.
+    CommitsEarlierTermOnFollower,
+}
+
+thread_local! {
+    /// The defect of the code that runs on this thread.
+    pub static ACTIVE_MUTANT: Cell<Option<Mutant>> = const { Cell::new(None) };
+}

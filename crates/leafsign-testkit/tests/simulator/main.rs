@@ -1,0 +1,39 @@
+//! The simulator's random seeds, its mutants, its stated limits, and the bugs that it has found.
+
+mod limits;
+mod mutants;
+mod regressions;
+mod script;
+
+use leafsign_testkit::simulator::{run_seed, run_seeds};
+
+const SEED_COUNT: u64 = 400;
+
+#[test]
+fn keeps_the_promises_under_random_faults() {
+    let summary = run_seeds(0..SEED_COUNT);
+    assert!(summary.violations.is_empty(), "{}", summary.describe_violations());
+    for name in [
+        "catch_ups",
+        "cold_start.automatic",
+        "cold_start.nothing_lost",
+        "cold_start.restored",
+        "durability_checks",
+        "exemption.BindingLostInRestore",
+        "identical_retries",
+        "replica_stopped_by_disk_fault",
+        "restores_with_stop_time",
+        "revocations",
+        "stale_fencing_tokens",
+        "status_reads_with_faulty_tree",
+    ] {
+        assert!(summary.counters.contains_key(name), "no seed reached {name}: {summary:#?}");
+    }
+}
+
+#[test]
+fn replays_a_seed_exactly() {
+    for seed in 0..12 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed} gave two different runs");
+    }
+}

@@ -1,0 +1,68 @@
+//! One scenario for each bug that a random seed found; journal/simulator.md describes them.
+
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Noise, Settings, Stop};
+
+use crate::script::*;
+
+#[test]
+fn survives_reordered_appends() {
+    assert_passes(&Settings { requests_per_second: 100, ..create_settings() }, |world| {
+        world.start_workload();
+        world.inject_fault(Fault::AddNoise(Noise {
+            reordering_rate: 30,
+            max_reordering_delay_ms: 30,
+            until_ms: u64::from(u32::MAX),
+            ..Noise::default()
+        }));
+        world.run_for(3000)
+    });
+}
+
+#[test]
+fn finishes_a_catch_up_while_the_leader_purges_eagerly() {
+    let mut settings = Settings {
+        log_retention_len: 0,
+        max_latency_ms: 140,
+        max_job_delay_ms: 20,
+        ..create_settings()
+    };
+    settings.timing.checkpoint_interval_ms = 100;
+    assert_passes(&settings, |world| {
+        world.run_for(3000)?;
+        let follower = NodeId::Replica(rank_slots(world)[1]);
+        world.inject_fault(Fault::EraseDisks(vec![follower]));
+        Ok(())
+    });
+}
+
+#[test]
+fn rejoins_with_memberships_that_a_restore_has_replaced() {
+    assert_passes(&create_settings(), |world| {
+        let nodes: Vec<_> = rank_slots(world).into_iter().map(NodeId::Replica).collect();
+        kill(world, vec![nodes[2]], 0);
+        world.wait_for_recovery()?;
+        world.inject_fault(Fault::TakeSnapshot);
+        restore_backup(world, 0)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: vec![nodes[1]], snapshot: 0 });
+        Ok(())
+    });
+}
+
+#[test]
+fn drains_the_last_signer_while_a_request_waits_for_a_tree() {
+    assert_passes(&create_settings(), |world| {
+        // A restore skips all built trees, and the only signer then takes no job to build more.
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        world.run_for(2500)?;
+        world.recover_restored(false)?.expect("the restore is allowed");
+        while world.find_home(0).is_none() {
+            world.run_for(5)?;
+        }
+        let request = world.create_sign_request(MAIN_KEY);
+        world.send_request(0, request);
+        let nodes = vec![NodeId::Signer(0)];
+        world.inject_fault(Fault::Stop { nodes, how: Stop::Terminate, downtime_ms: 0 });
+        world.run_for(2000)?;
+        sign(world, MAIN_KEY)
+    });
+}

@@ -1,0 +1,103 @@
+//! Steps that scripted scenarios share.
+
+use leafsign_protocol::Slot;
+use leafsign_testkit::simulator::{
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Report, Settings, Stop, Violation, World, run_scenario,
+};
+
+/// A scenario that depends on timing succeeds on only some of its seeds.
+const SEED_COUNT: u64 = 4;
+
+pub type Outcome<T = ()> = Result<T, Violation>;
+pub type Scenario = fn(&mut World) -> Outcome;
+
+/// Returns three replicas and one signer, on short links and fast disks.
+pub fn create_settings() -> Settings {
+    let mut settings = Settings {
+        replica_count: 3,
+        signer_count: 1,
+        follower_commit: true,
+        log_retention_len: 1 << 20,
+        step_ms: 5,
+        max_latency_ms: 0,
+        max_job_delay_ms: 0,
+        key_params: "h10w2/h5w2",
+        max_rate: 40,
+        durability_check_percent: 0,
+        ..Settings::generate(&mut fastrand::Rng::with_seed(0))
+    };
+    let timing = &mut settings.timing;
+    (timing.max_pause_ms, timing.max_clock_error_ms) = (1000, 500);
+    (timing.session_timeout_ms, timing.checkpoint_interval_ms) = (2500, 10_000);
+    settings
+}
+
+pub fn run_on_seeds(settings: &Settings, scenario: Scenario) -> impl Iterator<Item = Report> {
+    (0..SEED_COUNT).map(move |seed| run_scenario(seed, settings.clone(), scenario))
+}
+
+/// Asserts that no seed violates a promise or needs a stated limit.
+pub fn assert_passes(settings: &Settings, scenario: Scenario) {
+    for (seed, report) in run_on_seeds(settings, scenario).enumerate() {
+        assert_eq!(report.violation, None, "seed {seed}");
+        assert!(!report.counters.keys().any(|name| name.starts_with("limit.")), "{report:?}");
+    }
+}
+
+pub fn list_replicas(world: &World) -> Vec<NodeId> {
+    world.list_slots().into_iter().map(NodeId::Replica).collect()
+}
+
+/// Returns the leader, then the followers.
+pub fn rank_slots(world: &World) -> Vec<Slot> {
+    let leader = world.find_leader().expect("a healthy cluster has a leader");
+    let mut slots = world.list_slots();
+    slots.sort_by_key(|slot| *slot != leader);
+    slots
+}
+
+/// Sends a new request for `key_name`, and returns whether it is signed within `timeout_ms`.
+pub fn try_sign(
+    world: &mut World,
+    signer_index: usize,
+    key_name: &str,
+    timeout_ms: u64,
+) -> Outcome<bool> {
+    let request = world.create_sign_request(key_name);
+    Ok(matches!(world.call_signer(signer_index, request, timeout_ms)?, Some(Answer::Signature(..))))
+}
+
+pub fn sign(world: &mut World, key_name: &str) -> Outcome {
+    assert!(try_sign(world, 0, key_name, 10_000)?, "the signer did not sign with {key_name}");
+    Ok(())
+}
+
+/// Sends `request_count` new requests at once, and gives them time to finish.
+pub fn send_burst(world: &mut World, request_count: usize) -> Outcome {
+    for _ in 0..request_count {
+        let request = world.create_sign_request(MAIN_KEY);
+        world.send_request(0, request);
+    }
+    world.run_for(1500)
+}
+
+pub fn kill(world: &mut World, nodes: Vec<NodeId>, downtime_ms: u64) {
+    world.inject_fault(Fault::Stop { nodes, how: Stop::Kill, downtime_ms });
+}
+
+pub fn isolate(world: &mut World, nodes: Vec<NodeId>, duration_ms: u64) {
+    world.inject_fault(Fault::Isolate { nodes, cut: Cut::Drop, duration_ms });
+}
+
+pub fn take_backup(world: &mut World) -> Outcome {
+    assert!(world.take_backup()?, "the backup did not finish");
+    Ok(())
+}
+
+/// Puts a backup on every replica, and runs `recover --restored`. The setup takes backup 0.
+pub fn restore_backup(world: &mut World, backup: usize) -> Outcome {
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+    assert!(world.run_until(5000, |world| world.find_seal().is_some())?, "the ledger did not seal");
+    world.recover_restored(false)?.expect("the restore is allowed");
+    world.run_for(500)
+}
