@@ -16,6 +16,8 @@ pub enum Mutant {
     AcknowledgesBeforeSync,
     /// A restore ignores the lines of the earlier receipt.
     IgnoresReceipt,
+    /// A restore keeps the bindings that no signer is known to have seen committed.
+    ReplaysUnwitnessedBinding,
     /// R1: a signer uses a binding without raising its mark.
     BindsBeforeRaisingMark,
     /// R2: a cold start refills every key's burst.

@@ -8,7 +8,7 @@ mod tests;
 use std::collections::BTreeSet;
 
 use leafsign_protocol::signer::SignerEvidence;
-use leafsign_protocol::{Epoch, LogPosition, Mark, SessionId, Slot, is_mutant};
+use leafsign_protocol::{Epoch, LogPosition, Mark, SessionId, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::restore::plan_restore;
@@ -241,10 +241,7 @@ impl Survey {
     }
 
     fn count_counted(&self) -> usize {
-        self.participants
-            .iter()
-            .filter(|report| report.is_counted || is_mutant!(CountsEmptiedDisk))
-            .count()
+        self.participants.iter().filter(|report| report.is_counted).count()
     }
 
     fn list_reports(&self) -> impl Iterator<Item = &DiskReport> {

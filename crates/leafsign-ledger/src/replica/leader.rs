@@ -177,6 +177,16 @@ impl Duties {
             .map(|(session_id, mark)| Command::Witness { mark, session_id: Some(session_id) })
             .collect();
 
+        // Under load each batch witnesses the ones before it; the last one needs a command.
+        let witnesses = signer_marks.iter().filter(|(session_id, mark)| {
+            state.unwitnessed.is_witnessed_by(mark.position.index)
+                && state.sessions.is_active(*session_id)
+                && state.history.contains(mark)
+        });
+        if let Some((session_id, mark)) = witnesses.max_by_key(|(_, mark)| mark) {
+            commands.push(Command::Witness { mark: *mark, session_id: Some(*session_id) });
+        }
+
         if now.saturating_sub(self.marks_checked_at) >= MARK_CHECK_DELAY {
             self.marks_checked_at = now;
             let is_unconfirmed = |mark: &Mark| !state.history.accepts(mark);

@@ -26,7 +26,7 @@ pub struct Waiter {
     pub sequence: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Proposals {
     origin: ReplicaId,
     last_counter: u64,
@@ -35,6 +35,7 @@ pub struct Proposals {
     progress_at: Duration,
 }
 
+#[derive(Clone)]
 struct Pending {
     command: Bytes,
     waiter: Option<Waiter>,

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId, decode};
 
 use super::Replica;
 use super::identity::Identity;
 use super::peers::Peers;
+use super::proposals::Proposals;
 use crate::disk::Disk;
 use crate::recovery::Evidence;
 pub use crate::state::EpochCause;
@@ -29,6 +31,7 @@ pub struct AppliedEntry<'a> {
 pub struct MemoryImage {
     identity: Identity,
     peers: Peers,
+    proposals: Proposals,
     evidence: Evidence,
     group_id: Option<leafsign_protocol::ReplicaId>,
 }
@@ -64,11 +67,30 @@ impl AppliedEntry<'_> {
 
     /// Returns the top-tree signatures in this entry.
     pub fn list_certificates(&self) -> impl Iterator<Item = (TreeId, Bytes)> {
-        let proposals = self.payload.tick.iter().flat_map(|tick| &tick.proposals);
-        proposals.filter_map(|proposal| match decode(&proposal.command) {
-            Ok(Command::StoreCertificate { tree_id, certificate }) => Some((tree_id, certificate)),
+        self.list_commands().filter_map(|command| match command {
+            Command::StoreCertificate { tree_id, certificate } => Some((tree_id, certificate)),
             _ => None,
         })
+    }
+
+    /// Returns the marks that active sessions show in this entry.
+    pub fn list_witnesses(&self) -> impl Iterator<Item = Mark> {
+        let witnesses = self.list_commands().filter_map(|command| match command {
+            Command::Witness { mark, session_id } => Some((session_id?, mark)),
+            Command::Signer(submission) => match submission.command {
+                SignerCommand::Sign { session_id, .. } => Some((session_id, submission.mark?)),
+                _ => None,
+            },
+            _ => None,
+        });
+        witnesses
+            .filter(|(session_id, _)| self.state.sessions.is_active(*session_id))
+            .map(|(_, mark)| mark)
+    }
+
+    fn list_commands(&self) -> impl Iterator<Item = Command> {
+        let proposals = self.payload.tick.iter().flat_map(|tick| &tick.proposals);
+        proposals.filter_map(|proposal| decode(&proposal.command).ok())
     }
 }
 
@@ -78,6 +100,7 @@ impl Replica {
         let node = &self.node;
         MemoryImage {
             peers: node.peers.lock().clone(),
+            proposals: node.proposals.lock().clone(),
             evidence: node.signers.lock().evidence,
             group_id: node.get_group().map(|group| group.id),
             identity: node.identity.lock().clone(),
@@ -97,6 +120,7 @@ impl Replica {
         let (node, tasks) = Self::open_node(config, host, file_system).await?;
         *node.identity.lock() = image.identity;
         *node.peers.lock() = image.peers;
+        *node.proposals.lock() = image.proposals;
         node.signers.lock().evidence = image.evidence;
         if let Some(id) = image.group_id {
             node.start_group(id).await?;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::operator::{ReplicaStatus, Role, SignerStatus};
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{ReplicaId, SessionId};
+use leafsign_protocol::{ReplicaId, SessionId, is_mutant};
 
 use super::Node;
 use super::messages::PeerStatus;
@@ -112,7 +112,7 @@ impl Node {
             // Raft can apply a committed entry before it is in the local log's files.
             last_log: last_log.max(applied.mark.map(|mark| mark.position)),
             applied: applied.mark,
-            is_counted: metadata.is_counted,
+            is_counted: metadata.is_counted || is_mutant!(CountsEmptiedDisk),
             is_quarantined: metadata.damage != Damage::None,
             missing_mark: applied.missing_mark,
             evidence,

@@ -151,6 +151,7 @@ impl Node {
             TreeClaim::Binding { team_id, request_id } => self
                 .unwrap_or_fail(machine.archive.find_binding(team_id.0, key.id.0, request_id))
                 .flatten()
+                .filter(|binding| !key.is_voided(binding.leaf_index))
                 .is_some_and(|binding| key.locate_leaf(binding.leaf_index).0 == tree_id),
         };
         let Some(tree) = StoredTree::find(&machine, tree_id).filter(|_| is_claim_valid) else {

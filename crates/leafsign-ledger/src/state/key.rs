@@ -49,6 +49,8 @@ pub struct Key {
     first_uncertified: u64,
     /// First leaves of the subtrees whose summary is wrong.
     faulty_subtrees: BTreeSet<u64>,
+    /// The end of each range of leaves whose bindings a restore has voided, by its start.
+    voided_leaves: BTreeMap<u64, u64>,
 }
 
 /// Archive offsets of a tree's records. Each is written once (I5).
@@ -94,6 +96,7 @@ impl Key {
             trees: BTreeMap::new(),
             first_uncertified: 0,
             faulty_subtrees: BTreeSet::new(),
+            voided_leaves: BTreeMap::new(),
         };
         if spec.params.lower().is_none() {
             key.store_summary(0, top_summary_offset);
@@ -114,6 +117,11 @@ impl Key {
     pub fn locate_leaf(&self, leaf: u64) -> (TreeId, u32) {
         let tree_index = (leaf >> self.params.bottom().height()) as u32;
         (TreeId { key_id: self.id, tree_index }, (leaf & (self.get_tree_len() - 1)) as u32)
+    }
+
+    /// Returns whether a restore has voided the binding of `leaf`, which then must never sign.
+    pub fn is_voided(&self, leaf: u64) -> bool {
+        self.voided_leaves.range(..=leaf).next_back().is_some_and(|(_, end)| leaf < *end)
     }
 
     /// Returns the end of the leaves whose tree is certified.
@@ -244,6 +252,10 @@ impl Key {
         {
             self.first_uncertified += 1;
         }
+    }
+
+    pub(super) fn void_bindings(&mut self, leaves: Range<u64>) {
+        self.voided_leaves.insert(leaves.start, leaves.end);
     }
 
     pub(super) fn is_in_faulty_subtree(&self, leaf: u64) -> bool {

@@ -16,6 +16,7 @@ mod signing;
 mod teams;
 #[cfg(test)]
 pub mod tests;
+mod unwitnessed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -40,6 +41,7 @@ pub use self::records::{BlobKind, Records, RecordsOverlay};
 pub use self::sessions::Sessions;
 pub use self::signing::create_audit_record;
 pub use self::teams::Teams;
+use self::unwitnessed::UnwitnessedBindings;
 use crate::storage::StorageError;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,6 +60,7 @@ pub struct LedgerState {
     pub receipt: Option<Receipt>,
     pub keys: BTreeMap<KeyId, Key>,
     pub sessions: Sessions,
+    pub unwitnessed: UnwitnessedBindings,
     pub teams: Teams,
     pub audit_head: AuditHead,
     /// Index and wall time of the entry that the latest backup ends at.
@@ -159,7 +162,8 @@ impl LedgerState {
         match &command {
             Command::Signer(submission) if let Some(mark) = &submission.mark => {
                 let session_id = match &submission.command {
-                    SignerCommand::Sign { session_id, .. } => Some(*session_id),
+                    SignerCommand::Sign { session_id, .. }
+                    | SignerCommand::CloseSession { session_id } => Some(*session_id),
                     _ => None,
                 };
                 self.witness_mark(mark, session_id);
@@ -260,6 +264,9 @@ impl LedgerState {
             && self.history.contains(mark)
         {
             self.sessions.acknowledge(session_id, mark.position.index);
+            if self.sessions.is_active(session_id) {
+                self.unwitnessed.witness_through(mark.position.index);
+            }
         }
     }
 
@@ -313,6 +320,11 @@ impl LedgerState {
             receipt.keys.iter().map(|line| (&line.public_key, line.ceiling)).collect();
         for key in self.keys.values_mut() {
             key.skip_below(ceilings[&hex::encode(&key.public_key)], self.now.elapsed_us);
+        }
+        for (key_id, leaves) in self.unwitnessed.take_leaves() {
+            if !is_mutant!(ReplaysUnwitnessedBinding) {
+                self.keys.get_mut(&key_id).expect("a bound key exists").void_bindings(leaves);
+            }
         }
         // The lost history may have revoked tokens or grants.
         for team_id in self.teams.list_user_teams() {

@@ -37,6 +37,10 @@ impl Sessions {
         self.open.iter().map(|(session_id, session)| (*session_id, session))
     }
 
+    pub fn is_active(&self, session_id: SessionId) -> bool {
+        self.get(session_id).is_some_and(|session| session.is_active)
+    }
+
     pub fn can_bind(&self, session: &Session) -> bool {
         session.is_active && self.awaited_vouchers.is_empty()
     }
@@ -99,7 +103,7 @@ impl Sessions {
 
     fn activates_next(&self, session_id: SessionId, index: u64) -> bool {
         self.pending.front().is_some_and(|next_id| self.open[next_id].opened_index <= index)
-            && self.get(session_id).is_some_and(|session| session.is_active)
+            && self.is_active(session_id)
     }
 
     fn ensure_active_session(&mut self) {

@@ -87,7 +87,7 @@ impl LedgerState {
             if binding.message_digest != request.message_digest.0 {
                 return Err(Refusal::RequestIdConflict.into());
             }
-            if !key.is_in_faulty_subtree(binding.leaf_index) {
+            if !key.is_in_faulty_subtree(binding.leaf_index) && !key.is_voided(binding.leaf_index) {
                 let (tree_id, leaf_index) = key.locate_leaf(binding.leaf_index);
                 return Ok(BoundLeaf { team_id, tree_id, leaf_index, is_replayed: true });
             }
@@ -111,13 +111,18 @@ impl LedgerState {
             }));
         };
         key.rate.count_leaf();
-        if earlier.is_some() {
-            // No valid signature came from the earlier leaf.
-            key.leaves.spent -= 1;
-            key.leaves.skipped_by_faulty_tree += 1;
-        } else {
-            team.count_leaf(lessee.now_us);
+        match earlier {
+            None => team.count_leaf(lessee.now_us),
+            // The earlier leaf no longer stands for this request, so it counts as skipped.
+            Some(earlier) => {
+                key.leaves.spent -= 1;
+                match key.is_voided(earlier.leaf_index) {
+                    true => key.leaves.skipped_by_restore += 1,
+                    false => key.leaves.skipped_by_faulty_tree += 1,
+                }
+            }
         }
+        self.unwitnessed.add_binding(self.now.index, key_id, leaf);
 
         let binding = BindingRecord {
             team_id: team_id.0,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use leafsign_ledger::simulation::EpochCause;
 use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
-use leafsign_protocol::operator::Receipt;
+use leafsign_protocol::operator::{Receipt, ReceiptLine};
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{Mark, MessageDigest, SessionId, TreeId};
 use leafsign_signer::jobs::Signature;
@@ -95,8 +95,15 @@ impl Checker {
         tracing::info!(position = %mark.position, "{name} is committed");
         self.count_event(name);
         if let EpochCause::Restored { receipt, .. } = &cause {
-            self.check_receipt(receipt)?;
+            self.check_receipt(receipt, mark)?;
             return Ok(true);
+        }
+        if let EpochCause::Vouched { vouchers } = &cause
+            && self.history.has_unrestored_branch
+            && (self.history.were_closed_elsewhere(vouchers, mark)
+                || !vouchers.is_disjoint(&self.copied_sessions))
+        {
+            self.enter_limit(Limit::CutOffVouchers);
         }
         let entries = self.signatures.values().flatten().map(|(_, binding_entry)| *binding_entry);
         for binding_entry in entries.collect::<BTreeSet<_>>() {
@@ -113,8 +120,8 @@ impl Checker {
     ) -> Result<(), Violation> {
         match (&call.request, answer) {
             (Request::Sign(request, _), Answer::Signature(signature, mark)) => {
-                for epoch_start in self.history.epoch_starts.clone() {
-                    self.check_binding_survives(*mark, epoch_start)?;
+                for epoch_start in &self.history.epoch_starts {
+                    self.check_binding_survives(*mark, *epoch_start)?;
                 }
                 self.check_signature(now_ms, call, request, signature)?;
                 self.check_token(call, request, *mark)?;
@@ -189,10 +196,17 @@ impl Checker {
         let earlier_entries: Vec<_> = earlier_signatures.iter().map(|(_, entry)| *entry).collect();
         earlier_signatures.push((digest, mark));
         for earlier in earlier_entries {
-            ensure(self.is_separated_by_restore(earlier, mark), Property::Idempotence, || {
+            let is_lost = self.is_separated_by_restore(earlier, mark);
+            let is_voided =
+                || self.history.is_voided(earlier, mark) || self.history.is_voided(mark, earlier);
+            ensure(is_lost || is_voided(), Property::Idempotence, || {
                 format!("{} got two different signatures", request.request_id)
             })?;
-            self.count_event("exemption.BindingLostInRestore");
+            self.count_event(if is_lost {
+                "exemption.BindingLostInRestore"
+            } else {
+                "exemption.BindingVoidedByRestore"
+            });
         }
         Ok(())
     }
@@ -219,25 +233,15 @@ impl Checker {
 
     /// Checks that a cold start without a skip kept the entry of a returned signature.
     fn check_binding_survives(
-        &mut self,
+        &self,
         binding_entry: Mark,
         epoch_start: Mark,
     ) -> Result<(), Violation> {
-        let start = self.history.get_entry(epoch_start);
         let epoch = binding_entry.epoch();
-        if epoch >= epoch_start.epoch()
-            || Some(epoch) < start.last_restore
-            || self.history.is_ancestor(binding_entry, epoch_start)
-        {
-            return Ok(());
-        }
-        if let Some(EpochCause::Vouched { vouchers }) = &start.epoch_cause
-            && (self.history.were_closed_elsewhere(vouchers, epoch_start)
-                || !vouchers.is_disjoint(&self.copied_sessions))
-        {
-            self.enter_limit(Limit::CutOffVouchers);
-        }
-        ensure(false, Property::Durability, || {
+        let is_kept = epoch >= epoch_start.epoch()
+            || Some(epoch) < self.history.get_entry(epoch_start).last_restore
+            || self.history.is_ancestor(binding_entry, epoch_start);
+        ensure(is_kept, Property::Durability, || {
             format!(
                 "the cold start at {} lost a signature's entry at {}",
                 epoch_start.position, binding_entry.position
@@ -245,8 +249,12 @@ impl Checker {
         })
     }
 
-    fn check_receipt(&self, receipt: &Receipt) -> Result<(), Violation> {
-        for line in &receipt.keys {
+    fn check_receipt(&self, receipt: &Receipt, restore: Mark) -> Result<(), Violation> {
+        // The lines of keys that the restored history lacks are only carried forward.
+        let keys = &self.history.get_entry(restore).keys;
+        let is_restored =
+            |line: &&ReceiptLine| keys.iter().any(|(_, key)| hex::encode(key) == line.public_key);
+        for line in receipt.keys.iter().filter(is_restored) {
             let record = self.find_key(&line.public_key);
             let highest_leaf = record.leaves.keys().next_back().copied();
             ensure(highest_leaf < Some(line.ceiling), Property::Accounting, || {

@@ -16,6 +16,8 @@ pub struct Entry {
     pub sessions: Vec<(SessionId, FencingToken)>,
     /// Each key's name and public key.
     pub keys: Vec<(String, Bytes)>,
+    /// The marks that the entry's active sessions show.
+    witnesses: Vec<Mark>,
     pub certificates: Vec<(TreeId, Bytes)>,
     parent: Option<Mark>,
 }
@@ -47,6 +49,7 @@ impl From<AppliedEntry<'_>> for Entry {
             last_restore: entry.get_last_restore(),
             sessions: entry.list_sessions().collect(),
             keys: entry.list_keys().map(|(name, key)| (name.to_owned(), key.clone())).collect(),
+            witnesses: entry.list_witnesses().collect(),
             certificates: entry.list_certificates().collect(),
             parent: entry.parent,
         }
@@ -108,6 +111,24 @@ impl History {
         let mut branch =
             std::iter::successors(Some(descendant), |child| self.entries[child].parent);
         branch.find(|mark| mark.position.index <= ancestor.position.index) == Some(ancestor)
+    }
+
+    /// Returns whether a restore between `binding` and its descendant `later` came before any active
+    /// session had shown a mark at or past `binding`.
+    pub fn is_voided(&self, binding: Mark, later: Mark) -> bool {
+        let branch =
+            std::iter::successors(Some(self.get_entry(later)), |child| self.get_parent(child));
+        let entries: Vec<_> = branch.take_while(|entry| entry.mark != binding).collect();
+        let before_witness = entries.iter().rev().take_while(|entry| {
+            !entry
+                .witnesses
+                .iter()
+                .any(|mark| self.is_ancestor(binding, *mark) && self.is_ancestor(*mark, entry.mark))
+        });
+        self.is_ancestor(binding, later)
+            && before_witness
+                .into_iter()
+                .any(|entry| matches!(entry.epoch_cause, Some(EpochCause::Restored { .. })))
     }
 
     /// Returns whether entries outside the branch of `head` closed all of `sessions`.

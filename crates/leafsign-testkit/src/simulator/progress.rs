@@ -114,7 +114,7 @@ impl World {
         let opening_sessions =
             openings.filter(|(_, at_ms)| **at_ms >= tail_start_ms).map(|(id, _)| id);
         let live_sessions: BTreeSet<_> =
-            self.signers.iter().filter_map(|signer| signer.get_session_id()).collect();
+            self.signers.iter().filter_map(|signer| signer.get_lasting_session()).collect();
         let has_witness =
             live_sessions.iter().any(|id| tail.iter().all(|entry| entry.has_session(*id)));
         if has_witness

@@ -32,6 +32,7 @@ pub struct SignerMachine {
 pub struct SignerProcess {
     pub core: Core,
     pub connection: ConnectionId,
+    is_terminating: bool,
     inbox: Vec<Input>,
     calls: BTreeMap<CallId, Call>,
     /// The latest entry whose reply named each leaf.
@@ -73,6 +74,7 @@ impl SignerMachine {
         self.process = Some(SignerProcess {
             core: Core::new(config, self.saved, SessionId(rng.u128(..)), self.read_clocks(now_ms)),
             connection: ConnectionId(rng.u64(..)),
+            is_terminating: false,
             inbox: Vec::new(),
             calls: BTreeMap::new(),
             binding_entries: BTreeMap::new(),
@@ -80,8 +82,10 @@ impl SignerMachine {
         });
     }
 
-    pub fn get_session_id(&self) -> Option<SessionId> {
-        self.process.as_ref().map(|process| process.core.get_session_id())
+    /// Returns the session of a process that is not shutting down.
+    pub fn get_lasting_session(&self) -> Option<SessionId> {
+        let process = self.process.as_ref().filter(|process| !process.is_terminating)?;
+        Some(process.core.get_session_id())
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
@@ -91,6 +95,7 @@ impl SignerMachine {
     /// Queues an input for the next step; it is lost if there is no process.
     pub fn receive_input(&mut self, input: Input) {
         if let Some(process) = &mut self.process {
+            process.is_terminating |= matches!(input, Input::Shutdown);
             process.inbox.push(input);
         }
     }

@@ -13,9 +13,15 @@ fn assert_exempted(limit: &str, settings: Settings, scenario: Scenario) {
 
 /// Signs, goes back `age_ms` on `nodes` with their clocks, and tries to sign again.
 fn sign_across_revert(world: &mut World, nodes: Vec<NodeId>, age_ms: u64) -> Outcome {
+    sign(world, MAIN_KEY)?;
     world.inject_fault(Fault::TakeSnapshot);
     sign(world, MAIN_KEY)?;
     world.run_for(age_ms)?;
+    // A frame still in flight would be evidence of the lost history.
+    for node in world.list_nodes() {
+        isolate(world, vec![node], 20);
+    }
+    world.run_for(20)?;
     world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 4000 });
     try_sign(world, 0, MAIN_KEY, 3000).map(drop)
 }

@@ -85,6 +85,33 @@ fn catches_a_restore_that_ignores_the_receipt() {
 }
 
 #[test]
+fn catches_a_restore_that_replays_an_uncommitted_binding() {
+    let mutant = Mutant::ReplaysUnwitnessedBinding;
+    assert_caught(mutant, Property::LeafUniqueness, create_settings(), |world| {
+        // The leader appends a binding that never commits, and its successor uses the same leaf.
+        sign(world, MAIN_KEY)?;
+        let nodes: Vec<_> = rank_slots(world).into_iter().map(NodeId::Replica).collect();
+        let (senders, receivers) = (vec![nodes[0]], nodes[1..].to_vec());
+        world.inject_fault(Fault::CutLinks {
+            senders,
+            receivers,
+            cut: Cut::Drop,
+            duration_ms: 1500,
+        });
+        let request = world.create_sign_request(MAIN_KEY);
+        world.call_signer(0, request.clone(), 100)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        kill(world, vec![nodes[0]], 0);
+        kill(world, vec![SIGNER], 0);
+        world.run_for(100)?;
+        (0..4).try_for_each(|_| sign(world, MAIN_KEY))?;
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        world.wait_for_recovery()?;
+        world.call_signer(0, request, 5000).map(drop)
+    });
+}
+
+#[test]
 fn catches_a_binding_used_before_the_mark_rises() {
     assert_caught(
         Mutant::BindsBeforeRaisingMark,
@@ -151,7 +178,7 @@ fn catches_a_receipt_that_drops_absent_keys() {
 
 #[test]
 fn catches_an_emptied_disk_that_counts() {
-    assert_caught(Mutant::CountsEmptiedDisk, Property::Durability, create_settings(), |world| {
+    assert_caught(Mutant::CountsEmptiedDisk, Property::Consensus, create_settings(), |world| {
         // An erased disk and a lagging one are a majority that lacks a binding.
         let nodes: Vec<_> = rank_slots(world).into_iter().map(NodeId::Replica).collect();
         kill(world, vec![nodes[2]], 2000);
