@@ -250,7 +250,9 @@ impl LedgerState {
         if lifetime_seconds == Some(0) {
             return Err(Refusal::InvalidRequest("expires_in_seconds is 0: use 1 or more".into()));
         }
-        if self.teams.tokens.contains_key(&token_hash) {
+        if self.teams.tokens.contains_key(&token_hash)
+            || self.teams.revoked_tokens.contains(&token_hash)
+        {
             return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
         }
         let created_at_ms = self.now.wall_time_ms;
@@ -279,6 +281,7 @@ impl LedgerState {
         }
         let status = self.teams.get_token_status(&token_hash);
         self.teams.tokens.remove(&token_hash);
+        self.teams.revoked_tokens.insert(token_hash);
         let action = format!("revoke token {} of team {team}", status.id);
         Ok((AdminReply::Token(status), action))
     }

@@ -17,6 +17,8 @@ pub struct Teams {
     teams: Vec<Team>,
     ids_by_name: BTreeMap<CompactString, TeamId>,
     pub(super) tokens: BTreeMap<TokenHash, Token>,
+    /// Kept so that a signer that resumes from a snapshot cannot create one of them again.
+    pub(super) revoked_tokens: BTreeSet<TokenHash>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,8 +40,12 @@ pub(super) struct Token {
 
 impl Default for Teams {
     fn default() -> Self {
-        let mut teams =
-            Self { teams: Vec::new(), ids_by_name: BTreeMap::new(), tokens: BTreeMap::new() };
+        let mut teams = Self {
+            teams: Vec::new(),
+            ids_by_name: BTreeMap::new(),
+            tokens: BTreeMap::new(),
+            revoked_tokens: BTreeSet::new(),
+        };
         teams.add_team(Team { name: ADMIN_TEAM.into(), ..Team::default() });
         teams
     }

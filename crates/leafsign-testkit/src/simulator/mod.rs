@@ -41,7 +41,7 @@ use self::schedule::Schedule;
 pub use self::settings::Settings;
 pub use self::signer::Answer;
 pub use self::trace::TraceTime;
-pub use self::workload::{ADMIN_TOKEN, MAIN_KEY, Request, create_key_request};
+pub use self::workload::{ADMIN_TOKEN, MAIN_KEY, Request, TEAM, create_key_request};
 pub use self::world::World;
 
 /// Runs each of `seeds` on the current rayon pool.

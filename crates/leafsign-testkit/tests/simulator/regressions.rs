@@ -1,6 +1,10 @@
 //! One scenario for each bug that a random seed found; journal/simulator.md describes them.
 
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Noise, Settings, Stop};
+use leafsign_protocol::TokenHash;
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_testkit::simulator::{
+    Answer, Fault, MAIN_KEY, NodeId, Noise, Request, Settings, Stop, TEAM,
+};
 
 use crate::script::*;
 
@@ -64,5 +68,28 @@ fn drains_the_last_signer_while_a_request_waits_for_a_tree() {
         world.inject_fault(Fault::Stop { nodes, how: Stop::Terminate, downtime_ms: 0 });
         world.run_for(2000)?;
         sign(world, MAIN_KEY)
+    });
+}
+
+#[test]
+fn keeps_a_token_revoked_when_a_reverted_signer_repeats_its_creation() {
+    assert_passes(&create_settings(), |world| {
+        let token_hash = TokenHash::from_token("revoked");
+        let create =
+            AdminRequest::CreateToken { team: TEAM.into(), token_hash, expires_in_seconds: None };
+        world.send_request(0, Request::Admin(create));
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(200)?;
+        let revoke = Request::Admin(AdminRequest::RevokeToken {
+            team: TEAM.into(),
+            id: token_hash.to_token_id(),
+        });
+        assert!(matches!(world.call_signer(0, revoke.clone(), 1000)?, Some(Answer::Admin(..))));
+        let nodes = vec![NodeId::Signer(0)];
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        world.run_for(500)?;
+        // A second revocation would succeed only if the token existed again.
+        assert!(matches!(world.call_signer(0, revoke, 1000)?, Some(Answer::Refusal(_))));
+        Ok(())
     });
 }
