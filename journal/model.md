@@ -7,7 +7,7 @@ which a test or a random simulation rarely takes. So three small explicit-state 
     cargo test -p leafsign-testkit --test model                  # 16 s on 2 cores
     LEAFSIGN_MODEL_DEPTH=deep cargo test --release -p leafsign-testkit --test model -- --nocapture --test-threads 1
 
-The first prints every counterexample with `-- --nocapture`. The second takes about 7 minutes on 4 threads and under 1 GB.
+The first prints every counterexample with `-- --nocapture`. The second takes about 6 minutes on 4 threads and under 1 GB.
 
 ## The models
 Each one assumes what the others show.
@@ -56,7 +56,7 @@ signs from a reply while the original, which never saw it, vouches (`KeepsReplie
 **5. A limit was stated too generously.** "Signers may be reverted or cloned in any way" holds only while the ledger is not rolled back. A live clone, or a revert shorter than `max_pause`, can vouch for old disks until its twin is heard.
 
 Comparing the code with the models gave three more: a counted disk whose `log-*` files were all deleted still counted (reproduced; it is the mutant `TruncatesLogOnRestart`); a cold start ignored a restore that a signer knew of;
-and a signer that can send but not receive blocked binding, by keeping its session without ever acknowledging. One assumption is in no model: if every replica's clock was ahead by more than the margin when a backup was written, its restore skips too little.
+and a signer that can send but not receive blocked binding, by keeping its session without ever acknowledging. All three are fixed. One assumption is in no model: if every replica's clock was ahead by more than the margin when a backup was written, its restore skips too little.
 
 ## Mutants
 53 mutants have a counterexample. Three searches start from a fixed prefix of actions to stay short, as noted.
