@@ -15,7 +15,7 @@ use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link, SystemClock};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 use crate::SignerConfig;
 use crate::core::{Action, CallId, Context, Core, Input, SavedState, Time, report_unavailable};
@@ -26,6 +26,8 @@ use crate::jobs::{
 use crate::pool::{Pool, Worker};
 
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Period at which the core is told of callers that have gone.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Engine {
     state: Mutex<State>,
@@ -33,7 +35,6 @@ pub(crate) struct Engine {
     pool: Pool<SignTask>,
     /// Tells the timer task that `State::timer_deadline` has become earlier.
     timer_reset: Notify,
-    background_outputs: mpsc::UnboundedSender<JobOutput>,
     runtime: tokio::runtime::Handle,
     this: Weak<Self>,
 }
@@ -73,7 +74,6 @@ impl Engine {
         let core_config = config.to_core_config();
         let thread_count = core_config.thread_count;
         let core = Core::new(core_config, saved, SessionId(generate_random()), read_clocks());
-        let (background_outputs, mut output_receiver) = mpsc::unbounded_channel();
         let engine = Arc::new_cyclic(|this: &Weak<Self>| {
             let connect = |(slot, address): (Slot, &String)| {
                 let this = this.clone();
@@ -88,19 +88,13 @@ impl Engine {
                 links: (0..).map(Slot).zip(&config.ledgers).map(connect).collect(),
                 pool: Pool::new(thread_count),
                 timer_reset: Notify::new(),
-                background_outputs,
                 runtime: tokio::runtime::Handle::current(),
                 this: this.clone(),
             }
         });
         engine.pool.start_threads(&engine)?;
         tokio::spawn(engine.clone().run_timer());
-        let receiver = engine.clone();
-        tokio::spawn(async move {
-            while let Some(output) = output_receiver.recv().await {
-                receiver.handle_input(Input::JobFinished(output));
-            }
-        });
+        tokio::spawn(engine.clone().sweep_callers());
         Ok(engine)
     }
 
@@ -163,6 +157,18 @@ impl Engine {
             if tokio::time::timeout(delay, self.timer_reset.notified()).await.is_err() {
                 self.handle_input(Input::Timeout);
             }
+        }
+    }
+
+    async fn sweep_callers(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.take_step(|state| {
+                let is_gone =
+                    |caller: &_| matches!(caller, Caller::Sign(caller) if caller.reply.is_closed());
+                let gone_callers = state.callers.iter().filter(|(_, caller)| is_gone(caller));
+                Input::Abandon(gone_callers.map(|(&call_id, _)| call_id).collect())
+            });
         }
     }
 
@@ -258,13 +264,6 @@ impl Worker<SignTask> for Engine {
 
     fn handle_output(&self, output: JobOutput) {
         self.handle_input(Input::JobFinished(output));
-    }
-
-    /// A thread at idle priority must not take the core's mutex: preempted while holding it, it
-    /// would stall every request.
-    fn handle_background_output(&self, output: JobOutput) {
-        // The receiver ends only with the runtime.
-        drop(self.background_outputs.send(output));
     }
 }
 

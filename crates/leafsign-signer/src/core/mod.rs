@@ -19,6 +19,7 @@ mod submissions;
 mod tree_jobs;
 mod trees;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -91,6 +92,8 @@ pub struct CoreConfig {
     pub subtree_cache_len: usize,
     /// Bytes of cached subtrees that also have chain checkpoints.
     pub checkpoint_cache_len: usize,
+    /// See [`crate::SignerConfig::reuse_built_leaves`].
+    pub reuses_built_leaves: bool,
 }
 
 /// One reading of both clocks.
@@ -136,6 +139,9 @@ pub enum Input {
     JobFinished(JobOutput),
     /// The receipts of [`Action::Sign`] jobs whose callers have been answered.
     SignJobsFinished(Vec<SignReceipt>),
+    /// The callers of these sign requests have gone. Those not yet at the ledger or in a job are
+    /// refused at once, which frees their share of the queues.
+    Abandon(BTreeSet<CallId>),
     /// The time has reached [`Core::get_next_deadline`]. An early one is harmless.
     Timeout,
     /// Refuse new requests, finish the others, then close the session; see [`Core::is_closed`].
@@ -224,6 +230,7 @@ impl CoreConfig {
             tree_cache_len: 128 * MEBIBYTE,
             subtree_cache_len: 16 * MEBIBYTE,
             checkpoint_cache_len: 32 * MEBIBYTE * thread_count.min(16),
+            reuses_built_leaves: false,
         }
     }
 }
@@ -263,6 +270,7 @@ impl Core {
             Input::Frame { slot, frame } => self.handle_frame(slot, frame, context),
             Input::JobFinished(output) => self.handle_job_output(output, context),
             Input::SignJobsFinished(receipts) => self.finish_sign_jobs(receipts, context),
+            Input::Abandon(call_ids) => self.abandon_calls(&call_ids, context),
             Input::Timeout => {}
             Input::Shutdown => self.leave_service(Service::ShuttingDown),
         }
@@ -386,6 +394,13 @@ impl Core {
         self.submissions.discard_outstanding_replies();
     }
 
+    fn abandon_calls(&mut self, call_ids: &BTreeSet<CallId>, context: &mut Context<'_>) {
+        let unbound_calls = self.submissions.remove_calls(call_ids);
+        for call in unbound_calls.into_iter().chain(self.signing.remove_calls(call_ids)) {
+            self.refuse(call, report_unavailable("the caller has gone"), context);
+        }
+    }
+
     fn leave_service(&mut self, service: Service) {
         if self.service != Service::ShuttingDown {
             self.service = service;
@@ -403,6 +418,7 @@ impl Core {
         self.admission.expire_tokens(now);
         self.expire_submissions(context);
         self.expire_bound_requests(context);
+        self.signing.resize_window(self.config.thread_count);
         self.trees.check_timeouts(&self.replicas, context);
         self.tree_jobs.check_progress(context);
     }

@@ -1,6 +1,6 @@
 //! Bound requests on their way to a signature: a fair queue, then the wait for tree and subtree.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +10,18 @@ use leafsign_protocol::signer::TreeClaim;
 use leafsign_protocol::{TeamId, TreeId};
 
 use super::submissions::PendingRequest;
-use super::{Action, Binding, Client, Context, Core, LEDGER_TIMEOUT, Service, report_unavailable};
+use super::{
+    Action, Binding, Call, CallId, Client, Context, Core, LEDGER_TIMEOUT, Service,
+    report_unavailable,
+};
 use crate::jobs::{JobOutput, Output, SignJob, SignReceipt, SubtreeId, Tree};
 
-/// Signatures per thread that are handed out at once: enough for full batches, and about 10 ms of
-/// work, which is all that a flooding team can put in front of another team's request.
+/// Most signatures per thread that are handed out at once: enough for full batches, and about 10 ms
+/// of work, which is all that a flooding team can put in front of another team's request.
 const WINDOW_LEN_PER_THREAD: usize = 128;
+/// The window shrinks while its requests take longer than this on average, as when other processes
+/// take the cores. The backlog then stays in the teams' queues, where it is fair and can be shed.
+const MAX_WINDOW_DELAY: Duration = Duration::from_millis(60);
 /// The share of the window that the computation of one subtree takes.
 const SUBTREE_WEIGHT: usize = 16;
 /// A team whose oldest bound request has queued for this long gets no more single requests
@@ -32,20 +38,49 @@ pub(super) struct SigningQueue {
     awaiting_verdict: BTreeMap<SubtreeId, Vec<BoundRequest>>,
     /// Requests in `awaiting_subtree`, and sign jobs without a receipt.
     window_len: usize,
+    /// The window is `WINDOW_LEN_PER_THREAD` times the thread count, less this many threads.
+    starved_thread_count: usize,
+    /// The sum of the times in the window, and their count, since the last heartbeat.
+    window_delays: (Duration, u32),
 }
 
 #[derive(Clone)]
 struct BoundRequest {
     pending: PendingRequest,
     binding: Binding,
-    bound_at: Duration,
+    /// When the request entered its team's queue or, later, the window.
+    waiting_since: Duration,
 }
 
 impl SigningQueue {
     pub fn is_congested(&self, now: Duration, client: Client) -> bool {
         let Client::Team(team_id) = client else { return false };
         let oldest = self.queues.get(&team_id).and_then(VecDeque::front);
-        oldest.is_some_and(|oldest| now >= oldest.bound_at + MAX_QUEUE_DELAY)
+        oldest.is_some_and(|oldest| now >= oldest.waiting_since + MAX_QUEUE_DELAY)
+    }
+
+    /// Called once per heartbeat.
+    pub fn resize_window(&mut self, thread_count: usize) {
+        let (total_delay, sample_count) = std::mem::take(&mut self.window_delays);
+        let mut effective_count = thread_count - self.starved_thread_count;
+        if total_delay > MAX_WINDOW_DELAY * sample_count {
+            effective_count = (effective_count * 3 / 4).max(1);
+        } else if total_delay < MAX_WINDOW_DELAY / 2 * sample_count || self.window_len == 0 {
+            effective_count = (effective_count * 3).div_ceil(2).min(thread_count);
+        }
+        self.starved_thread_count = thread_count - effective_count;
+    }
+
+    /// Removes the calls in `call_ids` that have not entered the window, and returns them.
+    pub fn remove_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
+        let mut calls = Vec::new();
+        self.queues.retain(|_, queue| {
+            let queued_calls = queue.iter().map(|bound| bound.pending.call);
+            calls.extend(queued_calls.filter(|call| call_ids.contains(&call.id)));
+            queue.retain(|bound| !call_ids.contains(&bound.pending.call.id));
+            !queue.is_empty()
+        });
+        calls
     }
 
     fn push_request(&mut self, bound: BoundRequest) {
@@ -77,12 +112,13 @@ impl Core {
         self.signing.push_request(BoundRequest {
             pending,
             binding,
-            bound_at: context.time.monotonic,
+            waiting_since: context.time.monotonic,
         });
     }
 
     pub(super) fn dispatch_bound_requests(&mut self, context: &mut Context<'_>) {
-        let max_window_len = WINDOW_LEN_PER_THREAD * self.config.thread_count;
+        let thread_count = self.config.thread_count - self.signing.starved_thread_count;
+        let max_window_len = WINDOW_LEN_PER_THREAD * thread_count;
         while self.signing.window_len + SUBTREE_WEIGHT * self.signing.awaiting_subtree.len()
             < max_window_len
             && let Some(bound) = self.signing.pop_request()
@@ -91,7 +127,7 @@ impl Core {
         }
     }
 
-    fn dispatch_request(&mut self, bound: BoundRequest, context: &mut Context<'_>) {
+    fn dispatch_request(&mut self, mut bound: BoundRequest, context: &mut Context<'_>) {
         let leaf = bound.binding.get_leaf();
         let Some(tree) = self.trees.find_tree(leaf.tree_id) else {
             let request_id = bound.pending.request.request_id.clone();
@@ -104,6 +140,7 @@ impl Core {
             return self.signing.awaiting_verdict.entry(subtree_id).or_default().push(bound);
         }
         self.signing.window_len += 1;
+        bound.waiting_since = context.time.monotonic;
         match self.trees.find_subtree(subtree_id) {
             Some(subtree) => self.start_sign_job(bound, tree, subtree, context),
             None => {
@@ -126,7 +163,9 @@ impl Core {
         if tree.locate_leaf(leaf_index + 1) != subtree_id {
             self.trees.drop_checkpoints(subtree_id);
         }
-        let job = SignJob { call: bound.pending.call, binding: bound.binding, tree, subtree };
+        let BoundRequest { pending, binding, waiting_since } = bound;
+        let job =
+            SignJob { call: pending.call, binding, tree, subtree, dispatched_at: waiting_since };
         context.actions.push(Action::Sign(job));
     }
 
@@ -137,6 +176,10 @@ impl Core {
     ) {
         for receipt in receipts {
             self.signing.window_len -= 1;
+            // The cap keeps one long message from outweighing the other samples.
+            let delay = context.time.monotonic.saturating_sub(receipt.dispatched_at);
+            self.signing.window_delays.0 += delay.min(2 * MAX_WINDOW_DELAY);
+            self.signing.window_delays.1 += 1;
             self.admission.release(receipt.call.client);
             if let Some(error) = receipt.error {
                 // The cached values may be what is damaged.
@@ -161,7 +204,16 @@ impl Core {
             Output::Subtree { tree, subtree, is_prefetch } => {
                 self.handle_subtree(&tree, subtree, is_prefetch, context);
             }
-            Output::Slice(slice) => self.tree_jobs.handle_slice(slice, context),
+            Output::Slice(output) => {
+                if self.config.reuses_built_leaves {
+                    let tree_id = output.slice.job_id.tree_id;
+                    for subtree in &output.subtrees {
+                        let subtree_id = SubtreeId { tree_id, subtree_index: subtree.index() };
+                        self.trees.insert_subtree(subtree_id, subtree.clone());
+                    }
+                }
+                self.tree_jobs.handle_slice(output, context);
+            }
         }
     }
 
@@ -215,7 +267,9 @@ impl Core {
         let now = context.time.monotonic;
         let mut expired = Vec::new();
         let mut retain_current = |waiters: &mut Vec<BoundRequest>| {
-            expired.extend(waiters.extract_if(.., |bound| now >= bound.bound_at + LEDGER_TIMEOUT));
+            expired.extend(
+                waiters.extract_if(.., |bound| now >= bound.waiting_since + LEDGER_TIMEOUT),
+            );
             !waiters.is_empty()
         };
         self.signing.awaiting_tree.retain(|_, waiters| retain_current(waiters));

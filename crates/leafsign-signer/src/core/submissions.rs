@@ -1,6 +1,6 @@
 //! Requests on their way to the ledger and back: batching, resending and timeouts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -24,6 +24,9 @@ const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const TREE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Period at which one held request per key is submitted to find out whether the tree is ready.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// While the ledger answers, but later than this, single requests are refused: their callers would
+/// time out and send copies to other signers, which adds to the ledger's load.
+const MAX_LEDGER_DELAY: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Debug)]
 pub(super) struct Submissions {
@@ -38,6 +41,8 @@ pub(super) struct Submissions {
     next_sequence: u64,
     next_batch_at: Duration,
     next_probe_at: Duration,
+    /// How long the latest answered batch took.
+    latest_batch_delay: Duration,
     pub batch_count: u64,
     pub resend_count: u64,
 }
@@ -73,6 +78,7 @@ enum Payload {
     Sign {
         requests: Vec<PendingRequest>,
         fencing_token: FencingToken,
+        formed_at: Duration,
     },
     Admin {
         call: Call,
@@ -94,6 +100,7 @@ impl Submissions {
             next_sequence: first_sequence,
             next_batch_at: Duration::ZERO,
             next_probe_at: Duration::ZERO,
+            latest_batch_delay: Duration::ZERO,
             batch_count: 0,
             resend_count: 0,
         }
@@ -129,6 +136,41 @@ impl Submissions {
         let deadline = pending.arrived_at + TREE_TIMEOUT;
         let held = self.held.entry(pending.request.key_name.clone()).or_default();
         held.push_back(PendingRequest { deadline, is_probe: false, ..pending });
+    }
+
+    /// Removes the calls in `call_ids` that are not at the ledger, and returns them.
+    pub fn remove_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
+        self.remove_unsubmitted(|pending| call_ids.contains(&pending.call.id)).concat()
+    }
+
+    /// Returns the removed calls of `waiting`, and those of `held`.
+    fn remove_unsubmitted(
+        &mut self,
+        is_removed: impl Fn(&PendingRequest) -> bool,
+    ) -> [Vec<Call>; 2] {
+        let remove_from = |queue: &mut VecDeque<PendingRequest>, calls: &mut Vec<Call>| {
+            calls.extend(
+                queue.iter().filter(|pending| is_removed(pending)).map(|pending| pending.call),
+            );
+            queue.retain(|pending| !is_removed(pending));
+        };
+        let (mut waiting_calls, mut held_calls) = (Vec::new(), Vec::new());
+        remove_from(&mut self.waiting, &mut waiting_calls);
+        self.held.retain(|_, held| {
+            remove_from(held, &mut held_calls);
+            !held.is_empty()
+        });
+        [waiting_calls, held_calls]
+    }
+
+    /// Whether the ledger has a standing backlog. An election is none: before it the answers were
+    /// quick, and after it no old batch is left.
+    fn is_ledger_congested(&self, now: Duration) -> bool {
+        self.latest_batch_delay >= MAX_LEDGER_DELAY
+            && self.in_flight.values().find_map(|entry| match entry.payload {
+                Payload::Sign { formed_at, .. } => Some(now >= formed_at + MAX_LEDGER_DELAY),
+                _ => None,
+            }) == Some(true)
     }
 
     fn release_held(&mut self, now: Duration, key_name: &str) {
@@ -216,7 +258,7 @@ impl Core {
         self.submissions.insert_payload(payload, context.time.monotonic + timeout);
     }
 
-    /// With `shed_at`, also refuses a client whose signing queue is too slow at that time.
+    /// With `shed_at`, also refuses a call that would queue for too long at that time.
     fn admit_call(
         &mut self,
         connection_id: u64,
@@ -228,6 +270,9 @@ impl Core {
         let client = self.find_client(token_hash).unwrap_or(Client::Connection(connection_id));
         if shed_at.is_some_and(|now| self.signing.is_congested(now, client)) {
             return Err(report_unavailable("this signer's cores are saturated"));
+        }
+        if shed_at.is_some_and(|now| self.submissions.is_ledger_congested(now)) {
+            return Err(report_unavailable("the ledger is overloaded"));
         }
         if !self.admission.try_admit(client) {
             return Err(report_unavailable(format!(
@@ -275,7 +320,10 @@ impl Core {
             let batch_len = submissions.waiting.len().min(MAX_BATCH_LEN);
             let requests = submissions.waiting.drain(..batch_len).collect::<Vec<_>>();
             let deadline = requests.iter().map(|pending| pending.deadline).fold(now, Duration::max);
-            submissions.insert_payload(Payload::Sign { requests, fencing_token }, deadline);
+            submissions.insert_payload(
+                Payload::Sign { requests, fencing_token, formed_at: now },
+                deadline,
+            );
             submissions.next_batch_at = now + self.config.batch_interval;
             submissions.batch_count += 1;
         }
@@ -292,7 +340,7 @@ impl Core {
         let unsent = submissions.in_flight.iter_mut().filter(|(_, entry)| entry.slot.is_none());
         for (&sequence, entry) in unsent {
             let command = match &mut entry.payload {
-                Payload::Sign { requests, fencing_token } => {
+                Payload::Sign { requests, fencing_token, .. } => {
                     let Some(current_token) = self.session.get_fencing_token() else {
                         submissions.has_unsent = true;
                         continue;
@@ -345,17 +393,9 @@ impl Core {
             }
             true
         });
-        let remove_expired = |queue: &mut VecDeque<PendingRequest>, calls: &mut Vec<Call>| {
-            let expired = queue.iter().filter(|pending| is_expired(pending.deadline));
-            calls.extend(expired.map(|pending| pending.call));
-            queue.retain(|pending| !is_expired(pending.deadline));
-        };
-        remove_expired(&mut submissions.waiting, &mut unanswered_calls);
-        let mut held_calls = Vec::new();
-        submissions.held.retain(|_, held| {
-            remove_expired(held, &mut held_calls);
-            !held.is_empty()
-        });
+        let [waiting_calls, held_calls] =
+            submissions.remove_unsubmitted(|pending| is_expired(pending.deadline));
+        unanswered_calls.extend(waiting_calls);
 
         for (calls, cause) in [
             (unanswered_calls, "the ledger did not answer in time, so the outcome is unknown"),

@@ -129,7 +129,8 @@ impl TreeJobs {
     }
 
     pub fn handle_slice(&mut self, output: SliceOutput, context: &mut Context<'_>) {
-        let SliceOutput { slice, roots } = output;
+        let SliceOutput { slice, subtrees } = output;
+        let roots = subtrees.iter().flat_map(|subtree| subtree.root()).copied().collect();
         match slice.priority {
             Priority::Build => self.outstanding_counts[0] -= 1,
             Priority::UrgentBuild => self.outstanding_counts[1] -= 1,

@@ -41,8 +41,10 @@ impl Job {
                 Output::Subtree { tree, subtree, is_prefetch }
             }
             Task::BuildSlice { secret, slice } => {
-                let roots = secret.compute_subtree_roots(slice.subtrees.clone());
-                Output::Slice(SliceOutput { slice, roots })
+                let compute_subtree =
+                    |index| Arc::new(Subtree::compute(&secret, index, Checkpoints::None));
+                let subtrees = slice.subtrees.clone().map(compute_subtree).collect();
+                Output::Slice(SliceOutput { slice, subtrees })
             }
         })
     }
@@ -91,7 +93,7 @@ pub(crate) struct Slice {
 #[derive(Clone)]
 pub(crate) struct SliceOutput {
     pub slice: Slice,
-    pub roots: Vec<u8>,
+    pub subtrees: Vec<Arc<Subtree>>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]

@@ -4,6 +4,7 @@
 use std::io::{self, Read, Seek};
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_lms::{
@@ -79,6 +80,7 @@ pub struct SignJob {
     pub(crate) binding: Binding,
     pub(crate) tree: Arc<Tree>,
     pub(crate) subtree: Arc<Subtree>,
+    pub(crate) dispatched_at: Duration,
 }
 
 /// A verified signature.
@@ -108,6 +110,7 @@ pub enum SignJobError {
 pub struct SignReceipt {
     pub(crate) call: Call,
     pub(crate) subtree_id: SubtreeId,
+    pub(crate) dispatched_at: Duration,
     pub(crate) error: Option<SignJobError>,
 }
 
@@ -123,7 +126,7 @@ impl SignJob {
     /// Ends the job. One whose caller is gone may end without having run.
     pub fn into_receipt(self, error: Option<SignJobError>) -> SignReceipt {
         let subtree_id = self.tree.locate_leaf(self.binding.get_leaf().leaf_index);
-        SignReceipt { call: self.call, subtree_id, error }
+        SignReceipt { call: self.call, subtree_id, dispatched_at: self.dispatched_at, error }
     }
 
     fn to_lms_job<'a>(&'a self, message: Message<'a>) -> leafsign_lms::SignJob<'a> {

@@ -86,3 +86,38 @@ fn probes_with_one_request_while_a_tree_is_not_ready() {
     harness.bind(&batch);
     assert_eq!(harness.sign_all().len(), 100);
 }
+
+#[test]
+fn sheds_single_requests_behind_a_slow_ledger_but_not_behind_a_stalled_one() {
+    let mut harness = Harness::start();
+    harness.request(1, 0..1);
+    let first_batch = harness.take_batch();
+    harness.advance_ms(100);
+    harness.request(1, 1..2);
+    let second_batch = harness.take_batch();
+    harness.advance_ms(800);
+    harness.request(1, 2..3);
+    assert!(harness.problems.is_empty());
+
+    harness.bind(&first_batch);
+    harness.request(1, 3..4);
+    harness.bind(&second_batch);
+    harness.request(1, 4..5);
+    assert_eq!(harness.problems.keys().collect::<Vec<_>>(), [&3]);
+}
+
+#[test]
+fn drops_abandoned_requests_that_are_held_or_queued() {
+    let mut harness = Harness::start();
+    harness.sign_once(1, 0);
+    harness.request(1, 1..401);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    harness.request(1, 401..411);
+    let batch = harness.take_batch();
+    harness.refuse(&batch, &Refusal::TreeNotReady);
+
+    harness.handle_input(Input::Abandon((300..411).map(CallId).collect()));
+    assert_eq!(harness.sign_all().len(), 299);
+    assert!(harness.problems.len() >= 110, "only a probe may be at the ledger");
+}

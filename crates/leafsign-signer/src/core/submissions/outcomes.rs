@@ -39,10 +39,11 @@ impl Core {
 
         let has_other_copies = entry.copy_count > 1;
         match (entry.payload, outcome) {
-            (Payload::Sign { mut requests, fencing_token }, outcome) => {
+            (Payload::Sign { mut requests, fencing_token, formed_at }, outcome) => {
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
                     Outcome::Signed { results, leases } => {
+                        self.submissions.latest_batch_delay = now.saturating_sub(formed_at);
                         self.handle_sign_results(requests, &results, &mark_raised, context);
                         return self.trees.handle_lease_hints(now, leases);
                     }
