@@ -18,7 +18,8 @@ use crate::state::{Command, LedgerState};
 const SLICE_HEIGHT: u8 = 12;
 /// A job that no heartbeat lists for this long goes to another signer.
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
-const URGENT_SECONDS: u64 = 4;
+/// A saturated signer gives urgent jobs half its time; two cores then need about 5 s for a tree.
+const URGENT_SECONDS: u64 = 10;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
 
 #[derive(Default)]

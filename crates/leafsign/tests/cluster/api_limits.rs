@@ -1,9 +1,8 @@
 //! Large, slow and numerous requests, and the signer's start and end.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -15,17 +14,10 @@ use serde_json::json;
 
 use crate::api_fixture::*;
 
+/// Once this is written to a body's pipe, the request is under way.
+static BEYOND_PIPE_BUFFER: [u8; 200_000] = [1; 200_000];
 const UNAVAILABLE_SERIES: &str =
     r#"leafsign_signer_requests_total{operation="sign",code="unavailable"}"#;
-
-/// A body that sends what arrives on a channel, and ends with it.
-struct ChannelReader(mpsc::Receiver<Vec<u8>>);
-
-impl Read for ChannelReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.recv().unwrap_or_default().as_slice().read(buffer)
-    }
-}
 
 #[test]
 fn signs_messages_up_to_the_limit_and_refuses_longer_ones() {
@@ -90,18 +82,18 @@ fn one_teams_uploads_leave_disk_space_for_another() {
     std::thread::scope(|scope| {
         let greedy = &greedy;
         let uploads = [(); 2].map(|()| {
-            let (sender, receiver) = mpsc::channel();
-            let body = Body::sized(ChannelReader(receiver), 800_000);
+            let (reader, writer) = io::pipe().unwrap();
+            let body = Body::sized(reader, 800_000);
             (
-                sender,
+                writer,
                 scope.spawn(|| greedy.sign("k", "").body(body).send().unwrap().status().as_u16()),
             )
         });
         wait_until("one upload is refused", || read_metric(&cluster, UNAVAILABLE_SERIES));
         expect_bytes(other.sign("k", vec![0; 300_000]));
         // The refused upload may have stopped reading.
-        let mut statuses = uploads.map(|(sender, upload)| {
-            let _ = (0..1600).try_for_each(|_| sender.send(vec![0; 500]));
+        let mut statuses = uploads.map(|(mut writer, upload)| {
+            let _ = writer.write_all(&vec![0; 800_000]);
             upload.join().unwrap()
         });
         statuses.sort_unstable();
@@ -115,11 +107,11 @@ fn cuts_off_a_silent_connection_and_a_stalled_body() {
     let mut silent_socket = TcpStream::connect(cluster.signer(0).address).unwrap();
     silent_socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
 
-    let (sender, receiver) = mpsc::channel();
+    let (reader, writer) = io::pipe().unwrap();
     std::thread::scope(|scope| {
-        scope.spawn(|| api.sign("k", "").body(Body::new(ChannelReader(receiver))).send());
+        scope.spawn(|| api.sign("k", "").body(Body::new(reader)).send());
         wait_until("the stalled request is refused", || read_metric(&cluster, UNAVAILABLE_SERIES));
-        drop(sender);
+        drop(writer);
     });
     assert_eq!(silent_socket.read(&mut [0]).unwrap(), 0);
     assert_eq!(api.get_spent("k"), 0);
@@ -132,11 +124,10 @@ fn cuts_off_a_silent_connection_and_a_stalled_body() {
 #[test]
 fn a_flood_of_connections_displaces_neither_a_client_nor_a_new_one() {
     let (cluster, api) = start_cluster("max_connections = 16");
-    let (sender, receiver) = mpsc::sync_channel(0);
+    let (reader, mut writer) = io::pipe().unwrap();
     std::thread::scope(|scope| {
-        let upload = scope
-            .spawn(|| expect_bytes(api.sign("k", "").body(Body::new(ChannelReader(receiver)))));
-        sender.send(vec![1]).unwrap();
+        let upload = scope.spawn(|| expect_bytes(api.sign("k", "").body(Body::new(reader))));
+        writer.write_all(&BEYOND_PIPE_BUFFER).unwrap();
         let connect = |_| TcpStream::connect(cluster.signer(0).address).unwrap();
         let sockets = (0..200).map(connect).collect::<Vec<_>>();
         expect_bytes(Api::connect(&cluster, Version::HTTP_11).sign("k", "new client"));
@@ -147,7 +138,7 @@ fn a_flood_of_connections_displaces_neither_a_client_nor_a_new_one() {
         wait_until("the excess is closed", || {
             (sockets.iter().filter(|socket| is_open(socket)).count() < 16).then_some(())
         });
-        drop(sender);
+        drop(writer);
         upload.join().unwrap();
     });
 }
@@ -190,15 +181,14 @@ fn sigterm_finishes_open_requests_and_returns_the_lease() {
         let api = Api::connect(&cluster, version);
         expect_bytes(api.sign("k", format!("{version:?}")));
         assert!(expect_json(api.get("/v1/keys/k"), 200)["leased"].as_u64() >= Some(100));
-        let (sender, receiver) = mpsc::sync_channel(0);
+        let (reader, mut writer) = io::pipe().unwrap();
         std::thread::scope(|scope| {
-            let upload = scope
-                .spawn(|| expect_bytes(api.sign("k", "").body(Body::new(ChannelReader(receiver)))));
-            (0..3).for_each(|_| sender.send(vec![1]).unwrap());
+            let upload = scope.spawn(|| expect_bytes(api.sign("k", "").body(Body::new(reader))));
+            writer.write_all(&BEYOND_PIPE_BUFFER).unwrap();
             let termination = scope.spawn(|| signer.terminate());
             wait_until("the port is closed", || TcpStream::connect(signer.address).err());
             std::thread::sleep(std::time::Duration::from_millis(500));
-            drop(sender);
+            drop(writer);
             upload.join().unwrap();
             assert!(termination.join().unwrap().success());
         });
