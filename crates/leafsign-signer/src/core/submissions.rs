@@ -41,8 +41,8 @@ pub(super) struct Submissions {
     next_sequence: u64,
     next_batch_at: Duration,
     next_probe_at: Duration,
-    /// How long the latest answered batch took.
-    latest_batch_delay: Duration,
+    /// Since when every answered batch has taken longer than `MAX_LEDGER_DELAY`.
+    late_since: Option<Duration>,
     pub batch_count: u64,
     pub resend_count: u64,
 }
@@ -100,7 +100,7 @@ impl Submissions {
             next_sequence: first_sequence,
             next_batch_at: Duration::ZERO,
             next_probe_at: Duration::ZERO,
-            latest_batch_delay: Duration::ZERO,
+            late_since: None,
             batch_count: 0,
             resend_count: 0,
         }
@@ -163,10 +163,15 @@ impl Submissions {
         [waiting_calls, held_calls]
     }
 
-    /// Whether the ledger has a standing backlog. An election is none: before it the answers were
-    /// quick, and after it no old batch is left.
+    fn record_batch_delay(&mut self, now: Duration, formed_at: Duration) {
+        let is_late = now >= formed_at + MAX_LEDGER_DELAY;
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+    }
+
+    /// Whether the ledger has a standing backlog. An election or a stall is none: its late answers
+    /// come all at once, and leave no old batch.
     fn is_ledger_congested(&self, now: Duration) -> bool {
-        self.latest_batch_delay >= MAX_LEDGER_DELAY
+        self.late_since.is_some_and(|late_since| now >= late_since + MAX_LEDGER_DELAY)
             && self.in_flight.values().find_map(|entry| match entry.payload {
                 Payload::Sign { formed_at, .. } => Some(now >= formed_at + MAX_LEDGER_DELAY),
                 _ => None,

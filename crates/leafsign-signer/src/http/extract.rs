@@ -13,6 +13,9 @@ use super::Api;
 use super::problem::{ApiError, ApiResult, report_invalid};
 use crate::core::{Client, create_problem};
 
+/// Names in the path and query enter the ledger's log before the token is checked.
+const MAX_TARGET_LEN: usize = 2048;
+
 /// Sends an [`AdminRequest`] and unwraps the variant of [`AdminReply`] that answers it.
 macro_rules! call_ledger {
     ($caller:expr, $request:expr, $variant:ident) => {
@@ -78,6 +81,12 @@ impl FromRequestParts<Arc<Api>> for Caller {
                 "send the header `Authorization: Bearer TOKEN`",
             )
         })?;
+        let target_len = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        if target_len > MAX_TARGET_LEN {
+            return Err(report_invalid(format_args!(
+                "the path and query have {target_len} bytes; the limit is {MAX_TARGET_LEN}"
+            )));
+        }
         let &ConnectionNumber(connection_id) =
             parts.extensions.get().expect("the connection adds its number to each request");
         let client = known_client.unwrap_or(Client::Connection(connection_id));

@@ -94,16 +94,17 @@ fn sheds_single_requests_behind_a_slow_ledger_but_not_behind_a_stalled_one() {
     let first_batch = harness.take_batch();
     harness.advance_ms(100);
     harness.request(1, 1..2);
-    let second_batch = harness.take_batch();
     harness.advance_ms(800);
     harness.request(1, 2..3);
-    assert!(harness.problems.is_empty());
-
     harness.bind(&first_batch);
     harness.request(1, 3..4);
-    harness.bind(&second_batch);
+    assert!(harness.problems.is_empty());
+
+    harness.advance_ms(750);
     harness.request(1, 4..5);
-    assert_eq!(harness.problems.keys().collect::<Vec<_>>(), [&3]);
+    harness.take_batches().iter().for_each(|batch| harness.bind(batch));
+    harness.request(1, 5..6);
+    assert_eq!(harness.problems.keys().collect::<Vec<_>>(), [&4]);
 }
 
 #[test]

@@ -189,6 +189,7 @@ fn malformed_requests_get_problems_that_name_the_cause() {
         (create_key(r#"{"name": "x", "max_rate": 0}"#), "max_rate"),
         (create_key(r#"{"name": "a/b"}"#), "a/b"),
         (api.get("/v1/keys?limit=0"), "limit 0"),
+        (api.get(&format!("/v1/teams/{}", "t".repeat(2048))), "limit is 2048"),
         (api.get("/v1/keys/%FF"), "UTF-8"),
         (api.get("/v1/keys/k/public-key?format=xml"), "xml"),
         (api.post("/v1/keys/k/sign?fromat=lms"), "fromat"),

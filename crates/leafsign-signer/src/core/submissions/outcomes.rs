@@ -43,7 +43,7 @@ impl Core {
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
                     Outcome::Signed { results, leases } => {
-                        self.submissions.latest_batch_delay = now.saturating_sub(formed_at);
+                        self.submissions.record_batch_delay(now, formed_at);
                         self.handle_sign_results(requests, &results, &mark_raised, context);
                         return self.trees.handle_lease_hints(now, leases);
                     }
