@@ -191,6 +191,36 @@ fn rebuilds_index_of_another_archive() {
 }
 
 #[test]
+fn forgets_index_of_truncated_records() {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    fill_archive(&mut archive, 4000..5000);
+    archive.truncate(0).unwrap();
+    drop(archive);
+    // Only the first binding differs, and no index is written, so no comparison of blocks helps.
+    let (other_disk, mut first) = (MemoryFileSystem::new(), create_binding(4000, 0));
+    first.key_id = 99;
+    let mut other = open_archive(&other_disk, 0).unwrap();
+    other.append_binding(&first).unwrap();
+    other.append_blob(1, &[0; 200]).unwrap();
+    let len = fill_archive(&mut other, 4001..5000);
+    replace_file(&disk, "archive", &read_file(&other_disk, "archive"));
+    let found = open_archive(&disk, len).unwrap().find_binding(0, 99, &first.request_id).unwrap();
+    assert_eq!(found, Some(first));
+}
+
+#[test]
+fn detects_missing_index_frame() {
+    let (disk, len) = create_filled_disk(500);
+    let mut bytes = read_file(&disk, "archive-index");
+    // The first frame follows the 32-byte file header.
+    let frame_len = 8 + usize::from(u16::from_le_bytes([bytes[36], bytes[37]]));
+    bytes.drain(32..32 + frame_len);
+    replace_file(&disk, "archive-index", &bytes);
+    check_bindings(&open_archive(&disk, len).unwrap(), 500, 1);
+}
+
+#[test]
 fn keeps_failing_after_failed_sync() {
     let disk = MemoryFileSystem::new();
     let mut archive = open_archive(&disk, 0).unwrap();

@@ -38,6 +38,21 @@ fn replaces_document_atomically_at_every_crash_point() {
 }
 
 #[test]
+fn keeps_payload_that_was_read_after_interrupted_write() {
+    for seed in 0..50 {
+        let disk = MemoryFileSystem::new();
+        write_document(&disk, "state", 1, b"old").unwrap();
+        // Creation, write, sync and rename succeed; the directory sync does not.
+        disk.set_operation_limit(Some(4));
+        assert!(write_document(&disk, "state", 1, b"new").is_err());
+        disk.set_operation_limit(None);
+        assert_eq!(read_document(&disk, "state", 1).unwrap().unwrap(), b"new");
+        disk.lose_power(seed);
+        assert_eq!(read_document(&disk, "state", 1).unwrap().unwrap(), b"new");
+    }
+}
+
+#[test]
 fn detects_every_bit_flip_and_truncation() {
     let disk = MemoryFileSystem::new();
     write_document(&disk, "state", 1, b"payload").unwrap();
