@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
@@ -102,9 +102,18 @@ async fn relay_connection(
 ) -> io::Result<()> {
     let [mut forward, mut backward] = paths;
     // The TCP handshake needs both directions, and one round trip.
-    for path in [&mut forward, &mut backward] {
-        sleep(path.delay).await;
-        path.wait_until_open().await?;
+    let complete_handshake = async {
+        for path in [&mut forward, &mut backward] {
+            sleep(path.delay).await;
+            path.wait_until_open().await?;
+        }
+        io::Result::Ok(())
+    };
+    let mut early_bytes = Vec::new();
+    tokio::select! {
+        result = complete_handshake => result?,
+        // An attempt that the client abandons never reaches the server.
+        result = client.read_to_end(&mut early_bytes) => return result.map(drop),
     }
     let mut server = TcpStream::connect(target).await?;
     client.set_nodelay(true)?;
@@ -112,14 +121,18 @@ async fn relay_connection(
     let ((client_reader, client_writer), (server_reader, server_writer)) =
         (client.split(), server.split());
     tokio::join!(
-        relay_bytes(client_reader, server_writer, forward),
+        relay_bytes(early_bytes.as_slice().chain(client_reader), server_writer, forward),
         relay_bytes(server_reader, client_writer, backward)
     );
     Ok(())
 }
 
 /// The end of the stream, or an error, is delayed and held like data.
-async fn relay_bytes(mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>, mut path: Path) {
+async fn relay_bytes(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: WriteHalf<'_>,
+    mut path: Path,
+) {
     let (sender, mut receiver) = mpsc::channel::<(Instant, Bytes)>(MAX_CHUNK_COUNT);
     let delay = path.delay;
     let read_chunks = async {
@@ -182,7 +195,9 @@ mod tests {
             Duration::from_millis(81),
         );
         let mut client = TcpStream::connect(address).unwrap();
+        client.write_all(&[0]).unwrap();
         let (mut server, _) = listener.accept().unwrap();
+        assert_eq!(receive_byte(&mut server, 30_000), Ok(0));
 
         let start = Instant::now();
         client.write_all(&[1]).unwrap();
