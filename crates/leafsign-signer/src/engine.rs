@@ -28,6 +28,9 @@ use crate::pool::{Pool, Worker};
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Period at which the core is told of callers that have gone.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// The period under load, when a cancelled replay should be dropped before its subtree is computed.
+const BUSY_SWEEP_INTERVAL: Duration = Duration::from_millis(20);
+const BUSY_CALLER_COUNT: usize = 64;
 
 pub(crate) struct Engine {
     state: Mutex<State>,
@@ -162,7 +165,8 @@ impl Engine {
 
     async fn sweep_callers(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(SWEEP_INTERVAL).await;
+            let is_busy = self.state.lock().callers.len() >= BUSY_CALLER_COUNT;
+            tokio::time::sleep(if is_busy { BUSY_SWEEP_INTERVAL } else { SWEEP_INTERVAL }).await;
             self.take_step(|state| {
                 let is_gone =
                     |caller: &_| matches!(caller, Caller::Sign(caller) if caller.reply.is_closed());

@@ -82,7 +82,7 @@ pub struct CoreConfig {
     pub max_clock_error: Duration,
     /// Lower bound for the size of leases; 0 lets demand decide.
     pub min_lease_len: u64,
-    /// Least time between two batches to the ledger while an earlier one is unanswered.
+    /// Least average time between two batches to the ledger while an earlier one is unanswered.
     pub batch_interval: Duration,
     /// Most unfinished requests; one team may hold half of them.
     pub queue_capacity: u64,
@@ -225,7 +225,7 @@ impl CoreConfig {
             max_pause: Duration::from_secs(10),
             max_clock_error: Duration::from_secs(10),
             min_lease_len: 0,
-            batch_interval: Duration::from_millis(1),
+            batch_interval: Duration::from_millis(4),
             queue_capacity: 4096 * thread_count.clamp(2, 8) as u64,
             tree_cache_len: 128 * MEBIBYTE,
             subtree_cache_len: 16 * MEBIBYTE,
@@ -289,8 +289,9 @@ impl Core {
 
     /// Returns the monotonic time at which the next [`Input::Timeout`] is due.
     pub fn get_next_deadline(&self) -> Duration {
-        self.get_submission_deadline()
-            .map_or(self.next_heartbeat_at, |deadline| deadline.min(self.next_heartbeat_at))
+        let replay_at = self.signing.get_replay_deadline(self.config.thread_count);
+        let deadlines = self.get_submission_deadline().into_iter().chain(replay_at);
+        deadlines.fold(self.next_heartbeat_at, Duration::min)
     }
 
     /// Returns the evidence that the driver writes to disk about once a second and at shutdown.
@@ -418,7 +419,7 @@ impl Core {
         self.admission.expire_tokens(now);
         self.expire_submissions(context);
         self.expire_bound_requests(context);
-        self.signing.resize_window(self.config.thread_count);
+        self.signing.adapt_to_load(now, self.config.thread_count);
         self.trees.check_timeouts(&self.replicas, context);
         self.tree_jobs.check_progress(context);
     }

@@ -1,13 +1,14 @@
 //! Bound requests on their way to a signature: a fair queue, then the wait for tree and subtree.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+mod queues;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_lms::Subtree;
+use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::TreeClaim;
-use leafsign_protocol::{TeamId, TreeId};
 
 use super::submissions::PendingRequest;
 use super::{
@@ -15,6 +16,7 @@ use super::{
     report_unavailable,
 };
 use crate::jobs::{JobOutput, Output, SignJob, SignReceipt, SubtreeId, Tree};
+use queues::{Overload, Replays, TeamQueues};
 
 /// Most signatures per thread that are handed out at once: enough for full batches, and about 10 ms
 /// of work, which is all that a flooding team can put in front of another team's request.
@@ -24,15 +26,12 @@ const WINDOW_LEN_PER_THREAD: usize = 128;
 const MAX_WINDOW_DELAY: Duration = Duration::from_millis(60);
 /// The share of the window that the computation of one subtree takes.
 const SUBTREE_WEIGHT: usize = 16;
-/// A team whose oldest bound request has queued for this long gets no more single requests
-/// admitted: their callers would time out, and the work would be lost.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Default)]
 pub(super) struct SigningQueue {
-    queues: BTreeMap<TeamId, VecDeque<BoundRequest>>,
-    /// The team that was served last; teams take turns.
-    last_team: TeamId,
+    queues: TeamQueues,
+    replays: Replays,
+    overload: Overload,
     awaiting_tree: BTreeMap<TreeId, Vec<BoundRequest>>,
     awaiting_subtree: BTreeMap<SubtreeId, Vec<BoundRequest>>,
     awaiting_verdict: BTreeMap<SubtreeId, Vec<BoundRequest>>,
@@ -48,19 +47,18 @@ pub(super) struct SigningQueue {
 struct BoundRequest {
     pending: PendingRequest,
     binding: Binding,
-    /// When the request entered its team's queue or, later, the window.
+    /// When the request entered its current queue, or the window.
     waiting_since: Duration,
 }
 
 impl SigningQueue {
     pub fn is_congested(&self, now: Duration, client: Client) -> bool {
-        let Client::Team(team_id) = client else { return false };
-        let oldest = self.queues.get(&team_id).and_then(VecDeque::front);
-        oldest.is_some_and(|oldest| now >= oldest.waiting_since + MAX_QUEUE_DELAY)
+        matches!(client, Client::Team(team_id) if self.overload.must_shed(now, &self.queues, team_id))
     }
 
     /// Called once per heartbeat.
-    pub fn resize_window(&mut self, thread_count: usize) {
+    pub fn adapt_to_load(&mut self, now: Duration, thread_count: usize) {
+        self.overload.observe_queues(now, &self.queues);
         let (total_delay, sample_count) = std::mem::take(&mut self.window_delays);
         let mut effective_count = thread_count - self.starved_thread_count;
         if total_delay > MAX_WINDOW_DELAY * sample_count {
@@ -73,30 +71,26 @@ impl SigningQueue {
 
     /// Removes the calls in `call_ids` that have not entered the window, and returns them.
     pub fn remove_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
-        let mut calls = Vec::new();
-        self.queues.retain(|_, queue| {
-            let queued_calls = queue.iter().map(|bound| bound.pending.call);
-            calls.extend(queued_calls.filter(|call| call_ids.contains(&call.id)));
-            queue.retain(|bound| !call_ids.contains(&bound.pending.call.id));
-            !queue.is_empty()
-        });
-        calls
+        let is_removed = |bound: &BoundRequest| call_ids.contains(&bound.pending.call.id);
+        let mut removed = self.queues.remove_requests(is_removed);
+        removed.extend(self.replays.queues.remove_requests(is_removed));
+        removed.into_iter().map(|bound| bound.pending.call).collect()
     }
 
-    fn push_request(&mut self, bound: BoundRequest) {
-        self.queues.entry(bound.binding.get_leaf().team_id).or_default().push_back(bound);
+    /// Returns when the next replay may start. Replays get every thread, or a quarter of them while
+    /// other requests queue.
+    pub fn get_replay_deadline(&self, thread_count: usize) -> Option<Duration> {
+        let thread_count = thread_count - self.starved_thread_count;
+        self.replays.get_deadline(if self.queues.is_empty() {
+            thread_count
+        } else {
+            thread_count.div_ceil(4)
+        })
     }
 
-    fn pop_request(&mut self) -> Option<BoundRequest> {
-        let mut later_teams =
-            self.queues.range((Bound::Excluded(self.last_team), Bound::Unbounded));
-        self.last_team = *later_teams.next().or(self.queues.first_key_value())?.0;
-        let queue = self.queues.get_mut(&self.last_team)?;
-        let bound = queue.pop_front();
-        if queue.is_empty() {
-            self.queues.remove(&self.last_team);
-        }
-        bound
+    fn has_room_in_window(&self, thread_count: usize) -> bool {
+        self.window_len + SUBTREE_WEIGHT * self.awaiting_subtree.len()
+            < WINDOW_LEN_PER_THREAD * (thread_count - self.starved_thread_count)
     }
 }
 
@@ -107,9 +101,11 @@ impl Core {
         binding: Binding,
         context: &mut Context<'_>,
     ) {
-        self.trees.count_request(binding.get_leaf().tree_id.key_id);
+        if !binding.get_leaf().is_replayed {
+            self.trees.count_request(binding.get_leaf().tree_id.key_id);
+        }
         pending.may_be_bound = true;
-        self.signing.push_request(BoundRequest {
+        self.signing.queues.push_request(BoundRequest {
             pending,
             binding,
             waiting_since: context.time.monotonic,
@@ -117,17 +113,28 @@ impl Core {
     }
 
     pub(super) fn dispatch_bound_requests(&mut self, context: &mut Context<'_>) {
-        let thread_count = self.config.thread_count - self.signing.starved_thread_count;
-        let max_window_len = WINDOW_LEN_PER_THREAD * thread_count;
-        while self.signing.window_len + SUBTREE_WEIGHT * self.signing.awaiting_subtree.len()
-            < max_window_len
-            && let Some(bound) = self.signing.pop_request()
-        {
-            self.dispatch_request(bound, context);
+        let (now, thread_count) = (context.time.monotonic, self.config.thread_count);
+        loop {
+            if self.signing.has_room_in_window(thread_count)
+                && let Some(bound) = self.signing.queues.pop_request()
+            {
+                self.dispatch_request(bound, false, context);
+            } else if self.signing.get_replay_deadline(thread_count).is_some_and(|at| now >= at)
+                && let Some(bound) = self.signing.replays.queues.pop_request()
+            {
+                self.dispatch_request(bound, true, context);
+            } else {
+                return;
+            }
         }
     }
 
-    fn dispatch_request(&mut self, mut bound: BoundRequest, context: &mut Context<'_>) {
+    fn dispatch_request(
+        &mut self,
+        mut bound: BoundRequest,
+        is_due_replay: bool,
+        context: &mut Context<'_>,
+    ) {
         let leaf = bound.binding.get_leaf();
         let Some(tree) = self.trees.find_tree(leaf.tree_id) else {
             let request_id = bound.pending.request.request_id.clone();
@@ -139,9 +146,23 @@ impl Core {
         if self.trees.is_disputed(subtree_id) {
             return self.signing.awaiting_verdict.entry(subtree_id).or_default().push(bound);
         }
+        let subtree = self.trees.find_subtree(subtree_id);
+        let now = context.time.monotonic;
+        bound.waiting_since = now;
+        if is_due_replay && subtree.is_some() {
+            return self.signing.queues.push_request(bound);
+        }
+        if leaf.is_replayed
+            && subtree.is_none()
+            && !self.signing.awaiting_subtree.contains_key(&subtree_id)
+        {
+            if !is_due_replay {
+                return self.signing.replays.queues.push_request(bound);
+            }
+            self.signing.replays.start_subtree(now, subtree_id, self.config.thread_count);
+        }
         self.signing.window_len += 1;
-        bound.waiting_since = context.time.monotonic;
-        match self.trees.find_subtree(subtree_id) {
+        match subtree {
             Some(subtree) => self.start_sign_job(bound, tree, subtree, context),
             None => {
                 // The neighbors of a replayed leaf are spent, so checkpoints would serve nothing.
@@ -176,6 +197,7 @@ impl Core {
     ) {
         for receipt in receipts {
             self.signing.window_len -= 1;
+            self.signing.overload.count_signature();
             // The cap keeps one long message from outweighing the other samples.
             let delay = context.time.monotonic.saturating_sub(receipt.dispatched_at);
             self.signing.window_delays.0 += delay.min(2 * MAX_WINDOW_DELAY);
@@ -194,7 +216,7 @@ impl Core {
         match output.0 {
             Output::Tree(tree) => {
                 let waiters = self.signing.awaiting_tree.remove(&tree.id).unwrap_or_default();
-                waiters.into_iter().for_each(|bound| self.signing.push_request(bound));
+                waiters.into_iter().for_each(|bound| self.signing.queues.push_request(bound));
                 self.trees.insert_tree(tree);
             }
             Output::InvalidTree { tree_id, error } => {
@@ -227,6 +249,7 @@ impl Core {
         let subtree_id = SubtreeId { tree_id: tree.id, subtree_index: subtree.index() };
         let waiters = self.signing.awaiting_subtree.remove(&subtree_id).unwrap_or_default();
         self.trees.finish_computation(subtree_id, is_prefetch);
+        self.signing.replays.computing.remove(&subtree_id);
         if !tree.summary.matches(&subtree) {
             self.signing.window_len -= waiters.len();
             self.signing.awaiting_verdict.entry(subtree_id).or_default().extend(waiters);
@@ -262,20 +285,20 @@ impl Core {
         self.leave_service(Service::Faulty(reason));
     }
 
-    /// Refuses the bound requests whose tree or verdict has not come in time.
+    /// Refuses the bound requests whose tree, verdict or turn as a replay has not come in time.
     pub(super) fn expire_bound_requests(&mut self, context: &mut Context<'_>) {
         let now = context.time.monotonic;
-        let mut expired = Vec::new();
+        let is_expired = |bound: &BoundRequest| now >= bound.waiting_since + LEDGER_TIMEOUT;
+        let mut expired = self.signing.replays.queues.remove_requests(is_expired);
         let mut retain_current = |waiters: &mut Vec<BoundRequest>| {
-            expired.extend(
-                waiters.extract_if(.., |bound| now >= bound.waiting_since + LEDGER_TIMEOUT),
-            );
+            expired.extend(waiters.extract_if(.., |bound| is_expired(bound)));
             !waiters.is_empty()
         };
         self.signing.awaiting_tree.retain(|_, waiters| retain_current(waiters));
         self.signing.awaiting_verdict.retain(|_, waiters| retain_current(waiters));
         for bound in expired {
-            let problem = report_unavailable("the ledger did not supply the leaf's tree in time");
+            let problem =
+                report_unavailable("the signer did not obtain the leaf's subtree in time");
             self.refuse(bound.pending.call, problem, context);
         }
     }

@@ -24,6 +24,8 @@ const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const TREE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Period at which one held request per key is submitted to find out whether the tree is ready.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
+const BATCH_BURST_LEN: u32 = 16;
 /// While the ledger answers, but later than this, single requests are refused: their callers would
 /// time out and send copies to other signers, which adds to the ledger's load.
 const MAX_LEDGER_DELAY: Duration = Duration::from_millis(750);
@@ -329,7 +331,9 @@ impl Core {
                 Payload::Sign { requests, fencing_token, formed_at: now },
                 deadline,
             );
-            submissions.next_batch_at = now + self.config.batch_interval;
+            let interval = self.config.batch_interval;
+            let earliest = now.saturating_sub(interval * (BATCH_BURST_LEN - 1));
+            submissions.next_batch_at = submissions.next_batch_at.clamp(earliest, now) + interval;
             submissions.batch_count += 1;
         }
     }

@@ -36,6 +36,9 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_HEADER_LEN: u32 = 32 << 10;
 const MAX_STREAM_COUNT: u32 = 4096;
+/// Stream errors in the life of a connection, after which it is closed with all its requests.
+/// Frames of cancelled streams count, so an ordinary client causes thousands in one failover.
+const MAX_ERROR_RESET_COUNT: usize = 1 << 20;
 const STREAM_WINDOW_LEN: u32 = 2 << 20;
 const CONNECTION_WINDOW_LEN: u32 = 4 << 20;
 /// After SIGTERM, connections serve for this long, so that requests already sent are not cut off.
@@ -114,6 +117,7 @@ fn create_builder() -> auto::Builder<TokioExecutor> {
         .max_concurrent_streams(MAX_STREAM_COUNT)
         // Clients reset the streams of attempts that time out, many at once after a stall.
         .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
+        .max_local_error_reset_streams(MAX_ERROR_RESET_COUNT)
         .initial_stream_window_size(STREAM_WINDOW_LEN)
         .initial_connection_window_size(CONNECTION_WINDOW_LEN);
     builder

@@ -25,6 +25,7 @@ pub struct Harness {
     /// The mark of the next reply.
     pub mark: Mark,
     pub material: TreeMaterial,
+    pub are_bindings_replayed: bool,
     /// Everything but heartbeats, in order of sending.
     pub sent: Vec<(Slot, SignerMessage)>,
     pub last_heartbeat: Option<SignerHeartbeat>,
@@ -111,6 +112,7 @@ impl Harness {
             }),
             mark: create_mark(1, 1),
             material: create_material(|_| {}),
+            are_bindings_replayed: false,
             sent: Vec::new(),
             last_heartbeat: None,
             new_jobs: Vec::new(),
@@ -250,7 +252,7 @@ impl Harness {
                 team_id: TeamId(request.token_hash.0[0].into()),
                 tree_id: TREE_ID,
                 leaf_index: request.request_id.parse().unwrap(),
-                is_replayed: false,
+                is_replayed: self.are_bindings_replayed,
             }),
         });
         self.answer(

@@ -6,12 +6,20 @@ use leafsign_signer::core::{CallId, Input};
 use crate::harness::*;
 
 #[test]
-fn sends_a_lone_request_at_once_and_batches_a_burst() {
+fn sends_requests_at_once_up_to_a_bounded_message_rate() {
     let mut harness = Harness::start();
     (0..50).for_each(|call_id| harness.request(1, call_id..call_id + 1));
-    assert_eq!(harness.take_batch().requests.len(), 1);
-    harness.advance_ms(1);
-    assert_eq!(harness.take_batch().requests.len(), 49);
+    let list_lens = |harness: &mut Harness| {
+        harness.take_batches().iter().map(|batch| batch.requests.len()).collect::<Vec<_>>()
+    };
+    assert_eq!(list_lens(&mut harness), [1; 16]);
+    harness.advance_ms(4);
+    assert_eq!(list_lens(&mut harness), [34]);
+    for call_id in 50..450 {
+        harness.request(1, call_id..call_id + 1);
+        harness.advance_ms(1);
+    }
+    assert_eq!(list_lens(&mut harness), [4; 100]);
 }
 
 #[test]
@@ -34,14 +42,16 @@ fn a_flooding_team_neither_locks_out_nor_precedes_another() {
 }
 
 #[test]
-fn sheds_single_requests_of_a_team_whose_queue_is_slow() {
+fn sheds_single_requests_of_a_team_whose_backlog_lasts() {
     let mut harness = Harness::start();
     harness.sign_once(1, 0);
     harness.sign_once(2, 1);
-    harness.request(1, 2..300);
+    harness.request(1, 2..299);
     let flood = harness.take_batch();
     harness.bind(&flood);
-    harness.advance_ms(250);
+    harness.advance_ms(1000);
+    harness.request(1, 299..300);
+    harness.advance_ms(700);
     harness.request(1, 300..301);
     harness.request(2, 301..302);
     assert_eq!(harness.problems.keys().collect::<Vec<_>>(), [&300]);
@@ -121,4 +131,30 @@ fn drops_abandoned_requests_that_are_held_or_queued() {
     harness.handle_input(Input::Abandon((300..411).map(CallId).collect()));
     assert_eq!(harness.sign_all().len(), 299);
     assert!(harness.problems.len() >= 110, "only a probe may be at the ledger");
+}
+
+#[test]
+fn replays_neither_delay_new_requests_nor_cost_anything_once_cancelled() {
+    let mut harness = Harness::start();
+    harness.sign_once(1, 0);
+    let hedge_ids = (1..32).map(|subtree_index| subtree_index * 32);
+    let calls = hedge_ids.clone().map(|id| (CallId(id), create_request(1, id))).collect();
+    harness.handle_input(Input::Sign { connection_id: 1, calls });
+    let hedges = harness.take_batch();
+    harness.are_bindings_replayed = true;
+    harness.bind(&hedges);
+    harness.are_bindings_replayed = false;
+    assert_eq!(harness.jobs.len(), 1);
+
+    harness.request(1, 1..2);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert_eq!(harness.sign_jobs.len(), 1);
+    let prompt_count = harness.sign_all().len() - 1;
+    assert!((1..=10).contains(&prompt_count), "{prompt_count} replays were served at once");
+
+    harness.handle_input(Input::Abandon(hedge_ids.take(28).map(CallId).collect()));
+    harness.advance_ms(60);
+    assert_eq!(harness.sign_all().len(), 3);
+    assert_eq!(harness.core.get_metrics().demanded_subtree_count as usize, 1 + prompt_count + 3);
 }
