@@ -220,6 +220,7 @@ fn restores_an_incremental_backup_onto_new_machines() {
     assert!(Some(0) < copied_len && copied_len < archive_len, "{report}");
     recorded.sign_round();
     recorded.run_shell(&format!("{backup} later-backup; cp -Rp later-backup later-copy"));
+    recorded.assert_failure(&format!("{backup} ledger-0"), "use an empty directory");
     let restore = "leafsign cluster restore --backup";
     recorded.assert_failure(&format!("{restore} backup --data-dir spare"), "needs no restore");
 
@@ -240,6 +241,10 @@ fn restores_an_incremental_backup_onto_new_machines() {
     let cluster = &recorded.fixture.cluster;
     flip_middle_bit(&cluster.directory().join("damaged-backup/archive"));
     recorded.assert_failure(&format!("{restore} damaged-backup --data-dir spare"), "archive");
+    recorded.run_shell("cp -Rp backup incomplete; rm incomplete/checkpoint");
+    recorded
+        .assert_failure(&format!("{restore} incomplete --data-dir spare"), "no finished backup");
+    recorded.run_shell("cmp backup/archive incomplete/archive");
     cluster.ledgers.iter().for_each(Node::wipe_data);
     runbook.run_step(&recorded, "DATA_DIR=data/ledger-2");
     cluster.ledgers.iter().for_each(Node::start);

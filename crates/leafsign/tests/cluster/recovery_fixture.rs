@@ -45,6 +45,8 @@ impl RecordedCluster {
                 .observe_signature(&id, &self.public_key, id.as_bytes(), &signature.bytes)
                 .unwrap();
         }
+        // A restore keeps a binding only once a later batch of its signer is in the log.
+        self.request_round(round_index, round_index);
         self.rounds.push(signatures);
         &self.rounds[round_index]
     }

@@ -24,6 +24,9 @@ const PIPELINE_DEPTH: usize = 4;
 /// Attempts of a single backup, each of which may fail because its replica stops.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A restore voids bindings that no signer's later mark has witnessed in the log. That takes about
+/// 200 ms, so after this delay the backup normally keeps every signature from before the command.
+const WITNESS_DELAY: Duration = Duration::from_millis(600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,7 +64,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     }
 }
 
-pub fn open_backup(directory: &Path) -> anyhow::Result<Backup> {
+fn open_backup(directory: &Path) -> anyhow::Result<Backup> {
     let open = || anyhow::Ok(Backup::open(Arc::new(OsFileSystem::open(directory)?))?);
     open().with_context(|| format!("cannot open the backup {}", directory.display()))
 }
@@ -71,6 +74,7 @@ async fn repeat_backup(
     operator: &Operator,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
+    tokio::time::sleep(WITNESS_DELAY).await;
     let mut attempt_count = 0;
     loop {
         let source = operator.wait_for_ready_replica().await;

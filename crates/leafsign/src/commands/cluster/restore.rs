@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use leafsign_ledger::backup::Backup;
 use leafsign_ledger::storage::OsFileSystem;
 
-use super::backup::open_backup;
 use super::status::{ClusterStatus, State};
 use crate::GlobalOptions;
 use crate::deployment::OPERATOR_FILE;
@@ -39,9 +39,9 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     }
     let (backup_name, data_dir_name) = (args.backup.display(), args.data_dir.display());
     ensure!(args.backup.is_dir(), "--backup {backup_name} is not a directory");
-    let backup = open_backup(&args.backup)?;
-    let checkpoint =
-        backup.get_checkpoint().with_context(|| format!("{backup_name} holds no backup"))?;
+    let open = || anyhow::Ok(Backup::open_finished(Arc::new(OsFileSystem::open(&args.backup)?))?);
+    let backup = open().with_context(|| format!("cannot open the backup {backup_name}"))?;
+    let checkpoint = backup.get_checkpoint().expect("a finished backup has a checkpoint");
     let restore =
         || anyhow::Ok(backup.restore_into(Arc::new(OsFileSystem::open(&args.data_dir)?))?);
     restore().with_context(|| format!("cannot restore {backup_name} into {data_dir_name}"))?;
