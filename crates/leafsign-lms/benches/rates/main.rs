@@ -53,10 +53,11 @@ fn compare_with_peer() {
         };
         let title = format!("W{w} build + sign + verify (purecrypto: build + sign), signatures/s");
         print_ratios(&title, Case::new("purecrypto", 1024, sign_with_peer), |backend| {
-            tree.build_and_sign(backend, 0..32, Checkpoints::recommend_for(tree.secret.params()));
+            (0..32).for_each(|index| drop(tree.build_and_sign(backend, index)));
         });
 
-        let signatures = tree.build_and_sign(Backend::detect(), 0..32, Checkpoints::None);
+        let signatures: Vec<_> =
+            (0..32).flat_map(|index| tree.build_and_sign(Backend::detect(), index)).collect();
         let messages: Vec<_> = (0..1024).map(make_message).collect();
         let jobs = tree.make_verify_jobs(&messages, &signatures);
         let verify_with_peer = || {
@@ -79,9 +80,8 @@ fn compare_families() {
     println!("\nBuild + sign + verify, W8, signatures/s");
     for family in HashFamily::ALL {
         let tree = &Tree::new(family, 5, 8);
-        let checkpoints = Checkpoints::recommend_for(tree.secret.params());
         let make_case = |backend: Backend| {
-            Case::new(backend, 32, move || drop(tree.build_and_sign(backend, 0..1, checkpoints)))
+            Case::new(backend, 32, move || drop(tree.build_and_sign(backend, 0)))
         };
         print!("  {family:13}");
         for rates in measure_alternately(Backend::list_supported().map(make_case).collect()) {
@@ -122,18 +122,11 @@ impl Tree {
         Self { public_key: summary.public_key(), secret, summary }
     }
 
-    /// Computes each of `subtrees` once, then signs with all of its leaves and verifies.
-    fn build_and_sign(
-        &self,
-        backend: Backend,
-        subtrees: std::ops::Range<u32>,
-        checkpoints: Checkpoints,
-    ) -> Vec<Vec<u8>> {
-        let sign_subtree = |index| {
-            let subtree = backend.compute_subtree(&self.secret, index, checkpoints);
-            self.sign_and_verify(backend, &subtree, SUBTREE_LEAF_COUNT)
-        };
-        subtrees.flat_map(sign_subtree).collect()
+    /// Computes one subtree, then signs with all of its leaves and verifies.
+    fn build_and_sign(&self, backend: Backend, subtree_index: u32) -> Vec<Vec<u8>> {
+        let checkpoints = Checkpoints::recommend_for(self.secret.params());
+        let subtree = backend.compute_subtree(&self.secret, subtree_index, checkpoints);
+        self.sign_and_verify(backend, &subtree, SUBTREE_LEAF_COUNT)
     }
 
     /// Signs one batch with the first `leaf_count` leaves of `subtree`, and verifies it.
