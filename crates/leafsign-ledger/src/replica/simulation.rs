@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use compact_str::CompactString;
 use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId, decode};
 
@@ -24,6 +25,13 @@ pub struct AppliedEntry<'a> {
     pub parent: Option<Mark>,
     pub(super) payload: &'a Payload,
     pub(super) state: &'a LedgerState,
+}
+
+pub struct KeyOutline {
+    pub name: CompactString,
+    pub public_key: Bytes,
+    /// The end of the leaves that the key may use now.
+    pub ceiling: u64,
 }
 
 /// The part of a replica's memory that a restart would lose and that safety depends on.
@@ -60,9 +68,16 @@ impl AppliedEntry<'_> {
         self.state.sessions.iter().map(|(id, session)| (id, session.fencing_token))
     }
 
-    /// Returns each key's name and public key.
-    pub fn list_keys(&self) -> impl Iterator<Item = (&str, &Bytes)> {
-        self.state.keys.values().map(|key| (key.name.as_str(), &key.public_key))
+    pub fn get_wall_time_ms(&self) -> u64 {
+        self.state.now.wall_time_ms
+    }
+
+    pub fn list_keys(&self) -> impl Iterator<Item = KeyOutline> {
+        self.state.keys.values().map(|key| KeyOutline {
+            name: key.name.clone(),
+            public_key: key.public_key.clone(),
+            ceiling: key.leaves.get_ceiling(self.state.now.elapsed_us).min(key.leaves.capacity),
+        })
     }
 
     /// Returns the top-tree signatures in this entry.

@@ -16,6 +16,7 @@ use leafsign_signer::jobs::Signature;
 
 use super::history::{Entry, History};
 use super::report::{Counters, Limit, Property, Violation, ensure, increment_counter};
+use super::settings::START_TIME_MS;
 use super::signer::Answer;
 use super::workload::{Call, Request};
 
@@ -27,6 +28,9 @@ pub struct Checker {
     /// Sessions whose process was cloned or reverted, so that one copy can miss what another saw.
     pub copied_sessions: BTreeSet<SessionId>,
     pub has_faulty_builder: bool,
+    max_clock_error_ms: u64,
+    /// How far the wall time of any applied entry was ahead of the true time.
+    max_timestamp_lead_ms: u64,
     /// By public key. A name has several keys if a rollback lost one and its order was repeated.
     keys: BTreeMap<Bytes, KeyRecord>,
     /// A hash of the signature by each (tree identifier, leaf index), at every level.
@@ -40,13 +44,20 @@ pub struct Checker {
     request_ids: BTreeMap<String, BTreeSet<String>>,
 }
 
+#[derive(Default)]
 struct KeyRecord {
+    /// The highest ceiling in any history: a busier client could have used every leaf below it.
+    highest_ceiling: u64,
     name: String,
     /// When each leaf was first returned.
     leaves: BTreeMap<u64, u64>,
 }
 
 impl Checker {
+    pub fn new(max_clock_error_ms: u64) -> Self {
+        Self { max_clock_error_ms, ..Self::default() }
+    }
+
     pub fn count_event(&mut self, name: &str) {
         increment_counter(&mut self.counters, name);
     }
@@ -73,9 +84,12 @@ impl Checker {
             return Ok(false);
         }
         let entry = self.history.get_entry(mark);
-        for (name, public_key) in &entry.keys {
-            let create_record = || KeyRecord { name: name.clone(), leaves: BTreeMap::new() };
-            self.keys.entry(public_key.clone()).or_insert_with(create_record);
+        let lead_ms = entry.wall_time_ms.saturating_sub(START_TIME_MS + now_ms);
+        self.max_timestamp_lead_ms = self.max_timestamp_lead_ms.max(lead_ms);
+        for key in &entry.keys {
+            let create_record = || KeyRecord { name: key.name.to_string(), ..KeyRecord::default() };
+            let record = self.keys.entry(key.public_key.clone()).or_insert_with(create_record);
+            record.highest_ceiling = record.highest_ceiling.max(key.ceiling);
         }
         // A certificate that no client sees is still a signature by a top leaf.
         for (tree_id, certificate) in &entry.certificates {
@@ -249,11 +263,12 @@ impl Checker {
         })
     }
 
-    fn check_receipt(&self, receipt: &Receipt, restore: Mark) -> Result<(), Violation> {
+    fn check_receipt(&mut self, receipt: &Receipt, restore: Mark) -> Result<(), Violation> {
         // The lines of keys that the restored history lacks are only carried forward.
         let keys = &self.history.get_entry(restore).keys;
-        let is_restored =
-            |line: &&ReceiptLine| keys.iter().any(|(_, key)| hex::encode(key) == line.public_key);
+        let is_restored = |line: &&ReceiptLine| {
+            keys.iter().any(|key| hex::encode(&key.public_key) == line.public_key)
+        };
         for line in receipt.keys.iter().filter(is_restored) {
             let record = self.find_key(&line.public_key);
             let highest_leaf = record.leaves.keys().next_back().copied();
@@ -263,6 +278,20 @@ impl Checker {
                     record.name, line.ceiling
                 )
             })?;
+            let shortfall = record.highest_ceiling - line.ceiling;
+            if shortfall > 0 {
+                // The skip trusts the clocks: a timestamp from the future shortens it.
+                let lead_ms = self.max_timestamp_lead_ms;
+                let is_explained = lead_ms > self.max_clock_error_ms
+                    && shortfall * 1000 <= line.max_rate * lead_ms;
+                ensure(is_explained, Property::Accounting, || {
+                    format!(
+                        "a restore resumes key {} {shortfall} leaves below an earlier ceiling",
+                        record.name
+                    )
+                })?;
+                increment_counter(&mut self.counters, "exemption.ClocksAheadOfSkip");
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use leafsign_ledger::simulation::{AppliedEntry, EpochCause};
+use leafsign_ledger::simulation::{AppliedEntry, EpochCause, KeyOutline};
 use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId};
 
 use super::report::{Property, Violation, ensure};
@@ -14,8 +14,8 @@ pub struct Entry {
     pub last_restore: Option<Epoch>,
     /// The sessions that are open after the entry.
     pub sessions: Vec<(SessionId, FencingToken)>,
-    /// Each key's name and public key.
-    pub keys: Vec<(String, Bytes)>,
+    pub wall_time_ms: u64,
+    pub keys: Vec<KeyOutline>,
     /// The marks that the entry's active sessions show.
     witnesses: Vec<Mark>,
     pub certificates: Vec<(TreeId, Bytes)>,
@@ -48,7 +48,8 @@ impl From<AppliedEntry<'_>> for Entry {
             epoch_cause: entry.get_epoch_cause().cloned(),
             last_restore: entry.get_last_restore(),
             sessions: entry.list_sessions().collect(),
-            keys: entry.list_keys().map(|(name, key)| (name.to_owned(), key.clone())).collect(),
+            wall_time_ms: entry.get_wall_time_ms(),
+            keys: entry.list_keys().collect(),
             witnesses: entry.list_witnesses().collect(),
             certificates: entry.list_certificates().collect(),
             parent: entry.parent,

@@ -69,7 +69,7 @@ impl World {
             snapshots: Vec::new(),
             clock_corrections: BTreeMap::new(),
             faulty_job_percent: 0,
-            checker: Checker::default(),
+            checker: Checker::new(settings.timing.max_clock_error_ms),
             submissions: SentSubmissions::default(),
             unreachable_until_ms: 0,
             may_have_lost_majority: true,
@@ -249,8 +249,22 @@ impl World {
         if !replica.has_process() {
             replica.start_process(&self.settings, now_ms, self.rng.fork(), None);
         }
-        let output = replica.run_step(now_ms, self.settings.step_ms);
-        trace::check_for_panic()?;
+        let mut output = replica.run_step(now_ms, self.settings.step_ms);
+        let panic = trace::check_for_panic();
+        // Replicas that were reverted together, but to different moments, break Raft's assumptions
+        // among themselves. No signer listens to them, so they may crash; all other checks go on.
+        let is_in_reverted_majority = self.checker.history.may_repeat_terms
+            && replica.clock.wall_offset_ms < -(self.settings.timing.max_clock_error_ms as i64);
+        let has_raft_failed = match (&panic, &output.exit) {
+            (Err(panic), _) => panic.description.contains("openraft"),
+            (_, exit) => matches!(exit, Some(Err(ReplicaError::Raft(_)))),
+        };
+        if is_in_reverted_majority && has_raft_failed {
+            self.checker.count_event("exemption.RaftFailureInRevertedMajority");
+            output.exit = Some(Ok(()));
+        } else {
+            panic?;
+        }
         for _ in 0..output.catch_up_count {
             self.checker.count_event("catch_ups");
         }
