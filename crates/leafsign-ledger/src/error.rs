@@ -15,6 +15,8 @@ pub enum ReplicaError {
     Inconsistent(String),
     #[error("the key-encryption key differs from the one that this ledger was bootstrapped with")]
     WrongKeyEncryptionKey,
+    #[error("no checkpoint is saved, because an entry or a catch-up was only partly applied")]
+    IncompleteState,
     #[error("Raft stopped: {0}")]
     Raft(String),
 }

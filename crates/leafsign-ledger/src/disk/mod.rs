@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{Epoch, Mark, ReplicaId, Term, decode, encode};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 pub use self::log::{Log, LogEntry};
@@ -100,16 +100,17 @@ impl Disk {
         Ok(())
     }
 
-    /// Makes the applied state durable, and returns it unless it is empty.
-    pub fn save_checkpoint(&self) -> Result<Option<Checkpoint>, ReplicaError> {
-        let mut machine = self.machine.lock();
-        let Some(checkpoint) = machine.create_checkpoint(None) else { return Ok(None) };
+    /// Makes the state in `machine` durable, and unlocks it before any fsync. Calls must not overlap.
+    pub fn save_checkpoint(
+        &self,
+        mut machine: MutexGuard<'_, Machine>,
+    ) -> Result<(), ReplicaError> {
+        let Some(checkpoint) = machine.create_checkpoint(None) else { return Ok(()) };
         let sync_job = machine.archive.create_sync_job()?;
         drop(machine);
         // The archive first: a checkpoint must never name bytes that a power loss can take.
         sync_job.run()?;
-        write_checkpoint(&*self.file_system, &checkpoint)?;
-        Ok(Some(checkpoint))
+        write_checkpoint(&*self.file_system, &checkpoint)
     }
 
     /// Replaces the state with a later one of the same history, whose archive is already appended.
@@ -122,8 +123,7 @@ impl Disk {
             "archive length differs from the checkpoint's"
         );
         machine.state = state;
-        drop(machine);
-        self.save_checkpoint()?;
+        self.save_checkpoint(machine)?;
         self.align_log()
     }
 

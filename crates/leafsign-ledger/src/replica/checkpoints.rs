@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::Node;
 use crate::ReplicaError;
-use crate::disk::Machine;
+use crate::disk::{Disk, Machine};
 use crate::state::Members;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -99,12 +99,30 @@ impl Node {
     }
 
     pub(super) async fn save_checkpoint(self: &Arc<Self>) -> Result<(), ReplicaError> {
-        let _writer = self.checkpoints.writer.lock().await;
-        let saved = SavedState::new(&self.disk.machine.lock());
-        if saved.position != self.checkpoints.get_latest().position {
-            self.access_disk(|disk| disk.save_checkpoint()).await?;
-            *self.checkpoints.latest.lock() = saved;
+        self.write_checkpoint(self.checkpoints.writer.lock().await).await
+    }
+
+    /// Saves the applied state if it has changed; `_writer` is the lock of [`Checkpoints::writer`].
+    pub(super) async fn write_checkpoint(
+        self: &Arc<Self>,
+        _writer: tokio::sync::MutexGuard<'_, ()>,
+    ) -> Result<(), ReplicaError> {
+        if self.applied.lock().mark.map(|mark| mark.position)
+            == self.checkpoints.get_latest().position
+        {
+            return Ok(());
         }
+        let node = self.clone();
+        let save_state = move |disk: &Disk| {
+            let machine = disk.machine.lock();
+            if !node.is_published(&machine) {
+                return Err(ReplicaError::IncompleteState);
+            }
+            let saved = SavedState::new(&machine);
+            disk.save_checkpoint(machine).map(|()| saved)
+        };
+        let saved = self.access_disk(save_state).await?;
+        *self.checkpoints.latest.lock() = saved;
         Ok(())
     }
 
@@ -118,10 +136,7 @@ impl Node {
     /// Returns the applied state, unless Raft is stopped and the archive may be changing under it.
     pub(super) fn create_checkpoint(&self, base: Option<Mark>) -> Option<Checkpoint> {
         let machine = self.disk.machine.lock();
-        if machine.archive.len() != self.applied.lock().archive_len {
-            return None;
-        }
-        machine.create_checkpoint(base)
+        self.is_published(&machine).then(|| machine.create_checkpoint(base))?
     }
 
     /// Reads whole records of the history that contains `checkpoint`. Blocks.
@@ -134,5 +149,12 @@ impl Node {
             is_available.then(|| machine.archive.create_reader())?
         };
         self.unwrap_or_fail(archive.read_raw(offset, end, MAX_READ_LEN)).map(Bytes::from)
+    }
+
+    /// Returns false during a catch-up, and after an entry or a catch-up that failed part of the way.
+    fn is_published(&self, machine: &Machine) -> bool {
+        let applied = self.applied.lock();
+        (applied.mark, applied.archive_len)
+            == (machine.state.history.get_mark(), machine.archive.len())
     }
 }

@@ -24,6 +24,8 @@ mod signers;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod status;
+#[cfg(test)]
+mod tests;
 mod tree_jobs;
 mod trees;
 
@@ -87,9 +89,12 @@ impl Replica {
     /// Moves signers and leadership to other replicas, saves a checkpoint, and stops.
     pub async fn shut_down(&self) {
         self.node.drain().await;
+        // Aborting a checkpoint or a catch-up releases this lock, but does not end its blocking job.
+        let writer = self.node.checkpoints.writer.try_lock();
         self.node.stop().await;
-        if self.node.check_health().is_ok()
-            && let Err(error) = self.node.save_checkpoint().await
+        if let Ok(writer) = writer
+            && self.node.check_health().is_ok()
+            && let Err(error) = self.node.write_checkpoint(writer).await
         {
             tracing::error!(%error, "cannot save the last checkpoint");
         }
