@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leafsign_protocol::operator::Checkpoint;
-use leafsign_protocol::{Epoch, Mark, ReplicaId, Term, decode, encode};
+use leafsign_protocol::{Epoch, LogPosition, Mark, ReplicaId, Term, decode, encode};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +116,14 @@ impl Disk {
     /// Replaces the state with a later one of the same history, whose archive is already appended.
     pub fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), ReplicaError> {
         let state: LedgerState = decode(&checkpoint.state)?;
+        // Raft assumes that no entry is above the vote. With a lower vote it would let a deposed
+        // leader append after the checkpoint's entry.
+        let LogPosition { term, leader, .. } = checkpoint.mark.position;
+        self.update_metadata(|metadata| {
+            if metadata.vote.is_none_or(|vote| (vote.term, vote.candidate) < (term, leader)) {
+                metadata.vote = Some(Vote { term, candidate: leader, is_elected: false });
+            }
+        })?;
         let mut machine = self.machine.lock();
         assert_eq!(
             machine.archive.len(),

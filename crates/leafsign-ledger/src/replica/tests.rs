@@ -141,3 +141,15 @@ async fn shutdown_does_not_overlap_a_cancelled_checkpoint() {
     pair.replica.shut_down().await;
     assert!(read_checkpoint(&*pair.file_system).unwrap().is_none());
 }
+
+#[tokio::test]
+async fn catch_up_raises_the_vote_to_the_leader_of_the_checkpoint() {
+    let mut pair = Pair::start().await;
+    pair.start_catch_up(usize::MAX).await;
+    let node = &pair.replica.node;
+    let _writer = node.checkpoints.writer.lock().await;
+    let position = pair.peer.state.history.get_mark().unwrap().position;
+    assert_eq!(node.disk.log.lock().get_last(), Some(position));
+    let vote = node.disk.get_metadata().vote.unwrap();
+    assert_eq!((vote.term, vote.candidate), (position.term, position.leader));
+}
