@@ -141,14 +141,25 @@ impl Node {
 
     /// Reads whole records of the history that contains `checkpoint`. Blocks.
     pub(super) fn read_archive(&self, checkpoint: &Mark, offset: u64, end: u64) -> Option<Bytes> {
-        let archive = {
+        let (archive, applied_len) = {
             let machine = self.disk.machine.lock();
             let is_available = machine.state.history.contains(checkpoint)
                 && offset < end
                 && end <= machine.archive.len();
-            is_available.then(|| machine.archive.create_reader())?
+            is_available
+                .then(|| (machine.archive.create_reader(), self.applied.lock().archive_len))?
         };
-        self.unwrap_or_fail(archive.read_raw(offset, end, MAX_READ_LEN)).map(Bytes::from)
+        let result = archive.read_raw(offset, end, MAX_READ_LEN);
+        // A wrong `offset` or `end` reads as damage too, and must not quarantine an intact disk.
+        if let Err(error) = &result {
+            tracing::warn!(%error, offset, end, "cannot read the archive; verifying all of it");
+            let mut verified_len = 0;
+            while verified_len < applied_len {
+                let records = archive.read_raw(verified_len, applied_len, MAX_READ_LEN);
+                verified_len += self.unwrap_or_fail(records)?.len() as u64;
+            }
+        }
+        result.ok().map(Bytes::from)
     }
 
     /// Returns false during a catch-up, and after an entry or a catch-up that failed part of the way.

@@ -153,3 +153,16 @@ async fn catch_up_raises_the_vote_to_the_leader_of_the_checkpoint() {
     let vote = node.disk.get_metadata().vote.unwrap();
     assert_eq!((vote.term, vote.candidate), (position.term, position.leader));
 }
+
+#[tokio::test]
+async fn archive_read_stops_the_replica_only_for_damage() {
+    let pair = Pair::start().await;
+    let (node, Checkpoint { mark, archive_len, .. }) = (&pair.replica.node, pair.base);
+    assert_eq!(node.read_archive(&mark, 1, archive_len), None);
+    assert_eq!(node.read_archive(&mark, 0, 1), None);
+    node.check_health().unwrap();
+
+    assert!(pair.file_system.flip_bit("archive", 8 * archive_len));
+    assert_eq!(node.read_archive(&mark, 0, archive_len), None);
+    assert!(node.check_health().unwrap_err().is_corruption());
+}
