@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use clap::builder::RangedU64ValueParser;
 use leafsign_bench::check::{CheckOptions, Checker, Fault};
 use leafsign_bench::load::{LoadOptions, prefer_region, run_load};
 use leafsign_bench::report::Report;
@@ -48,9 +49,10 @@ pub struct RunConfig {
     /// Of the arrivals and of the choice of faults and nodes; timing is not reproducible
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 5, value_parser = RangedU64ValueParser::<usize>::from(3..))]
     pub replicas: usize,
-    #[arg(long, default_value_t = 60)]
+    /// At least one per region
+    #[arg(long, default_value_t = 60, value_parser = RangedU64ValueParser::<usize>::from(3..))]
     pub signers: usize,
     #[arg(long, default_value_t = 2)]
     pub signer_threads: usize,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use leafsign_bench::report::Report;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
+use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use leafsign_transport::SystemClock;
 use leafsign_transport::config::load_toml;
 use rand::seq::IteratorRandom;
@@ -137,7 +138,12 @@ impl FaultRun {
 
     fn count_bindings_below(&self, frontier: u64, since_ms: u64) -> u64 {
         let until_ms = Some(SystemClock.get_wall_time_ms());
-        let mut query = AuditQuery { since_ms: Some(since_ms), until_ms, ..AuditQuery::default() };
+        let mut query = AuditQuery {
+            since_ms: Some(since_ms),
+            until_ms,
+            limit: Some(MAX_AUDIT_PAGE_LEN),
+            ..AuditQuery::default()
+        };
         let is_below = |record: &&AuditRecord| matches!(record, AuditRecord::Binding { leaf_index, .. } if *leaf_index < frontier);
         let mut count = 0;
         loop {
