@@ -241,13 +241,10 @@ impl RaftNetworkV2<Types> for Network {
         let calls = requests.enumerate().then(move |(index, request)| {
             let window = window.clone();
             async move {
-                let proposals = request
+                let len = request
                     .entries
                     .iter()
-                    .flat_map(|entry| &entry.payload.tick)
-                    .flat_map(|tick| &tick.proposals);
-                let len = proposals
-                    .map(|proposal| proposal.command.len())
+                    .map(|entry| entry.payload.get_command_len())
                     .sum::<usize>()
                     .min(MAX_PIPELINED_LEN);
                 let permit = window.clone().acquire_many_owned(len as u32).await;

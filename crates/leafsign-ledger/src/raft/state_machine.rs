@@ -16,6 +16,8 @@ use super::report_failure;
 use super::types::{Types, to_log_id, to_position, to_stored_membership};
 use crate::replica::Node;
 
+const DECODE_AHEAD_COUNT: usize = 4;
+
 #[derive(Clone)]
 pub struct StateMachine {
     node: Arc<Node>,
@@ -49,10 +51,15 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok((last_applied, to_stored_membership(state.members.as_ref())))
     }
 
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let node = &self.node;
+        let decode = |(entry, responder): EntryResponder<Types>| async move {
+            Ok((node.decode_entry(to_position(&entry.log_id), entry.payload).await, responder))
+        };
+        let mut entries = entries.map_ok(decode).try_buffered(DECODE_AHEAD_COUNT);
         while let Some((entry, responder)) = entries.try_next().await? {
             {
                 let machine = self.node.disk.machine.lock();
@@ -60,7 +67,7 @@ impl RaftStateMachine<Types> for StateMachine {
                     return Err(io::Error::other("this Raft instance has stopped"));
                 }
                 self.node
-                    .apply_entry(machine, to_position(&entry.log_id), &entry.payload)
+                    .apply_entry(machine, entry)
                     .map_err(|error| report_failure(&self.node, error))?;
             }
             if let Some(responder) = responder {

@@ -9,7 +9,7 @@ use compact_str::CompactString;
 use leafsign_protocol::{KeyId, SessionId};
 
 use crate::disk::LogEntry;
-use crate::state::{LedgerState, Records};
+use crate::state::{DecodedEntry, LedgerState, Records};
 use crate::storage::StorageError;
 
 #[derive(Debug)]
@@ -65,7 +65,8 @@ impl Reviewer {
         entry: &LogEntry,
         records: &mut dyn Records,
     ) -> Result<(), StorageError> {
-        self.review.state.apply_entry(entry.position, &entry.payload, records, |_, _| {})?;
+        let mut entry = DecodedEntry::new(entry.position, entry.payload.clone());
+        self.review.state.apply_entry(&mut entry, records, |_, _| {})?;
         self.cover_state();
         Ok(())
     }

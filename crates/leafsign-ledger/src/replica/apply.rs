@@ -11,7 +11,11 @@ use super::Node;
 use super::proposals::Waiter;
 use crate::ReplicaError;
 use crate::disk::Machine;
-use crate::state::{Effect, Members, Payload};
+use crate::state::{DecodedEntry, Effect, Members, Payload};
+
+/// From this many bytes of commands, decoding an entry and encoding its replies are worth a hand-off
+/// to another thread: applying is serial, and limits the ledger's rate.
+const MIN_OFFLOADED_LEN: usize = 32 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct Applied {
@@ -28,15 +32,20 @@ pub struct Applied {
 }
 
 impl Node {
+    pub async fn decode_entry(&self, position: LogPosition, payload: Payload) -> DecodedEntry {
+        if payload.get_command_len() < MIN_OFFLOADED_LEN {
+            return DecodedEntry::new(position, payload);
+        }
+        self.host.run_blocking(move || DecodedEntry::new(position, payload)).await
+    }
     pub fn apply_entry(
         self: &Arc<Self>,
         mut machine: MutexGuard<'_, Machine>,
-        position: LogPosition,
-        payload: &Payload,
+        mut entry: DecodedEntry,
     ) -> Result<(), ReplicaError> {
         let Machine { state, archive } = &mut *machine;
         let mut effects = Vec::new();
-        let mark = state.apply_entry(position, payload, archive, |proposal, effect| {
+        let mark = state.apply_entry(&mut entry, archive, |proposal, effect| {
             if proposal.origin.slot == self.config.slot {
                 effects.push((proposal.origin, proposal.counter, effect));
             }
@@ -46,17 +55,28 @@ impl Node {
         self.host.observe_entry(super::simulation::AppliedEntry {
             mark,
             parent: { self.applied.lock().mark },
-            payload,
+            payload: &entry.payload,
             state,
         });
         self.publish_state(&machine)?;
         self.applied.lock().applied_at = Some(self.host.get_monotonic_time());
         MutexGuard::unlock_fair(machine);
 
-        for (origin, counter, effect) in effects {
-            if let Some(waiter) = self.complete_proposal(origin, counter) {
-                self.handle_effect(origin, waiter, mark, effect);
+        let find_waiter = |(origin, counter, effect)| {
+            Some((origin, self.complete_proposal(origin, counter)?, effect))
+        };
+        let effects: Vec<_> = effects.into_iter().filter_map(find_waiter).collect();
+        let is_offloaded =
+            !effects.is_empty() && entry.payload.get_command_len() >= MIN_OFFLOADED_LEN;
+        let handle_effects = move |node: &Arc<Self>| {
+            for (origin, waiter, effect) in effects {
+                node.handle_effect(origin, waiter, mark, effect);
             }
+        };
+        if is_offloaded {
+            self.spawn_blocking(handle_effects)
+        } else {
+            handle_effects(self)
         }
         Ok(())
     }

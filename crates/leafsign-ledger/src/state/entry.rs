@@ -6,8 +6,12 @@ use bytes::Bytes;
 use leafsign_protocol::admin::KeySpec;
 use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::signer::Submission;
-use leafsign_protocol::{FencingToken, KeyId, Mark, ReplicaId, SessionId, Slot, TokenHash, TreeId};
+use leafsign_protocol::{
+    FencingToken, KeyId, LogPosition, Mark, ReplicaId, SessionId, Slot, TokenHash, TreeId, decode,
+    encode,
+};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// One log entry. A new leader's first entry has none of the parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -15,6 +19,15 @@ pub struct Payload {
     pub tick: Option<Tick>,
     pub members: Option<Members>,
     pub epoch_start: Option<Box<EpochStart>>,
+}
+
+/// An entry with the work done that needs no state, so that other threads can do it.
+pub struct DecodedEntry {
+    pub position: LogPosition,
+    pub payload: Payload,
+    pub(super) payload_digest: [u8; 32],
+    /// The command of each proposal.
+    pub(super) commands: Vec<Command>,
 }
 
 /// The leader's clocks, and the commands that it collected since its previous entry.
@@ -110,6 +123,32 @@ pub enum EpochCause {
 pub struct Members {
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     pub learners: BTreeSet<ReplicaId>,
+}
+
+impl Payload {
+    pub fn list_proposals(&self) -> &[Proposal] {
+        self.tick.as_ref().map_or(&[], |tick| &tick.proposals)
+    }
+
+    /// Returns the bytes of all commands.
+    pub fn get_command_len(&self) -> usize {
+        self.list_proposals().iter().map(|proposal| proposal.command.len()).sum()
+    }
+}
+
+impl DecodedEntry {
+    pub fn new(position: LogPosition, payload: Payload) -> Self {
+        let decode_command = |proposal: &Proposal| {
+            decode(&proposal.command).expect("a replica proposes only commands that it encoded")
+        };
+        let commands = payload.list_proposals().iter().map(decode_command).collect();
+        Self {
+            position,
+            payload_digest: Sha256::digest(encode(&payload)).into(),
+            payload,
+            commands,
+        }
+    }
 }
 
 impl Members {

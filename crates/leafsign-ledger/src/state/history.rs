@@ -48,12 +48,16 @@ impl History {
         self.last_positions.last().map_or(0, |last| last.index + 1)
     }
 
-    pub(super) fn append_entry(&mut self, position: LogPosition, encoded_payload: &[u8]) -> Mark {
+    pub(super) fn append_entry(
+        &mut self,
+        position: LogPosition,
+        payload_digest: &[u8; 32],
+    ) -> Mark {
         assert_eq!(position.index, self.get_next_index(), "entries must be applied in index order");
         let digest = Sha256::new()
             .chain_update(self.recent_hashes.back().copied().unwrap_or_default())
             .chain_update(leafsign_protocol::encode(&position))
-            .chain_update(encoded_payload)
+            .chain_update(payload_digest)
             .finalize();
         let hash = digest[..16].try_into().expect("SHA-256 has more than 16 bytes");
         if self.recent_hashes.len() == RECENT_HASH_COUNT {

@@ -26,13 +26,13 @@ use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord};
 use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::signer::{Outcome, SignerCommand};
 use leafsign_protocol::{
-    Epoch, KeyId, LogPosition, Mark, Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
-    is_mutant,
+    Epoch, KeyId, LogPosition, Mark, Refusal, SessionId, Slot, TeamId, TokenHash, encode, is_mutant,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::entry::{
-    Command, EpochCause, EpochStart, KeyOrder, Members, NewKey, Payload, Proposal, Tick,
+    Command, DecodedEntry, EpochCause, EpochStart, KeyOrder, Members, NewKey, Payload, Proposal,
+    Tick,
 };
 pub use self::history::History;
 pub use self::key::{Key, Now};
@@ -90,15 +90,15 @@ pub enum Effect {
 }
 
 impl LedgerState {
-    /// Applies the next committed entry, and passes the effect of each proposal to `on_effect`.
+    /// Applies the next committed entry, taking its commands, and passes the effect of each proposal to `on_effect`.
     pub fn apply_entry(
         &mut self,
-        position: LogPosition,
-        payload: &Payload,
+        entry: &mut DecodedEntry,
         records: &mut dyn Records,
         mut on_effect: impl FnMut(&Proposal, Effect),
     ) -> Result<Mark, StorageError> {
-        let mark = self.history.append_entry(position, &encode(payload));
+        let (position, payload) = (entry.position, &entry.payload);
+        let mark = self.history.append_entry(position, &entry.payload_digest);
         self.now.index = position.index;
         if let Some(members) = &payload.members {
             self.members = Some((position, members.clone()));
@@ -108,10 +108,8 @@ impl LedgerState {
         }
         if let Some(tick) = &payload.tick {
             self.advance_clocks(tick);
-            for proposal in &tick.proposals {
+            for (proposal, command) in tick.proposals.iter().zip(entry.commands.drain(..)) {
                 if self.is_first_copy(proposal) {
-                    let command = decode(&proposal.command)
-                        .expect("a replica proposes only commands that it encoded");
                     on_effect(proposal, self.apply_command(command, records)?);
                 }
             }

@@ -13,8 +13,8 @@ use leafsign_protocol::{
 
 use crate::disk::LogEntry;
 use crate::state::{
-    Command, Effect, EpochCause, EpochStart, Key, KeyOrder, LedgerState, NewKey, Payload, Proposal,
-    Tick,
+    Command, DecodedEntry, Effect, EpochCause, EpochStart, Key, KeyOrder, LedgerState, NewKey,
+    Payload, Proposal, Tick,
 };
 use crate::storage::{Archive, MemoryFileSystem, StorageOptions};
 
@@ -229,7 +229,11 @@ impl Fixture {
         };
         let mut effects = Vec::new();
         self.state
-            .apply_entry(position, &payload, &mut self.archive, |_, effect| effects.push(effect))
+            .apply_entry(
+                &mut DecodedEntry::new(position, payload.clone()),
+                &mut self.archive,
+                |_, effect| effects.push(effect),
+            )
             .unwrap();
         self.entries.push(LogEntry { position, payload });
         effects
