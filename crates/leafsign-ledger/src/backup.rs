@@ -6,7 +6,10 @@ use leafsign_protocol::Mark;
 use leafsign_protocol::operator::Checkpoint;
 
 use crate::ReplicaError;
-use crate::disk::{Metadata, is_data_directory, read_checkpoint, write_checkpoint, write_metadata};
+use crate::disk::{
+    Metadata, has_checkpoint_file, is_data_directory, read_checkpoint, write_checkpoint,
+    write_metadata,
+};
 use crate::storage::{FileSystem, StorageOptions, UnindexedArchive};
 
 const COPY_LEN: usize = 4 << 20;
@@ -24,6 +27,14 @@ impl Backup {
         if is_data_directory(&*file_system)? {
             return Err(ReplicaError::InvalidConfig(
                 "this is a replica's data directory, not a backup".into(),
+            ));
+        }
+        // Opening the archive cuts it to the checkpoint's length, so a lost checkpoint must not pass for none.
+        if file_system.list_files()?.is_empty() {
+            write_checkpoint(&*file_system, None)?;
+        } else if !has_checkpoint_file(&*file_system)? {
+            return Err(ReplicaError::InvalidConfig(
+                "the directory is not empty, and has no backup's checkpoint file".into(),
             ));
         }
         let checkpoint = read_checkpoint(&*file_system)?;
@@ -78,7 +89,7 @@ impl Backup {
             )));
         }
         self.archive.create_sync_job()?.run()?;
-        write_checkpoint(&*self.file_system, checkpoint)?;
+        write_checkpoint(&*self.file_system, Some(checkpoint))?;
         self.checkpoint = Some(checkpoint.clone());
         Ok(())
     }
@@ -103,8 +114,23 @@ impl Backup {
             copy.append_raw(&source.read_raw(copy.len(), checkpoint.archive_len, COPY_LEN)?)?;
         }
         copy.create_sync_job()?.run()?;
-        write_checkpoint(&*target, checkpoint)?;
+        write_checkpoint(&*target, Some(checkpoint))?;
         // Last: a replica treats data without metadata as damaged.
         write_metadata(&*target, &Metadata::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::MemoryFileSystem;
+
+    #[test]
+    fn refuses_a_backup_that_lost_its_checkpoint_file() {
+        let file_system = Arc::new(MemoryFileSystem::new());
+        Backup::open(file_system.clone()).unwrap();
+        Backup::open(file_system.clone()).unwrap();
+        file_system.remove_file("checkpoint").unwrap();
+        assert!(matches!(Backup::open(file_system), Err(ReplicaError::InvalidConfig(_))));
     }
 }

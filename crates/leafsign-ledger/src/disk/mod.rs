@@ -7,7 +7,6 @@ mod log;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{Epoch, LogPosition, Mark, ReplicaId, Term, decode, encode};
 use parking_lot::{Mutex, MutexGuard};
@@ -110,7 +109,7 @@ impl Disk {
         drop(machine);
         // The archive first: a checkpoint must never name bytes that a power loss can take.
         sync_job.run()?;
-        write_checkpoint(&*self.file_system, &checkpoint)
+        write_checkpoint(&*self.file_system, Some(&checkpoint))
     }
 
     /// Replaces the state with a later one of the same history, whose archive is already appended.
@@ -146,12 +145,7 @@ impl Disk {
         self.update_metadata(|metadata| metadata.is_counted = false)?;
         let mut machine = self.machine.lock();
         self.log.lock().clear()?;
-        write_document(
-            &*self.file_system,
-            CHECKPOINT_FILE,
-            FORMAT_VERSION,
-            &encode(&None::<Checkpoint>),
-        )?;
+        write_checkpoint(&*self.file_system, None)?;
         machine.state = LedgerState::default();
         Ok(machine.archive.truncate(0)?)
     }
@@ -218,6 +212,10 @@ pub fn is_data_directory(file_system: &dyn FileSystem) -> Result<bool, ReplicaEr
     Ok(file_system.open_file(METADATA_FILE)?.is_some())
 }
 
+pub fn has_checkpoint_file(file_system: &dyn FileSystem) -> Result<bool, ReplicaError> {
+    Ok(file_system.open_file(CHECKPOINT_FILE)?.is_some())
+}
+
 pub fn read_checkpoint(file_system: &dyn FileSystem) -> Result<Option<Checkpoint>, ReplicaError> {
     match read_document(file_system, CHECKPOINT_FILE, FORMAT_VERSION)? {
         Some(bytes) => Ok(decode(&bytes)?),
@@ -227,10 +225,9 @@ pub fn read_checkpoint(file_system: &dyn FileSystem) -> Result<Option<Checkpoint
 
 pub fn write_checkpoint(
     file_system: &dyn FileSystem,
-    checkpoint: &Checkpoint,
+    checkpoint: Option<&Checkpoint>,
 ) -> Result<(), ReplicaError> {
-    let bytes: Bytes = encode(&Some(checkpoint));
-    Ok(write_document(file_system, CHECKPOINT_FILE, FORMAT_VERSION, &bytes)?)
+    Ok(write_document(file_system, CHECKPOINT_FILE, FORMAT_VERSION, &encode(&checkpoint))?)
 }
 
 pub fn write_metadata(
