@@ -34,6 +34,16 @@ const HEADER_LEN: usize = 4;
 /// The plaintext of one full TLS record.
 const BUFFER_LEN: usize = 16 << 10;
 
+/// Tunes a link's socket for many small frames whose latency matters.
+pub(crate) fn configure_socket(socket: &tokio::net::TcpStream) -> std::io::Result<()> {
+    // BBR, a common default, holds a connection to 4 packets in flight for 200 ms in every 10 s,
+    // which adds a round trip to the 99th percentile. Any process may choose Reno.
+    // See journal/wan-latency.md.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_congestion(b"reno")?;
+    socket.set_nodelay(true)
+}
+
 /// Frames that await the writer of one connection.
 pub(crate) struct SendQueue {
     state: Mutex<QueueState>,

@@ -184,7 +184,7 @@ impl Shared {
 
     async fn dial(&self) -> io::Result<TlsStream<TcpStream>> {
         let socket = TcpStream::connect(&self.resolve_address().await?[..]).await?;
-        socket.set_nodelay(true)?;
+        crate::connection::configure_socket(&socket)?;
         let server_name = ServerName::try_from(Role::Replica(self.slot).to_dns_name())
             .expect("a role's name is a valid DNS name");
         let connector = TlsConnector::from(self.credentials.get_snapshot().client_config.clone());

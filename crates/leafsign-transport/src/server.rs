@@ -115,7 +115,7 @@ impl Shared {
         &self,
         socket: TcpStream,
     ) -> io::Result<(TlsStream<TcpStream>, CertificateInfo)> {
-        socket.set_nodelay(true)?;
+        crate::connection::configure_socket(&socket)?;
         let acceptor = TlsAcceptor::from(self.credentials.get_snapshot().server_config.clone());
         let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
         let certificates = stream.get_ref().1.peer_certificates().expect("links use mutual TLS");
