@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leafsign_ledger::simulation::MemoryImage;
-use leafsign_ledger::storage::{FileSystem, MemoryFileSystem};
+use leafsign_ledger::storage::{FileSystem, MemoryFileSystem, StorageError};
 use leafsign_protocol::{ConnectionId, ReplicaId, Slot};
 use leafsign_signer::core::{Input, SavedState};
 
@@ -66,7 +66,8 @@ pub enum Fault {
         slot: Slot,
         operation_count: u64,
     },
-    FlipDiskBit(Slot),
+    /// Damages a random file.
+    DamageFile(Slot, Damage),
     /// Restarts the nodes on empty disks.
     EraseDisks(Vec<NodeId>),
     /// Copies the disk and the memory of every node.
@@ -106,6 +107,13 @@ pub enum Stop {
     Kill,
     /// Also loses or tears unsynced writes.
     PowerLoss,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    FlipBit,
+    Truncate,
+    Remove,
 }
 
 pub struct Snapshot {
@@ -189,7 +197,9 @@ impl World {
             Fault::FailDiskOperation { slot, operation_count } => {
                 self.break_disk(slot).set_operation_limit(Some(operation_count));
             }
-            Fault::FlipDiskBit(slot) => self.flip_disk_bit(slot),
+            Fault::DamageFile(slot, damage) => self
+                .damage_file(slot, damage)
+                .expect("a disk without an injected failure can be changed"),
             Fault::EraseDisks(nodes) => nodes.into_iter().for_each(|node| self.erase_disk(node)),
             Fault::TakeSnapshot => self.take_snapshot(),
             Fault::RestoreDisks { nodes, snapshot } => {
@@ -206,10 +216,7 @@ impl World {
             Fault::CloneSigner { index, shares_connection } => {
                 self.clone_signer(index, shares_connection);
             }
-            Fault::CorruptTreeJobs { percent } => {
-                self.faulty_job_percent = percent;
-                self.checker.has_faulty_builder = true;
-            }
+            Fault::CorruptTreeJobs { percent } => self.faulty_job_percent = percent,
         }
         self.note_rollbacks();
     }
@@ -358,13 +365,21 @@ impl World {
         &replica.disk
     }
 
-    fn flip_disk_bit(&mut self, slot: Slot) {
+    fn damage_file(&mut self, slot: Slot, damage: Damage) -> Result<(), StorageError> {
         let replica = &mut self.replicas[usize::from(slot.0)];
-        let names = replica.disk.list_files().expect("a directory in memory can be listed");
-        if let Some(name) = self.rng.choice(names) {
-            tracing::warn!(name, "flipping a bit");
-            replica.truth.is_corrupted |= replica.disk.flip_bit(&name, self.rng.u64(..));
+        let name = self.rng.choice(replica.disk.list_files()?);
+        let Some(name) = name.filter(|_| !replica.truth.is_disk_failing) else { return Ok(()) };
+        tracing::warn!(name, "damaging a file");
+        replica.truth.is_corrupted = true;
+        match damage {
+            Damage::FlipBit => _ = replica.disk.flip_bit(&name, self.rng.u64(..)),
+            Damage::Truncate => {
+                let file = replica.disk.open_file(&name)?.expect("the file was just listed");
+                file.set_len(self.rng.u64(..=file.get_len()?))?;
+            }
+            Damage::Remove => replica.disk.remove_file(&name)?,
         }
+        Ok(())
     }
 
     fn take_snapshot(&mut self) {

@@ -34,7 +34,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use rayon::prelude::*;
 
-pub use self::faults::{Fault, Stop};
+pub use self::faults::{Damage, Fault, Stop};
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, Summary, Violation};
 use self::schedule::Schedule;

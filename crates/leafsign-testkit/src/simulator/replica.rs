@@ -42,7 +42,7 @@ pub struct ReplicaTruth {
     pub is_rolled_back: bool,
     /// The disk may not hold its own promotion.
     pub may_be_uncounted: bool,
-    /// A bit of the disk was flipped; a read may find it at any later time.
+    /// A file was damaged; a read may find it at any later time.
     pub is_corrupted: bool,
     /// Writes or syncs of the running process fail.
     pub is_disk_failing: bool,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use leafsign_protocol::Slot;
 
-use super::faults::{Fault, Stop};
+use super::faults::{Damage, Fault, Stop};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::choose;
 use super::world::World;
@@ -44,11 +44,26 @@ const KINDS: &[(u8, Generator)] = &[
     (35, Schedule::generate_noise),
     (30, Schedule::generate_clock_jump),
     (25, Schedule::generate_disk_failure),
-    (15, |schedule, world| Some(Fault::FlipDiskBit(schedule.choose_slot(world)))),
+    (15, |schedule, world| {
+        let damage = choose(
+            &mut schedule.rng,
+            &[Damage::FlipBit, Damage::FlipBit, Damage::Truncate, Damage::Remove],
+        );
+        Some(Fault::DamageFile(schedule.choose_slot(world), damage))
+    }),
     (20, |schedule, world| Some(Fault::EraseDisks(schedule.choose_nodes(world)))),
     (30, |schedule, world| {
         let snapshot = schedule.rng.choice(0..world.snapshots.len())?;
         Some(Fault::RestoreDisks { nodes: schedule.choose_nodes(world), snapshot })
+    }),
+    // The signers may have seen nothing after a recent snapshot, so that they vouch for it.
+    (15, |schedule, world| {
+        let Some(snapshot) = schedule.pending_rollback.take() else {
+            schedule.pending_rollback = Some(world.snapshots.len());
+            return Some(Fault::TakeSnapshot);
+        };
+        let nodes = world.list_slots().into_iter().map(NodeId::Replica).collect();
+        Some(Fault::RestoreDisks { nodes, snapshot })
     }),
     (15, |schedule, world| {
         let backup = schedule.rng.choice(0..world.operator.get_backup_count())?;
@@ -86,6 +101,8 @@ pub struct Schedule {
     mean_interval_ms: u64,
     next_fault_ms: u64,
     next_snapshot_ms: u64,
+    /// A snapshot that was taken in order to be restored soon.
+    pending_rollback: Option<usize>,
     end_ms: u64,
 }
 
@@ -126,6 +143,7 @@ impl Schedule {
             mean_interval_ms: choose(&mut rng, &[400, 1200, 3500]),
             next_fault_ms: period_ms.start + rng.u64(..2000),
             next_snapshot_ms: period_ms.start,
+            pending_rollback: None,
             end_ms: period_ms.end,
             rng,
         }

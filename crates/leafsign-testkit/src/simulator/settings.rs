@@ -28,6 +28,8 @@ pub struct Settings {
     pub key_params: &'static str,
     pub max_rate: u64,
     pub requests_per_second: u64,
+    /// Percentage of tree jobs that get a wrong root, from the start.
+    pub faulty_job_percent: u8,
     /// Percentage of binding replies at which the replicas' disks are searched for the entry (P2).
     pub durability_check_percent: u8,
 }
@@ -54,6 +56,7 @@ impl Settings {
             key_params: choose(rng, &["h10w2/h5w2", "h5w2/h10w2"]),
             max_rate: choose(rng, &[10, 40]),
             requests_per_second: choose(rng, &[3, 10, 30]),
+            faulty_job_percent: choose(rng, &[0, 0, 0, 0, 0, 0, 0, 40]),
             durability_check_percent: 4,
         }
     }

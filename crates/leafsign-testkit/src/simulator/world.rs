@@ -68,7 +68,7 @@ impl World {
             schedule: None,
             snapshots: Vec::new(),
             clock_corrections: BTreeMap::new(),
-            faulty_job_percent: 0,
+            faulty_job_percent: settings.faulty_job_percent,
             checker: Checker::new(settings.timing.max_clock_error_ms),
             submissions: SentSubmissions::default(),
             unreachable_until_ms: 0,
@@ -197,7 +197,12 @@ impl World {
         self.correct_due_clocks();
         for request in self.workload.generate_requests(&self.settings, &mut self.rng) {
             let signer_index = self.rng.usize(..self.signers.len());
-            self.send_request(signer_index, request);
+            let call_id = self.send_request(signer_index, request);
+            // Now and then the caller of a recent request has gone.
+            if self.rng.u8(..10) == 0 {
+                let earlier_id = CallId(call_id.0.saturating_sub(self.rng.u64(..8)));
+                self.signers[signer_index].receive_input(Input::Abandon([earlier_id].into()));
+            }
         }
         while let Some(packet) = self.network.take_due_packet(self.now_ms) {
             self.deliver_packet(packet);
@@ -364,6 +369,7 @@ impl World {
             let index = self.rng.usize(..roots.len().min(64));
             roots[index] ^= self.rng.u8(1..);
             *subtree_roots = roots.into();
+            self.checker.has_faulty_builder = true;
             self.checker.count_event("wrong_summaries");
         }
     }

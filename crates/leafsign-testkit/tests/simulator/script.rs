@@ -23,6 +23,7 @@ pub fn create_settings() -> Settings {
         max_job_delay_ms: 0,
         key_params: "h10w2/h5w2",
         max_rate: 40,
+        faulty_job_percent: 0,
         durability_check_percent: 0,
         ..Settings::generate(&mut fastrand::Rng::with_seed(0))
     };
