@@ -82,7 +82,7 @@ impl AppliedEntry<'_> {
 
     /// Returns the top-tree signatures in this entry.
     pub fn list_certificates(&self) -> impl Iterator<Item = (TreeId, Bytes)> {
-        self.list_commands().filter_map(|command| match command {
+        list_commands(self.payload).filter_map(|command| match command {
             Command::StoreCertificate { tree_id, certificate } => Some((tree_id, certificate)),
             _ => None,
         })
@@ -90,7 +90,7 @@ impl AppliedEntry<'_> {
 
     /// Returns the marks that active sessions show in this entry.
     pub fn list_witnesses(&self) -> impl Iterator<Item = Mark> {
-        let witnesses = self.list_commands().filter_map(|command| match command {
+        let witnesses = list_commands(self.payload).filter_map(|command| match command {
             Command::Witness { mark, session_id } => Some((session_id?, mark)),
             Command::Signer(submission) => match submission.command {
                 SignerCommand::Sign { session_id, .. } => Some((session_id, submission.mark?)),
@@ -101,11 +101,6 @@ impl AppliedEntry<'_> {
         witnesses
             .filter(|(session_id, _)| self.state.sessions.is_active(*session_id))
             .map(|(_, mark)| mark)
-    }
-
-    fn list_commands(&self) -> impl Iterator<Item = Command> {
-        let proposals = self.payload.tick.iter().flat_map(|tick| &tick.proposals);
-        proposals.filter_map(|proposal| decode(&proposal.command).ok())
     }
 }
 
@@ -120,6 +115,17 @@ impl Replica {
             group_id: node.get_group().map(|group| group.id),
             identity: node.identity.lock().clone(),
         }
+    }
+
+    /// Returns the sessions that the log's entries from `first_index` on would expire.
+    pub fn list_logged_expiries(&self, first_index: u64) -> Vec<SessionId> {
+        let entries = self.node.disk.log.lock().read_entries(first_index..u64::MAX, usize::MAX);
+        let commands = entries.iter().flatten().flat_map(|entry| list_commands(&entry.payload));
+        let expiries = commands.filter_map(|command| match command {
+            Command::ExpireSession { session_id, .. } => Some(session_id),
+            _ => None,
+        });
+        expiries.collect()
     }
 
     /// Resumes a snapshot with its Raft ID, clock readings and heartbeat counter.
@@ -142,4 +148,9 @@ impl Replica {
         }
         Ok(Self::spawn_services(node, tasks))
     }
+}
+
+fn list_commands(payload: &Payload) -> impl Iterator<Item = Command> {
+    let proposals = payload.tick.iter().flat_map(|tick| &tick.proposals);
+    proposals.filter_map(|proposal| decode(&proposal.command).ok())
 }

@@ -387,7 +387,7 @@ impl World {
             disk: replica.disk.deep_copy(),
             memory: replica
                 .get_status(self.now_ms)
-                .and_then(|status| Some((replica.copy_memory()?, status.id))),
+                .and_then(|status| Some((replica.get_replica()?.copy_memory(), status.id))),
             clock: replica.clock,
             truth: replica.truth,
         });

@@ -115,8 +115,14 @@ impl World {
             openings.filter(|(_, at_ms)| **at_ms >= tail_start_ms).map(|(id, _)| id);
         let live_sessions: BTreeSet<_> =
             self.signers.iter().filter_map(|signer| signer.get_lasting_session()).collect();
-        let has_witness =
-            live_sessions.iter().any(|id| tail.iter().all(|entry| entry.has_session(*id)));
+        // A session that a log's tail expires cannot be the only one: the expiry may be committed.
+        let next_index = tail.first().map_or(0, |entry| entry.mark.position.index + 1);
+        let replicas = self.replicas.iter().filter_map(|replica| replica.get_replica());
+        let expiries: Vec<_> =
+            replicas.flat_map(|replica| replica.list_logged_expiries(next_index)).collect();
+        let has_witness = live_sessions
+            .iter()
+            .any(|id| !expiries.contains(id) && tail.iter().all(|entry| entry.has_session(*id)));
         if has_witness
             && recent_sessions.chain(opening_sessions).all(|id| live_sessions.contains(id))
         {

@@ -234,8 +234,8 @@ impl ReplicaMachine {
         })
     }
 
-    pub fn copy_memory(&self) -> Option<MemoryImage> {
-        Some(self.process.as_ref()?.replica.as_ref()?.copy_memory())
+    pub fn get_replica(&self) -> Option<&Replica> {
+        self.process.as_ref()?.replica.as_ref()
     }
 }
 
