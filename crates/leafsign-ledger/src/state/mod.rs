@@ -110,7 +110,15 @@ impl LedgerState {
             self.advance_clocks(tick);
             for (proposal, command) in tick.proposals.iter().zip(entry.commands.drain(..)) {
                 if self.is_first_copy(proposal) {
-                    on_effect(proposal, self.apply_command(command, records)?);
+                    // A deposed leader forwards its expiries, but the new one has its own timers (R3).
+                    let is_outdated = matches!(command, Command::ExpireSession { .. })
+                        && proposal.origin != position.leader;
+                    let effect = if is_outdated {
+                        Effect::None
+                    } else {
+                        self.apply_command(command, records)?
+                    };
+                    on_effect(proposal, effect);
                 }
             }
         }

@@ -93,3 +93,16 @@ fn keeps_a_token_revoked_when_a_reverted_signer_repeats_its_creation() {
         Ok(())
     });
 }
+
+#[test]
+fn ignores_the_expiries_of_a_deposed_leader() {
+    let mut settings = create_settings();
+    settings.timing.session_timeout_ms = 1000;
+    let reports = run_on_seeds(&settings, |world| {
+        isolate(world, vec![NodeId::Replica(rank_slots(world)[0])], 2000);
+        world.run_for(3000)
+    });
+    for report in reports {
+        assert_eq!((report.violation, report.counters["closed_sessions"]), (None, 0));
+    }
+}
