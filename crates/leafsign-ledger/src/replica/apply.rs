@@ -54,6 +54,7 @@ impl Node {
         #[cfg(feature = "simulation")]
         self.host.observe_entry(super::simulation::AppliedEntry {
             mark,
+            archive_len: archive.len(),
             parent: { self.applied.lock().mark },
             payload: &entry.payload,
             state,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
+use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId, decode};
 
@@ -23,10 +24,12 @@ pub struct AppliedEntry<'a> {
     pub mark: Mark,
     /// The entry before it.
     pub parent: Option<Mark>,
+    pub archive_len: u64,
     pub(super) payload: &'a Payload,
     pub(super) state: &'a LedgerState,
 }
 
+#[derive(PartialEq)]
 pub struct KeyOutline {
     pub name: CompactString,
     pub public_key: Bytes,
@@ -66,6 +69,10 @@ impl AppliedEntry<'_> {
 
     pub fn list_sessions(&self) -> impl Iterator<Item = (SessionId, FencingToken)> {
         self.state.sessions.iter().map(|(id, session)| (id, session.fencing_token))
+    }
+
+    pub fn get_audit_head(&self) -> AuditHead {
+        self.state.audit_head
     }
 
     pub fn get_wall_time_ms(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use leafsign_ledger::simulation::{AppliedEntry, EpochCause, KeyOutline};
+use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::{Epoch, FencingToken, LogPosition, Mark, SessionId, TreeId};
 
 use super::report::{Property, Violation, ensure};
@@ -20,6 +21,8 @@ pub struct Entry {
     witnesses: Vec<Mark>,
     pub certificates: Vec<(TreeId, Bytes)>,
     parent: Option<Mark>,
+    /// The length and the hash of the records so far.
+    archive: (u64, AuditHead),
 }
 
 #[derive(Default)]
@@ -38,7 +41,7 @@ pub struct History {
     pub may_repeat_terms: bool,
     positions: BTreeSet<LogPosition>,
     /// Each entry that closed a session.
-    closings: Vec<(SessionId, Mark)>,
+    pub closings: Vec<(SessionId, Mark)>,
 }
 
 impl From<AppliedEntry<'_>> for Entry {
@@ -53,6 +56,7 @@ impl From<AppliedEntry<'_>> for Entry {
             witnesses: entry.list_witnesses().collect(),
             certificates: entry.list_certificates().collect(),
             parent: entry.parent,
+            archive: (entry.archive_len, entry.get_audit_head()),
         }
     }
 }
@@ -67,7 +71,12 @@ impl History {
     /// Adds `entry`, and returns whether it is new.
     pub fn insert_entry(&mut self, now_ms: u64, entry: Entry) -> Result<bool, Violation> {
         let mark = entry.mark;
-        if self.entries.contains_key(&mark) {
+        if let Some(known) = self.entries.get(&mark) {
+            let is_same_state = (known.archive, &known.sessions, &known.keys)
+                == (entry.archive, &entry.sessions, &entry.keys);
+            ensure(is_same_state, Property::Consensus, || {
+                format!("two replicas have different states after {}", mark.position)
+            })?;
             return Ok(false);
         }
         let is_first_at_position = self.positions.insert(mark.position);

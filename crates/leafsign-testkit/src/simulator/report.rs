@@ -38,7 +38,7 @@ pub enum Property {
     Fencing,
     /// A revoked token signs nothing.
     Revocation,
-    /// Replicas apply the same entry at the same position.
+    /// Replicas apply the same entries, and reach the same states.
     Consensus,
     /// The service recovers once the faults stop, without an operator where that is promised.
     Progress,

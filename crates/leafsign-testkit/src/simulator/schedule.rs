@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use leafsign_protocol::Slot;
+use leafsign_protocol::operator::Role;
 
 use super::faults::{Damage, Fault, Stop};
 use super::network::{Cut, NodeId, Noise};
@@ -206,10 +207,17 @@ impl Schedule {
         choose(&mut self.rng, &[Cut::Drop, Cut::Drop, Cut::Hold])
     }
 
-    /// Prefers the leader, whose faults matter most.
+    /// Prefers the leader and the replicas that are rejoining, whose faults matter most.
     fn choose_slot(&mut self, world: &World) -> Slot {
-        let leader = world.find_leader().filter(|_| self.rng.u8(..3) == 0);
-        leader.unwrap_or_else(|| choose(&mut self.rng, &world.list_slots()))
+        let preferred = match self.rng.u8(..4) {
+            0 => world.find_leader(),
+            1 => world
+                .list_statuses()
+                .find(|status| matches!(status.role, Role::Detached | Role::Learner))
+                .map(|status| status.id.slot),
+            _ => None,
+        };
+        preferred.unwrap_or_else(|| choose(&mut self.rng, &world.list_slots()))
     }
 
     fn choose_slots(&mut self, world: &World) -> Vec<Slot> {

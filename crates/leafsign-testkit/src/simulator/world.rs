@@ -187,6 +187,7 @@ impl World {
         }
         let mut counters = std::mem::take(&mut self.checker.counters);
         counters.insert("simulated_ms".into(), self.now_ms);
+        counters.insert("closed_sessions".into(), self.checker.history.closings.len() as u64);
         counters.insert("entries".into(), self.checker.history.timeline.len() as u64);
         Report { violation, counters, trace_digest: self.trace_hasher.finish() }
     }
