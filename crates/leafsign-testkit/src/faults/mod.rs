@@ -28,7 +28,7 @@ use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_transport::SystemClock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
 use self::proxy::Network;
@@ -36,7 +36,7 @@ use crate::cluster::{Cluster, ClusterBuilder, Node, wait_until};
 
 pub const REGIONS: [&str; 3] = ["central", "west", "europe"];
 const ROUND_TRIPS_MS: [[u64; 3]; 3] = [[0, 65, 80], [65, 0, 140], [80, 140, 0]];
-const PROXY_THREAD_COUNT: usize = 4;
+const THREADS_PER_RUNTIME: usize = 4;
 const PROBES_PER_SECOND: f64 = 4.0;
 const MAX_RUN_TIME: Duration = Duration::from_secs(86_400);
 
@@ -89,7 +89,9 @@ pub struct FaultRun {
     loads: Vec<JoinHandle<anyhow::Result<()>>>,
     histories: Vec<PathBuf>,
     faults: RefCell<Vec<Fault>>,
-    /// Runs the clients and their proxies.
+    /// One per region, as if each had its own load machine.
+    load_runtimes: [Runtime; 3],
+    /// Runs the probes, and the proxies between clients and signers.
     runtime: Runtime,
     /// Runs the proxies between nodes, which a burst of client retries must not delay.
     _proxy_runtime: Runtime,
@@ -120,12 +122,7 @@ impl FaultRun {
     pub fn start_cluster(config: RunConfig) -> Self {
         crate::raise_open_file_limit();
         eprintln!("{config:?}");
-        let runtime = Runtime::new().unwrap();
-        let proxy_runtime = Builder::new_multi_thread()
-            .worker_threads(PROXY_THREAD_COUNT)
-            .enable_all()
-            .build()
-            .unwrap();
+        let (runtime, proxy_runtime) = (create_runtime(), create_runtime());
         let network = Network::default();
         let cluster = ClusterBuilder::new(&config.binary)
             .ledger_count(config.replicas)
@@ -161,6 +158,7 @@ impl FaultRun {
             config,
             workload,
             admin,
+            load_runtimes: REGIONS.map(|_| create_runtime()),
             runtime,
             _proxy_runtime: proxy_runtime,
         }
@@ -174,7 +172,8 @@ impl FaultRun {
                 verifier_count: (self.config.rate / 6000.0).ceil() as usize,
                 ..LoadOptions::new(self.config.rate / REGIONS.len() as f64, MAX_RUN_TIME)
             };
-            self.spawn_load(self.create_region_config(region), options);
+            let runtime = self.load_runtimes[region].handle().clone();
+            self.spawn_load(&runtime, self.create_region_config(region), options);
         }
         for endpoint in self.cluster.signers.iter().map(Node::endpoint).collect::<Vec<_>>() {
             self.spawn_probe(endpoint, PROBES_PER_SECOND);
@@ -292,10 +291,11 @@ impl FaultRun {
             verifier_count: 1,
             ..LoadOptions::new(rate, MAX_RUN_TIME)
         };
-        self.spawn_load(self.create_client_config(vec![endpoint]), options);
+        let runtime = self.runtime.handle().clone();
+        self.spawn_load(&runtime, self.create_client_config(vec![endpoint]), options);
     }
 
-    fn spawn_load(&mut self, config: ClientConfig, options: LoadOptions) {
+    fn spawn_load(&mut self, runtime: &Handle, config: ClientConfig, options: LoadOptions) {
         let (workload, path) = (self.workload.clone(), self.create_history_path());
         let options = LoadOptions {
             seed: rand::Rng::random(self.rng.get_mut()),
@@ -304,9 +304,8 @@ impl FaultRun {
             stop: self.stop.clone(),
             ..options
         };
-        self.loads.push(
-            self.runtime.spawn(async move { run_load(config, workload, options, &path).await }),
-        );
+        self.loads
+            .push(runtime.spawn(async move { run_load(config, workload, options, &path).await }));
     }
 }
 
@@ -328,6 +327,10 @@ impl Drop for FaultRun {
 pub fn get_region(name: &str) -> usize {
     let number = name.rsplit('-').next().and_then(|number| number.parse::<usize>().ok());
     number.expect("a node's name ends in its number") % REGIONS.len()
+}
+
+fn create_runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(THREADS_PER_RUNTIME).enable_all().build().unwrap()
 }
 
 fn get_round_trip(from: &str, to: &str) -> Duration {
