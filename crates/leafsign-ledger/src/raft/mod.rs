@@ -11,9 +11,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use leafsign_protocol::operator::Role;
 use leafsign_protocol::{LogPosition, ReplicaId, Slot, Term};
 use openraft::async_runtime::WatchReceiver;
+use openraft::impls::ProgressResponder;
 use openraft::{Config, Precondition, Raft, ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -172,9 +174,16 @@ impl Group {
     }
 
     /// Appends `tick` unless `leadership` has ended: its elapsed time belongs to that term.
-    pub async fn propose_tick(&self, leadership: Leadership, tick: Tick) {
-        let _ =
-            self.raft.write(tick).with_leader(to_leader_id(leadership.term, leadership.id)).await;
+    ///
+    /// Returns false if the library refused it, which it also does until a quorum has answered a new
+    /// leader, and whenever the last such answer is older than the election timeout.
+    pub async fn propose_tick(&self, leadership: Leadership, tick: Tick) -> bool {
+        let (responder, completion) = ProgressResponder::complete_only();
+        let leader_id = to_leader_id(leadership.term, leadership.id);
+        let _ = self.raft.write(tick).responder(responder).with_leader(leader_id).await;
+        // Requests are handled in order, and a refusal is sent at once; a success only after the commit.
+        let _ = self.raft.with_raft_state(|_| ()).await;
+        !matches!(completion.now_or_never(), Some(Ok(Err(_))))
     }
 
     /// Commits `members` as the successor of the membership at `previous`.

@@ -26,6 +26,8 @@ use super::types::{Types, to_log_id, to_position, to_raft_entry};
 use crate::replica::{Node, Request, Response};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A timeout sends the whole pipeline again, so it must outlast TCP slow start on a link that was idle.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Unacknowledged requests and bytes per follower: over 140 ms at 1,000 entries and 100 MB a second.
 const MAX_PIPELINED_COUNT: usize = 512;
 const MAX_PIPELINED_LEN: usize = 16 << 20;
@@ -250,7 +252,7 @@ impl RaftNetworkV2<Types> for Network {
                 let permit = window.clone().acquire_many_owned(len as u32).await;
                 let queued_len = MAX_PIPELINED_LEN - window.available_permits();
                 let timeout =
-                    CALL_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
+                    APPEND_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
                 (network.call_append(request, index == 0, timeout), permit)
             }
         });

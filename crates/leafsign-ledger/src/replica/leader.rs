@@ -14,6 +14,7 @@ use crate::state::{Command, LedgerState, Tick};
 
 /// An idle leader still writes entries: they raise ceilings, and show that a majority is alive.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(100);
+const REFUSAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_UNAPPLIED_COUNT: u64 = 1024;
 const DUTY_INTERVAL: Duration = Duration::from_millis(50);
 /// A mark that is merely ahead of the leader's own applied state is in it after this long.
@@ -93,14 +94,19 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             return std::future::pending().await;
         }
         let elapsed_us = time.saturating_sub(previous_time).as_micros() as u64;
-        previous_time = time;
+        let proposals = node.outbox.take_batch(time);
         let tick = Tick {
             wall_time_ms,
             elapsed_us,
             committed_index: applied_index,
-            proposals: node.outbox.take_batch(time),
+            proposals: proposals.clone(),
         };
-        group.propose_tick(leadership, tick).await;
+        if group.propose_tick(leadership, tick).await {
+            previous_time = time;
+        } else {
+            node.outbox.restore_batch(proposals);
+            sleep(REFUSAL_DELAY).await;
+        }
     }
 }
 

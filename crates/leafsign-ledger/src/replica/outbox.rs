@@ -55,6 +55,15 @@ impl Outbox {
         }
     }
 
+    /// Puts a batch that could not be sent back in front.
+    pub fn restore_batch(&self, batch: Vec<Proposal>) {
+        let mut queue = self.queue.lock();
+        for proposal in batch.into_iter().rev() {
+            queue.queued_len += proposal.command.len();
+            queue.proposals.push_front(proposal);
+        }
+    }
+
     pub fn take_batch(&self, now: Duration) -> Vec<Proposal> {
         let mut queue = self.queue.lock();
         queue.taken_at = now;

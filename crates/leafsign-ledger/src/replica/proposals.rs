@@ -14,7 +14,7 @@ use crate::state::{Command, Proposal};
 
 /// Bytes of unapplied commands, past which submissions are declined.
 const MAX_PENDING_LEN: usize = 32 << 20;
-/// Proposals are forwarded again if none of them was applied for this long.
+/// The last proposal is forwarded again if none was applied for this long.
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(600);
 /// By this age the signer has sent the submission again, here or elsewhere.
 const MAX_AGE: Duration = Duration::from_secs(3);
@@ -86,8 +86,14 @@ impl Node {
         if proposals.origin != origin {
             *proposals = Proposals { origin, ..Proposals::default() };
         }
+        proposals.progress_at = self.host.get_monotonic_time();
         self.outbox.clear();
-        self.forward_pending(&mut proposals);
+        self.outbox.push_proposals(
+            proposals
+                .pending
+                .iter()
+                .map(|(counter, pending)| pending.to_proposal(origin, *counter)),
+        );
     }
 
     pub(super) fn retry_proposals(&self) {
@@ -102,7 +108,13 @@ impl Node {
             proposals.pending_len -= len;
         }
         if now.saturating_sub(proposals.progress_at) > FORWARD_TIMEOUT {
-            self.forward_pending(&mut proposals);
+            proposals.progress_at = now;
+            // Once this one is applied, those that it overtook are proposed again. Forwarding them all
+            // would add to the backlog of a link that is only slow.
+            let last = proposals.pending.last_key_value();
+            self.outbox.push_proposals(
+                last.map(|(counter, pending)| pending.to_proposal(proposals.origin, *counter)),
+            );
         }
     }
 
@@ -116,16 +128,6 @@ impl Node {
         let counter = proposals.last_counter;
         self.outbox.push_proposals([pending.to_proposal(proposals.origin, counter)]);
         proposals.pending.insert(counter, pending);
-    }
-
-    fn forward_pending(&self, proposals: &mut Proposals) {
-        proposals.progress_at = self.host.get_monotonic_time();
-        self.outbox.push_proposals(
-            proposals
-                .pending
-                .iter()
-                .map(|(counter, pending)| pending.to_proposal(proposals.origin, *counter)),
-        );
     }
 }
 
