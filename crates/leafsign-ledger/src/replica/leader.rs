@@ -82,7 +82,7 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             && node.host.get_monotonic_time().saturating_sub(progress_at)
                 > node.config.timing.get_commit_timeout();
         // A leader that can send but not receive must fall silent, or nobody replaces it.
-        group.set_heartbeats(!is_stalled);
+        group.set_heartbeats(!is_stalled || hears_quorum(node, group));
         if is_sealed || is_stalled || next_index > applied_index + MAX_UNAPPLIED_COUNT {
             sleep(DUTY_INTERVAL).await;
             continue;
@@ -108,6 +108,14 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             sleep(REFUSAL_DELAY).await;
         }
     }
+}
+
+fn hears_quorum(node: &Node, group: &Group) -> bool {
+    let peers = node.list_peer_statuses();
+    group
+        .get_view()
+        .members
+        .has_quorum(|id| id == group.id || peers.iter().any(|peer| peer.id == id))
 }
 
 async fn run_duties(node: &Arc<Node>) {
