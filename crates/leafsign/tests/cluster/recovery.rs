@@ -102,6 +102,7 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
     let cluster = &recorded.fixture.cluster;
     cluster.list_nodes().for_each(Node::kill);
     recorded.assert_failure("leafsign cluster status", "no replica answers");
+    assert!(recorded.run_shell("leafsign cluster status || true").starts_with("unavailable"));
     cluster.list_nodes().filter(|node| node.name != "ledger-2").for_each(Node::start);
     recorded.wait_until_sealed("--nothing-lost");
 

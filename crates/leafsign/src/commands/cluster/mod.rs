@@ -40,12 +40,12 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         match args.command {
             Command::Init(args) => init::run_init(args, options),
             Command::Bootstrap(args) => bootstrap::run(args, options).await,
-            Command::Status(args) => status::run(args, options).await,
+            Command::Status(args) => return status::run(args, options).await,
             Command::Backup(args) => backup::run(args, options).await,
             Command::Restore(args) => restore::run(args, options).await,
             Command::Replace(args) => init::run_replace(args, options).await,
             Command::Receipt(args) => receipt::run(args, options).await,
-        }
-    })?;
-    Ok(ExitCode::SUCCESS)
+        }?;
+        Ok(ExitCode::SUCCESS)
+    })
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{ReplicaStatus, Role, SignerStatus};
 use leafsign_protocol::signer::Readiness;
@@ -57,7 +58,7 @@ pub struct ReplicaRow {
     error: Option<String>,
 }
 
-pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
+pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let operator = args.operator.connect().await?;
     let start_time = Instant::now();
     let mut status = ClusterStatus::collect(&operator).await;
@@ -68,9 +69,12 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         tokio::time::sleep(POLL_INTERVAL).await;
         status = ClusterStatus::collect(&operator).await;
     }
-    ensure!(status.replicas.iter().any(|row| row.status.is_some()), "no replica answers\n{status}");
     print_result(options, &status, |_| status.to_string())?;
-    Ok(())
+    if status.replicas.iter().all(|row| row.status.is_none()) {
+        eprintln!("error: no replica answers");
+        return Ok(ExitCode::FAILURE);
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 impl ClusterStatus {
