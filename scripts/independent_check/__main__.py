@@ -1,0 +1,125 @@
+"""Checks leafsign's promises from the clients' side, on loopback clusters that fail under load.
+
+    python scripts/independent_check target/release/leafsign SEED
+
+Needs Linux, Python 3.11, pyhsslms and curl. Takes about four minutes, and exits with 1 on any finding.
+SEED fixes the traffic and the faults, not the operating system's scheduling.
+"""
+
+import argparse
+import pickle
+import shutil
+import signal
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import pairwise
+from pathlib import Path
+
+from checker import check_history
+from cluster import Cluster
+from faults import run_faults
+from history import Finding, History
+from interface import run_interface
+from mutants import check_mutants
+from restores import run_false_assertion, run_restores
+
+SCENARIOS = ("dev-a", "dev-b", "five-a", "five-b", "restores", "interface", "control")
+SCENARIO_TIMEOUT_S = 420
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="default: all, in parallel")
+    parser.add_argument("--keep-output", action="store_true", help="keep logs and histories of a run that passes too")
+    arguments = parser.parse_args()
+    binary = arguments.binary.resolve(strict=True)
+    output_directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
+    names = arguments.scenario or SCENARIOS
+    with ProcessPoolExecutor(len(names)) as pool:
+        runs = [pool.submit(check_scenario, name, binary, arguments.seed, output_directory / name) for name in names]
+    finding_count = sum(run.result() for run in runs)
+    if finding_count:
+        print(
+            f"FAILED: {finding_count} findings with seed {arguments.seed}; logs and histories are in {output_directory}"
+        )
+        return 1
+    if arguments.keep_output:
+        print(f"logs and histories are in {output_directory}")
+    else:
+        shutil.rmtree(output_directory)
+    print(f"passed with seed {arguments.seed}")
+    return 0
+
+
+def check_scenario(name: str, binary: Path, seed: int, directory: Path) -> int:
+    """Prints the scenario's report, and returns its number of findings."""
+    directory.mkdir()
+    history = History()
+    cluster = Cluster(binary, directory, history)
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.alarm(SCENARIO_TIMEOUT_S)
+    try:
+        run_scenario(name, cluster, seed)
+    except (Exception, KeyboardInterrupt):  # noqa: BLE001
+        history.findings.append(Finding("aborted", traceback.format_exc()))
+    finally:
+        signal.alarm(0)
+        cluster.close()
+    findings = check_history(history)
+    lines = [f"== {name}", *summarize_history(history)]
+    if name == "control":
+        reuse_count = sum(finding.rule == "P1-reuse" for finding in findings)
+        lines.append(f"reused leaves after the false assertion, as expected: {reuse_count}")
+        findings = [finding for finding in findings if finding.rule != "P1-reuse"]
+        if not reuse_count:
+            findings.append(Finding("checker", "no reuse was detected after a false --nothing-lost"))
+    elif name == "dev-a" and not findings:
+        mutant_count, findings = check_mutants(history)
+        lines.append(f"edited histories that the checker rejects: {mutant_count - len(findings)} of {mutant_count}")
+    for rule, count in Counter(finding.rule for finding in findings).items():
+        details = [finding.detail for finding in findings if finding.rule == rule]
+        lines += [f"FINDING {rule} ({count}): {detail}" for detail in details[: 20 if rule == "interface" else 3]]
+    print("\n".join(lines), flush=True)
+    (directory / "history.pickle").write_bytes(pickle.dumps(history))
+    return len(findings)
+
+
+def run_scenario(name: str, cluster: Cluster, seed: int) -> None:
+    if name in ("dev-a", "dev-b", "interface"):
+        cluster.start_dev()
+    else:
+        cluster.start_from_spec(5 if name.startswith("five") else 3, 3)
+    match name:
+        case "interface":
+            run_interface(cluster)
+        case "restores":
+            run_restores(cluster, seed)
+        case "control":
+            run_false_assertion(cluster)
+        case _:
+            run_faults(cluster, seed, "ab".index(name[-1]), 2)
+
+
+def summarize_history(history: History) -> list[str]:
+    outcomes = Counter(attempt.code or ("ok" if attempt.status else "no_reply") for attempt in history.attempts)
+    ends = sorted(attempt.end for attempt in history.attempts if attempt.status == 200)
+    lines = [
+        f"{len(history.attempts)} attempts, {len({a.signature for a in history.attempts if a.signature})} distinct signatures",
+        f"{len(history.keys)} keys, {len(history.samples)} status reads, {history.expectation_count} direct expectations",
+        ", ".join(f"{code} {count}" for code, count in outcomes.most_common()),
+    ]
+    for name, start, end in history.steps:
+        times = [start, *(time for time in ends if start < time < end), end]
+        gap = max(later - earlier for earlier, later in pairwise(times))
+        lines.append(f"  at {start:9.1f}, {end - start:4.1f} s, longest gap {gap:4.1f} s: {name}")
+    return lines
+
+
+if __name__ == "__main__":
+    sys.exit(main())

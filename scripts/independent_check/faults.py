@@ -1,0 +1,263 @@
+"""Faults that lose no acknowledged state on a majority: no leaf may be skipped, and every retry must match."""
+
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+from cluster import Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
+from history import History, Restriction
+from workload import Workload
+
+SESSION_TIMEOUT_S = 5
+
+
+def run_faults(cluster: Cluster, seed: int, part: int, part_count: int) -> None:
+    """Runs every `part_count`-th step of the seed's order, from index `part`."""
+    workload = Workload(cluster, seed + part)
+    steps = list(Faults(cluster, workload, random.Random(f"{seed}-{part}")).list_steps().items())
+    random.Random(seed).shuffle(steps)
+    workload.start_traffic()
+    workload.start_admin_changes()
+    time.sleep(2)
+    for node in cluster.nodes:
+        copy_directory(node.data_dir, get_old_copy(cluster, node))
+    for name, step in steps[part::part_count]:
+        with record_step(cluster.history, name):
+            step()
+            cluster.wait_until_ready()
+            workload.wait_until_signing()
+        time.sleep(0.7)
+    workload.settle_requests()
+
+
+@contextmanager
+def record_step(history: History, name: str) -> Iterator[None]:
+    start = time.monotonic()
+    try:
+        yield
+    finally:
+        history.steps.append((name, start, time.monotonic()))
+
+
+@contextmanager
+def record_restriction(history: History, kind: str) -> Iterator[None]:
+    restriction = Restriction(kind, "", time.monotonic(), time.monotonic())
+    history.restrictions.append(restriction)
+    yield
+    restriction.end = time.monotonic()
+
+
+def get_old_copy(cluster: Cluster, node: Node) -> Path:
+    return cluster.directory / "old" / node.name
+
+
+def pause_nodes(nodes: list[Node]) -> None:
+    """Returns once every thread of `nodes` has stopped; the signal alone is asynchronous."""
+    send_signal(nodes, signal.SIGSTOP)
+    wait_until("stop of all threads", lambda: all(map(is_stopped, nodes)))
+
+
+def is_stopped(node: Node) -> bool:
+    pid = Path(f"/proc/self/fdinfo/{node.pidfd}").read_text().split("Pid:")[1].split()[0]
+    try:
+        states = [path.read_text().rsplit(")", 1)[1].split()[0] for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except OSError:
+        return False
+    return all(state in "TZ" for state in states)
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, workload: Workload, generator: random.Random) -> None:
+        self.cluster = cluster
+        self.workload = workload
+        self.generator = generator
+        self.minority_count = len(cluster.ledgers) // 2
+
+    def list_steps(self) -> dict[str, Callable[[], None]]:
+        long_pause_s = self.cluster.max_pause_s + 1.5
+        short_pause_s = self.cluster.max_pause_s / 3
+        return {
+            "kill a minority with the leader": partial(self.restart_minority, lambda node: None),
+            "old disks on a minority": partial(self.restart_minority, self.restore_old_disk),
+            "empty disks on a minority": partial(self.restart_minority, lambda node: empty_directory(node.data_dir)),
+            "corrupt disk on a replica": self.corrupt_replica,
+            "short pause of a minority with the leader": partial(self.pause_minority, short_pause_s),
+            "long pause of a minority with the leader": partial(self.pause_minority, long_pause_s),
+            "short pause of a majority": partial(self.pause_majority, short_pause_s),
+            "long pause of a majority": partial(self.pause_majority, long_pause_s),
+            "pause of a signer past its session": partial(self.pause_signer, SESSION_TIMEOUT_S + 1),
+            "long pause of a signer": partial(self.pause_signer, long_pause_s),
+            "kill all signers; own, old and empty disks": self.restart_signers,
+            "kill a majority": partial(self.restart_ledgers, self.minority_count + 1),
+            "kill all replicas": partial(self.restart_ledgers, len(self.cluster.ledgers)),
+            "kill all replicas; one returns late on an old disk": self.restart_without_one_replica,
+            "kill all replicas; one disk is empty": self.restart_with_empty_disk,
+            "kill everything": self.restart_everything,
+            "long pause of everything": partial(self.pause_everything, long_pause_s),
+            "rolling restart with SIGTERM": self.restart_gracefully,
+            "overlapping kills and pauses": self.overlap_faults,
+            "overlapping faults while an empty replica catches up": self.overlap_catch_up,
+        }
+
+    def choose_minority(self) -> list[Node]:
+        leader = self.cluster.find_leader()
+        followers = [node for node in self.cluster.ledgers if node is not leader]
+        return [leader, *self.generator.sample(followers, self.minority_count - 1)]
+
+    def restore_old_disk(self, node: Node) -> None:
+        copy_directory(get_old_copy(self.cluster, node), node.data_dir)
+
+    def restart_minority(self, change_disk: Callable[[Node], None]) -> None:
+        nodes = self.choose_minority()
+        self.cluster.kill_nodes(nodes)
+        self.workload.wait_until_signing()
+        for node in nodes:
+            change_disk(node)
+        self.cluster.start_nodes(nodes)
+
+    def corrupt_replica(self) -> None:
+        node = self.generator.choice(self.cluster.ledgers)
+        patterns = ["metadata", "checkpoint", "archive-index", "log-manifest", "log-watermark", "log-*-*"]
+        for pattern in [*self.generator.sample(patterns, 3), "archive"]:
+            self.cluster.kill_nodes([node])
+            path = self.generator.choice(sorted(node.data_dir.glob(pattern)))
+            content = bytearray(path.read_bytes())
+            damage = self.generator.choice(("flip", "flip", "truncate", "delete"))
+            if damage == "delete" or not content:
+                path.unlink()
+            elif damage == "truncate":
+                path.write_bytes(content[: self.generator.randrange(len(content))])
+            else:
+                for _ in range(1 + len(content) // 5000):
+                    content[self.generator.randrange(len(content))] ^= 1
+                path.write_bytes(content)
+            self.cluster.start_nodes([node])
+            self.cluster.wait_until_ready()
+            time.sleep(1)
+        time.sleep(2)
+        # Unread damage in the archive would turn a later fault of a minority into one of a majority.
+        self.cluster.kill_nodes([node])
+        empty_directory(node.data_dir)
+        self.cluster.start_nodes([node])
+
+    def pause_minority(self, duration_s: float) -> None:
+        nodes = self.choose_minority()
+        pause_nodes(nodes)
+        end = time.monotonic() + duration_s
+        if duration_s > self.cluster.max_pause_s:
+            self.workload.wait_until_signing()
+        time.sleep(max(0, end - time.monotonic()))
+        send_signal(nodes, signal.SIGCONT)
+        # A replica that gives up its ID on waking may report `ready` for a moment.
+        time.sleep(0.5)
+
+    def pause_majority(self, duration_s: float) -> None:
+        nodes = self.generator.sample(self.cluster.ledgers, self.minority_count + 1)
+        pause_nodes(nodes)
+        with record_restriction(self.cluster.history, "no_majority"):
+            time.sleep(duration_s)
+        send_signal(nodes, signal.SIGCONT)
+
+    def pause_signer(self, duration_s: float) -> None:
+        nodes = [self.generator.choice(self.cluster.signers)]
+        pause_nodes(nodes)
+        time.sleep(duration_s)
+        send_signal(nodes, signal.SIGCONT)
+
+    def restart_signers(self) -> None:
+        self.cluster.kill_nodes(self.cluster.signers)
+        first, second = self.generator.sample(self.cluster.signers, 2)
+        self.restore_old_disk(first)
+        empty_directory(second.data_dir)
+        self.cluster.start_nodes(self.cluster.signers)
+        self.wait_for_session_expiry()
+
+    def wait_for_session_expiry(self) -> None:
+        """A dead signer's open session rightly blocks the automatic cold start of a following step."""
+        time.sleep(SESSION_TIMEOUT_S + 1)
+
+    def kill_majority(self, nodes: list[Node]) -> None:
+        self.cluster.kill_nodes(nodes)
+        with record_restriction(self.cluster.history, "no_majority"):
+            time.sleep(self.generator.uniform(0.5, 3))
+
+    def restart_ledgers(self, count: int) -> None:
+        nodes = self.generator.sample(self.cluster.ledgers, count)
+        self.kill_majority(nodes)
+        self.cluster.start_nodes(nodes)
+
+    def restart_without_one_replica(self) -> None:
+        late = self.cluster.find_leader()
+        self.kill_majority(self.cluster.ledgers)
+        self.cluster.start_nodes(node for node in self.cluster.ledgers if node is not late)
+        self.workload.wait_until_signing()
+        self.restore_old_disk(late)
+        self.cluster.start_nodes([late])
+
+    def restart_with_empty_disk(self) -> None:
+        leader = self.cluster.find_leader()
+        self.kill_majority(self.cluster.ledgers)
+        empty_directory(leader.data_dir)
+        self.cluster.start_nodes(self.cluster.ledgers)
+
+    def restart_everything(self) -> None:
+        self.cluster.kill_nodes(self.cluster.nodes)
+        self.cluster.start_nodes(self.cluster.nodes)
+        self.unseal_ledger()
+
+    def pause_everything(self, duration_s: float) -> None:
+        pause_nodes(self.cluster.nodes)
+        time.sleep(duration_s)
+        send_signal(self.cluster.nodes, signal.SIGCONT)
+        self.unseal_ledger()
+
+    def unseal_ledger(self) -> None:
+        with record_restriction(self.cluster.history, "sealed"):
+            self.cluster.wait_until_sealed()
+            time.sleep(2)
+        self.cluster.run_operator_command(0, "recover", "--nothing-lost")
+        self.wait_for_session_expiry()
+
+    def restart_gracefully(self) -> None:
+        for node in self.generator.sample(self.cluster.nodes, len(self.cluster.nodes)):
+            self.cluster.kill_nodes([node], signal.SIGTERM)
+            self.cluster.start_nodes([node])
+            self.cluster.wait_until_ready()
+
+    def overlap_catch_up(self) -> None:
+        node = self.generator.choice(self.cluster.ledgers)
+        self.cluster.kill_nodes([node])
+        empty_directory(node.data_dir)
+        for number in (signal.SIGTERM, signal.SIGKILL) * 2:
+            self.cluster.start_nodes([node])
+            time.sleep(self.generator.uniform(0.05, 0.5))
+            self.cluster.kill_nodes([node], number)
+        self.overlap_faults()
+
+    def overlap_faults(self) -> None:
+        """Hits nodes during elections, joins and cold starts, and changes no disk."""
+        paused: list[Node] = []
+        for _ in range(40):
+            node = self.generator.choice(self.cluster.ledgers + self.cluster.nodes)
+            if node.pidfd is None:
+                self.cluster.start_nodes([node])
+            elif node in paused:
+                paused.remove(node)
+                send_signal([node], signal.SIGCONT)
+            elif self.generator.random() < 0.3:
+                paused.append(node)
+                send_signal([node], signal.SIGSTOP)
+            else:
+                self.cluster.kill_nodes([node])
+                if self.generator.random() < 0.7:
+                    self.cluster.start_nodes([node])
+            time.sleep(self.generator.choice((0.01, 0.05, 0.2, 0.8)))
+        send_signal(paused, signal.SIGCONT)
+        self.cluster.start_nodes([node for node in self.cluster.nodes if node.pidfd is None])
+        if not self.cluster.is_ready(4) and self.cluster.get_state() == "sealed":
+            self.cluster.run_operator_command(0, "recover", "--nothing-lost")
+        self.wait_for_session_expiry()

@@ -1,0 +1,75 @@
+"""Shows that the checker can fail: each edit of a clean history must be reported under its own rule."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from math import inf
+
+from checker import check_history
+from history import Attempt, Finding, History, Request, Restriction, StatusSample
+
+
+def check_mutants(history: History) -> tuple[int, list[Finding]]:
+    """Returns the number of edited histories, and a finding for each one that the checker accepts."""
+    mutants = list(create_mutants(history))
+    undetected = [rule for rule, mutant in mutants if all(finding.rule != rule for finding in check_history(mutant))]
+    return len(mutants), [Finding("checker", f"the edit for rule {rule} was not detected") for rule in undetected]
+
+
+def create_mutants(history: History) -> Iterator[tuple[str, History]]:
+    # One key keeps each check short.
+    key = "short"
+    history = replace(
+        history,
+        keys={key: history.keys[key]},
+        attempts=[attempt for attempt in history.attempts if attempt.request.key == key],
+        samples=[sample for sample in history.samples if sample.key == key],
+        audit=[binding for binding in history.audit or () if binding.key == key],
+        quotas={},
+    )
+    history.attempts = [attempt for attempt in history.attempts if attempt.code != "quota_exceeded"]
+    assert history.audit and not check_history(history), "the unedited history must be clean"
+    first = next(a for a in history.attempts if a.replayed is False and a.request.team == "large")
+    other = next(a for a in history.attempts if a.signature and a.request.scope != first.request.scope)
+    final = history.final_samples[key]
+    now = final.end + 1
+    retry = replace(first, start=now, end=now + 1, replayed=True)
+    refusal = replace(retry, signature=b"", leaf_index=None, replayed=None)
+    new_request = Request("large", key, "mutant", b"mutant")
+
+    def add_attempt(attempt: Attempt) -> History:
+        return replace(history, attempts=[*history.attempts, attempt])
+
+    def add_sample(sample: StatusSample) -> History:
+        return replace(history, samples=[*history.samples, replace(sample, start=now, end=now + 1)])
+
+    def add_restriction(kind: str, subject: str) -> History:
+        return replace(history, restrictions=[*history.restrictions, Restriction(kind, subject, -inf, -inf)])
+
+    for offset in (100, len(first.signature) - 1):
+        signature = bytearray(first.signature)
+        signature[offset] ^= 1
+        yield "P2-invalid", add_attempt(replace(retry, signature=bytes(signature)))
+    yield "leaf-index", add_attempt(replace(retry, leaf_index=1 << 40))
+    yield "pacing", replace(history, keys={key: replace(history.keys[key], burst=0, max_rate=0)})
+    yield "P3-different", add_attempt(replace(other, request=Request(*first.request.scope, other.request.message)))
+    yield "P3-replayed-flag", add_attempt(replace(retry, replayed=False))
+    yield "P3-refused", add_attempt(replace(refusal, status=429, code="rate_limited"))
+    yield "P3-spent", add_sample(replace(final, spent=final.spent + 1, remaining=final.remaining - 1))
+    yield "P4-sum", add_sample(replace(final, remaining=final.remaining + 1))
+    yield "P4-state", add_sample(replace(final, state="exhausted"))
+    yield "P4-skipped", add_sample(replace(final, skipped=1, remaining=final.remaining - 1))
+    for rule in ("P4-overstated", "P4-stale"):
+        yield rule, add_sample(replace(final, spent=final.spent - 1, remaining=final.remaining + 1))
+    yield "P4-final", replace(history, final_samples={key: replace(final, spent=final.spent + 1)})
+    yield "P4-unconfirmed", add_restriction("sealed", "")
+    yield "P5-signed", add_restriction("no_majority", "")
+    yield "revoked", add_restriction("revoked", first.token_id)
+    yield "frozen", add_restriction("frozen", key)
+    yield "suspended", add_restriction("suspended", "")
+    yield "quota", replace(history, quotas={"large": 1})
+    for status, code in ((403, "forbidden"), (409, "key_frozen"), (410, "key_exhausted"), (422, "request_id_conflict")):
+        yield "refusal-without-cause", add_attempt(replace(refusal, request=new_request, status=status, code=code))
+    yield "P2-unrecorded", replace(history, audit=history.audit[1:])
+    yield "audit-reuse", replace(history, audit=[*history.audit, history.audit[0]])
+    yield "P3-rebound", replace(history, audit=[*history.audit, replace(history.audit[0], leaf_index=1 << 40)])
+    yield "refusal-spent", replace(history, audit=[*history.audit, replace(history.audit[0], request_id="mutant")])

@@ -1,0 +1,211 @@
+"""Repeated and out-of-order restores under load, and one false assertion as a negative control."""
+
+import random
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from client import Client
+from cluster import Cluster, Node, copy_directory, empty_directory, send_signal
+from faults import pause_nodes, record_restriction, record_step
+from history import Request, Restore, Restriction
+from workload import Workload
+
+
+@dataclass(frozen=True)
+class Copy:
+    directory: Path
+    time: float
+
+
+def run_restores(cluster: Cluster, seed: int) -> None:
+    workload = Workload(cluster, seed)
+    restores = Restores(cluster, workload, random.Random(seed))
+    restores.run_steps()
+    workload.settle_requests()
+
+
+def run_false_assertion(cluster: Cluster) -> None:
+    """Restores a throwaway cluster and asserts `--nothing-lost`, which the docs say reuses leaves."""
+    client = Client(cluster.service, cluster.history)
+    client.create_key("control", params="h5w4/h5w4")
+    copy = take_copy(cluster, "old")
+    for branch in ("first", "second"):
+        for index in range(100):
+            request = Request("admin", "control", f"{branch}-{index}", f"{branch}-{index}".encode())
+            client.sign_request(client.choose_signer(), cluster.service.admin, request)
+        if branch == "first":
+            cluster.kill_nodes(cluster.nodes)
+            restore_disks(cluster.ledgers, copy)
+            for signer in cluster.signers:
+                empty_directory(signer.data_dir)
+            cluster.start_nodes(cluster.nodes)
+            cluster.run_operator_command(0, "recover", "--nothing-lost")
+            cluster.wait_until_ready()
+
+
+def take_copy(cluster: Cluster, name: str) -> Copy:
+    """Snapshots each running node's disk atomically, each at another instant."""
+    copy = Copy(cluster.directory / name, time.monotonic())
+    for node in cluster.nodes:
+        pause_nodes([node])
+        copy_directory(node.data_dir, copy.directory / node.name)
+        send_signal([node], signal.SIGCONT)
+    return copy
+
+
+def restore_disks(nodes: list[Node], copy: Copy) -> None:
+    for node in nodes:
+        copy_directory(copy.directory / node.name, node.data_dir)
+
+
+class Restores:
+    def __init__(self, cluster: Cluster, workload: Workload, generator: random.Random) -> None:
+        self.cluster = cluster
+        self.history = cluster.history
+        self.workload = workload
+        self.generator = generator
+        self.receipts: list[Path] = []
+        self.revoked_token = workload.client.create_token("large")
+        workload.extra_tokens.append(self.revoked_token)
+
+    def run_steps(self) -> None:
+        cluster, workload = self.cluster, self.workload
+        workload.start_traffic()
+        time.sleep(5)
+        old = take_copy(cluster, "old")
+        self.take_backup()
+        workload.revoke_token(workload.client, self.revoked_token)
+        workload.client.create_key("late", params="h15w1", hash="sha256-192", max_rate=10)
+        workload.key_weights["late"] = 15
+        time.sleep(5)
+        backup = self.take_backup()
+        time.sleep(5)
+        newer = take_copy(cluster, "newer")
+        time.sleep(3)
+
+        with record_step(self.history, "old copy of the replicas; signers stay up"):
+            self.roll_back(cluster.ledgers, old)
+            self.refuse_recovery("--nothing-lost")
+            self.recover_ledger()
+        branch = take_copy(cluster, "branch")
+        steps: list[tuple[str, Callable[[], None]]] = [
+            ("newer copy of every node", lambda: self.restore_everything(newer)),
+            ("old copy of every node", lambda: self.restore_everything(old)),
+            ("copy from a restored branch; stale receipts", lambda: self.restore_with_stale_receipts(branch)),
+            ("backup onto one replica", lambda: self.restore_backup(backup)),
+            ("a copy of another age on each replica", lambda: self.restore_mixed_copies([old, newer, branch])),
+            ("recent copy; signers restart on their own disks", self.restore_recent_copy),
+            ("recent copy of a majority; one replica stays up", self.restore_majority),
+        ]
+        self.generator.shuffle(steps)
+        for name, step in steps:
+            with record_step(self.history, name):
+                step()
+        with record_step(self.history, "last restore, which brings back the key `late`"):
+            self.restore_everything(newer)
+
+    def take_backup(self) -> Copy:
+        backup = Copy(self.cluster.directory / "backup", time.monotonic())
+        self.cluster.run_operator_command(0, "cluster", "backup", "--output-directory", backup.directory)
+        return backup
+
+    def restore_everything(self, copy: Copy) -> None:
+        self.roll_back(self.cluster.nodes, copy)
+        self.recover_ledger()
+
+    def restore_with_stale_receipts(self, copy: Copy) -> None:
+        self.roll_back(self.cluster.ledgers, copy)
+        output = ("--receipt-output", "refused.json", "--yes")
+        self.refuse_recovery("--restored", "--no-earlier-restore", *output)
+        if len(self.receipts) > 1:
+            self.refuse_recovery("--restored", "--receipt", self.receipts[-2], *output)
+        self.refuse_recovery(
+            "--restored", "--receipt", self.receipts[-1], "--stopped-at", int(time.time()) - 60, *output
+        )
+        self.recover_ledger()
+
+    def restore_backup(self, backup: Copy) -> None:
+        self.stop_history(self.cluster.nodes, backup)
+        stopped_at = int(time.time()) + 1
+        for node in self.cluster.nodes:
+            empty_directory(node.data_dir)
+        data_dir = self.generator.choice(self.cluster.ledgers).data_dir
+        self.cluster.run_command(0, "cluster", "restore", "--backup", backup.directory, "--data-dir", data_dir)
+        self.cluster.start_nodes(self.cluster.nodes)
+        self.refuse_recovery("--nothing-lost")
+        self.recover_ledger("--stopped-at", stopped_at)
+
+    def restore_mixed_copies(self, copies: list[Copy]) -> None:
+        """`copies[0]` must be an ancestor of the others."""
+        self.stop_history(self.cluster.ledgers, copies[0])
+        for node, copy in zip(self.cluster.ledgers, self.generator.sample(copies, 3), strict=True):
+            restore_disks([node], copy)
+        self.cluster.start_nodes(self.cluster.ledgers)
+        self.refuse_recovery("--nothing-lost")
+        self.recover_ledger()
+
+    def restore_recent_copy(self) -> None:
+        copy = take_copy(self.cluster, "recent")
+        time.sleep(3)
+        self.stop_history(self.cluster.nodes, copy)
+        restore_disks(self.cluster.ledgers, copy)
+        self.cluster.start_nodes(self.cluster.nodes)
+        self.refuse_recovery("--nothing-lost")
+        self.recover_ledger()
+
+    def restore_majority(self) -> None:
+        """The survivor is a paused follower, so it lacks the latest signatures too."""
+        copy = take_copy(self.cluster, "recent")
+        leader = self.cluster.find_leader()
+        survivor = self.generator.choice([node for node in self.cluster.ledgers if node is not leader])
+        pause_nodes([survivor])
+        time.sleep(1.5)
+        majority = [node for node in self.cluster.ledgers if node is not survivor]
+        self.cluster.kill_nodes(majority)
+        restore_disks(majority, copy)
+        self.cluster.start_nodes(majority)
+        send_signal([survivor], signal.SIGCONT)
+        # The survivor may still read the lost entries from its sockets. Then nothing may be missing.
+        if not self.cluster.is_ready(6):
+            self.stop_history([], copy)
+            self.recover_ledger()
+
+    def stop_history(self, nodes: list[Node], copy: Copy) -> None:
+        self.cluster.kill_nodes(nodes)
+        now = time.monotonic()
+        self.history.restores.append(Restore(now, copy.time))
+        self.sealed = Restriction("sealed", "", now, now)
+        self.suspension = Restriction("suspended", "", now, now)
+        self.history.restrictions += [self.sealed, self.suspension]
+
+    def roll_back(self, nodes: list[Node], copy: Copy) -> None:
+        self.stop_history(nodes, copy)
+        restore_disks(nodes, copy)
+        self.cluster.start_nodes(nodes)
+
+    def refuse_recovery(self, *options: object) -> None:
+        self.cluster.wait_until_sealed()
+        with record_restriction(self.history, "sealed"):
+            self.cluster.run_operator_command(1, "recover", "--timeout", 3, *options)
+
+    def recover_ledger(self, *options: object) -> None:
+        """Follows the runbook: restore, repeat the revocation, resume the teams."""
+        cluster = self.cluster
+        cluster.wait_until_sealed()
+        time.sleep(1.5)
+        earlier = ("--receipt", self.receipts[-1]) if self.receipts else ("--no-earlier-restore",)
+        self.receipts.append(cluster.directory / f"receipt-{len(self.receipts)}.json")
+        self.sealed.end = time.monotonic()
+        cluster.run_operator_command(
+            0, "recover", "--restored", *earlier, "--receipt-output", self.receipts[-1], "--yes", *options
+        )
+        cluster.wait_until_ready()
+        self.workload.wait_until_signing()
+        self.workload.client.call_admin("DELETE", f"/v1/teams/large/tokens/{self.revoked_token.id}")
+        self.suspension.end = time.monotonic()
+        cluster.run_command(0, "team", "resume", "--all")
+        self.suspension.latest = time.monotonic()
+        time.sleep(self.generator.uniform(2, 5))
