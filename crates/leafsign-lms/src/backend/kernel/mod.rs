@@ -23,7 +23,7 @@ const SHA256_IV: [u32; 8] = [
 const STEP_OFFSET: usize = PREFIX_LEN;
 const VALUE_OFFSET: usize = STEP_OFFSET + 1;
 
-/// Covers the stack frame of a kernel, which holds spilled chain values: 5.7 KiB at most when
+/// Covers the stack frame of a kernel, which holds spilled chain values: 6.2 KiB at most when
 /// compiled with optimization.
 const KERNEL_STACK_LEN: usize = 8 * 1024;
 

@@ -110,9 +110,7 @@ impl KeccakWords<4> for Vector {
 #[target_feature(enable = "avx2")]
 fn insert_barrier(mut vector: __m256i) -> __m256i {
     // SAFETY: the assembly is empty.
-    unsafe {
-        asm!("/* {} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {} */", inout(ymm_reg) vector, options(nomem, nostack, preserves_flags)) };
     vector
 }
 

@@ -168,9 +168,7 @@ impl KeccakWords<8> for Vector {
 #[target_feature(enable = "avx512f")]
 fn insert_barrier(mut vector: __m512i) -> __m512i {
     // SAFETY: the assembly is empty.
-    unsafe {
-        asm!("/* {} */", inout(zmm_reg) vector, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {} */", inout(zmm_reg) vector, options(nomem, nostack, preserves_flags)) };
     vector
 }
 

@@ -25,7 +25,7 @@ pub(super) const ROUND_CONSTANTS: [u32; 64] = [
 /// new values are made from an existing one.
 pub(super) trait Sha256Words<const LANES: usize>: Copy {
     /// Whether the type is several registers, whose independent instructions hide each other's
-    /// latency. Rounds then minimize the instruction count instead of the critical path.
+    /// latency. Most rounds then minimize the instruction count instead of the critical path.
     const IS_INTERLEAVED: bool = false;
 
     fn splat(self, word: u32) -> Self;
@@ -37,7 +37,8 @@ pub(super) trait Sha256Words<const LANES: usize>: Copy {
     /// Returns the bits of `if_set` where `self` is set, and those of `if_clear` elsewhere.
     fn select_bits(self, if_set: Self, if_clear: Self) -> Self;
     fn compute_majority(self, second: Self, third: Self) -> Self;
-    /// Returns `self`, and prevents the compiler from reassociating sums across it.
+    /// Returns `self`, and prevents the compiler from reassociating sums across it and from
+    /// reordering it with other barriers.
     fn insert_barrier(self) -> Self;
     /// Transposes the block of each lane into 16 vectors of big-endian words.
     fn load_blocks<'a>(self, get_block: impl Fn(usize) -> &'a [u8; 64]) -> [Self; 16];
@@ -71,7 +72,7 @@ pub(super) fn advance_chains<V: Sha256Words<LANES>, const LANES: usize, const N:
     }
     (block[14], block[15]) = (zero, zero.splat(8 * (VALUE_OFFSET + N) as u32));
     for _ in 0..step_count {
-        let digest = compress_block(&splat_iv(zero), &block, V::IS_INTERLEAVED);
+        let digest = compress_block(&splat_iv(zero), &block);
         let mut high_bytes = step_mask.select_bits(block[5].add(zero.splat(0x100)), block[5]);
         for index in 5..last {
             let rotated = digest[index - 5].rotate_right(24);
@@ -94,8 +95,7 @@ pub(super) fn hash_inputs<V: Sha256Words<LANES>, const LANES: usize>(
     align_stack_frame();
     let (outputs, mut state) = (&mut outputs[..LANES], splat_iv(zero));
     for offset in (0..inputs.padded_len).step_by(SHA256_BLOCK_LEN) {
-        state =
-            compress_block(&state, &zero.load_blocks(|lane| inputs.get_block(lane, offset)), false);
+        state = compress_block(&state, &zero.load_blocks(|lane| inputs.get_block(lane, offset)));
     }
     let mut words = [zero; 16];
     words[..8].copy_from_slice(&state);
@@ -111,47 +111,67 @@ fn splat_iv<V: Sha256Words<LANES>, const LANES: usize>(zero: V) -> [V; 8] {
     state
 }
 
-/// `is_unrolled` doubles the code, and gains 5% where the instruction count is the limit.
+/// The number of rounds between the computation of a schedule word and its use.
+const SCHEDULE_LEAD: usize = 4;
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum RoundKind {
+    /// Is the same in every step of a chain. It has no barrier, so the compiler can hoist it.
+    Invariant,
+    /// Computes no schedule word, so its critical path is the limit.
+    Plain,
+    /// Also computes the schedule word that is `SCHEDULE_LEAD` rounds ahead.
+    Extending,
+}
+
 #[inline(always)]
 fn compress_block<V: Sha256Words<LANES>, const LANES: usize>(
     initial_state: &[V; 8],
     block: &[V; 16],
-    is_unrolled: bool,
 ) -> [V; 8] {
+    // `schedule` holds the last 16 message words, word `t` at index `t % 16`.
     let (mut state, mut schedule) = (*initial_state, *block);
-    let constants: &[[u32; 16]] = ROUND_CONSTANTS.as_chunks().0;
-    apply_16_rounds::<V, LANES, false>(&mut state, &mut schedule, &constants[0]);
-    if is_unrolled {
-        apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, &constants[1]);
-        apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, &constants[2]);
-        apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, &constants[3]);
-    } else {
-        for constants in &constants[1..] {
-            apply_16_rounds::<V, LANES, true>(&mut state, &mut schedule, constants);
-        }
+    macro_rules! apply_rounds {
+        ($kind:expr, $constants:expr, $($index:literal)*) => {
+            let mut constants = $constants.iter();
+            $(
+                let constant = *constants.next().expect("there is one constant per round");
+                apply_round(&mut state, schedule[$index], constant, $kind);
+                if $kind == RoundKind::Extending {
+                    extend_schedule(&mut schedule, ($index + SCHEDULE_LEAD) % 16);
+                }
+                if $kind != RoundKind::Invariant {
+                    (state[0], state[4]) = (state[0].insert_barrier(), state[4].insert_barrier());
+                    if const { $index % 2 == 1 } {
+                        insert_jump();
+                    }
+                }
+            )*
+        };
     }
+    apply_rounds!(RoundKind::Invariant, ROUND_CONSTANTS[..5], 0 1 2 3 4);
+    apply_rounds!(RoundKind::Plain, ROUND_CONSTANTS[5..12], 5 6 7 8 9 10 11);
+    // The first group is outside the loop, so that its constant schedule terms fold. `black_box`
+    // keeps the other two in a loop, and thereby the code within the CPU's micro-op cache.
+    let (groups, last_constants) = ROUND_CONSTANTS[12..].as_chunks::<16>();
+    apply_rounds!(RoundKind::Extending, groups[0], 12 13 14 15 0 1 2 3 4 5 6 7 8 9 10 11);
+    for constants in core::hint::black_box(&groups[1..]) {
+        apply_rounds!(RoundKind::Extending, constants, 12 13 14 15 0 1 2 3 4 5 6 7 8 9 10 11);
+    }
+    apply_rounds!(RoundKind::Plain, last_constants, 12 13 14 15);
     for index in 0..8 {
         state[index] = state[index].add(initial_state[index]);
     }
     state
 }
 
-/// `schedule` holds the last 16 message words, word `t` at index `t % 16`.
+/// Emits a jump to the next instruction. Without taken branches, a kernel on Zen 5 is up to three
+/// times slower at some code addresses, presumably because the CPU returns from its decoders to its
+/// micro-op cache only at a branch target. See journal/hash-kernel.md.
 #[inline(always)]
-fn apply_16_rounds<V: Sha256Words<LANES>, const LANES: usize, const EXTENDS_SCHEDULE: bool>(
-    state: &mut [V; 8],
-    schedule: &mut [V; 16],
-    constants: &[u32; 16],
-) {
-    macro_rules! apply_rounds {
-        ($($index:literal)*) => {$(
-            if EXTENDS_SCHEDULE {
-                extend_schedule(schedule, $index);
-            }
-            apply_round(state, schedule[$index], constants[$index]);
-        )*};
-    }
-    apply_rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+fn insert_jump() {
+    // SAFETY: the jump changes no register and no memory, and stays within the assembly block.
+    unsafe { core::arch::asm!("jmp 2f", "2:", options(nomem, nostack, preserves_flags)) };
 }
 
 #[inline(always)]
@@ -162,7 +182,8 @@ fn extend_schedule<V: Sha256Words<LANES>, const LANES: usize>(
     let (x, y) = (schedule[(index + 1) % 16], schedule[(index + 14) % 16]);
     let sigma0 = x.rotate_right(7).xor(x.rotate_right(18)).xor(x.shift_right(3));
     let sigma1 = y.rotate_right(17).xor(y.rotate_right(19)).xor(y.shift_right(10));
-    schedule[index] = schedule[index].add(sigma0).add(schedule[(index + 9) % 16]).add(sigma1);
+    let word = schedule[index].add(sigma0).add(schedule[(index + 9) % 16]).add(sigma1);
+    schedule[index] = word.insert_barrier();
 }
 
 #[inline(always)]
@@ -170,6 +191,7 @@ fn apply_round<V: Sha256Words<LANES>, const LANES: usize>(
     state: &mut [V; 8],
     word: V,
     constant: u32,
+    kind: RoundKind,
 ) {
     let [a, b, c, d, e, f, g, h] = *state;
     let early_terms = word.add(word.splat(constant)).add(h);
@@ -177,7 +199,8 @@ fn apply_round<V: Sha256Words<LANES>, const LANES: usize>(
     let choice = e.select_bits(f, g);
     let sum0 = a.rotate_right(2).xor(a.rotate_right(13)).xor(a.rotate_right(22));
     let majority = a.compute_majority(b, c);
-    let (next_a, next_e) = if V::IS_INTERLEAVED {
+    let hides_latency = V::IS_INTERLEAVED && kind == RoundKind::Extending;
+    let (next_a, next_e) = if hides_latency || kind == RoundKind::Invariant {
         let t1 = early_terms.add(choice).add(sum1);
         (t1.add(sum0.add(majority)), t1.add(d))
     } else {
