@@ -1,0 +1,111 @@
+# Simulating the production code
+
+## Problem
+The models check the design, and the process tests check a few fault sequences. Neither shows that the code that ships, with the real Raft library,
+keeps P1-P5 when faults combine. That needs many runs, and a failure that can be repeated.
+
+    cargo test -p leafsign-testkit --test simulator     # 400 seeds and all scripted scenarios
+    cargo build --profile simulation -p leafsign-testkit --bin leafsign-simulator
+    leafsign-simulator --first-seed 0 --seed-count 10000 --threads 8 > first.json
+    leafsign-simulator --merge first.json second.json
+    leafsign-simulator --first-seed 2797 --log warn,leafsign=info     # debug: every answer; trace: every status
+
+A seed replays only on its own commit, so each bug is kept as a scripted scenario. The dev profile also has the Raft library's debug assertions, which
+found bugs 1 and 4. Long runs should use both profiles.
+
+## Design
+| choice | reason | rejected without a trial |
+|---|---|---|
+| One paused tokio runtime per replica | A freeze is a runtime that is not stepped, a crash one that is dropped. Each crash asserts that the replica's memory is freed. | One runtime for all, which cannot freeze one replica's tasks |
+| Fixed steps of 2, 5 or 8 ms | A paused runtime does not tell its next timer. No link is faster than one step, so the replicas can run one after the other. | Jumping to the next event |
+| Each seed enables a random subset of the fault kinds | With all kinds at once the signers could rarely vouch, and every run would end in a restore. | One mix for all seeds |
+| The operator is sequential code that advances the world | It reads like the runbook, and clients and faults go on while it waits. | A state machine |
+
+A seed is 6 to 20 s of faults on 3 or 5 replicas and 1 to 3 signers, then a recovery. It costs 0.14 s of CPU in the `simulation` profile (3,000 seeds) and
+about 0.25 s in the dev profile. The test suite took 117 s on 2 cores of a heavily loaded machine.
+
+**Replay did not work at first.** Seeding the Raft library's generator was said to be enough, and the first seed that I tried did replay. But two runs of 32 seeds
+returned 3,832 and 3,547 signatures. Tokio's watch channel wakes its receivers in an order drawn from a generator that only `--cfg tokio_unstable` can seed.
+That flag would apply to the release binary too, and any `RUSTFLAGS` would silently drop it. So `raft/runtime.rs` wraps the channel with an ordered wake-up,
+in production as well. A test compares a hash of every frame between two runs.
+
+## Checks
+| property | check |
+|---|---|
+| P1 | Every level of every returned signature, by tree identifier and leaf. Also every committed certificate, seen by a client or not. |
+| P2 | Every signature verifies. For 4% of the replies, the synced data of each disk is opened and searched for the entry. No cold start without a skip loses a returned signature's entry. |
+| P3 | One signature per request ID. No more spent leaves than request IDs. |
+| P4 | The counters add up and cover the leaves that clients hold. A restore resumes at or above every ceiling of every history, which needs no client that saturates the key. |
+| P5 | Each accepted batch carried the token of a session open at that entry. |
+| tokens | A request that starts after its token's revocation is not signed. |
+| consensus | Replicas reach the same state at the same mark. The history forks only after a rollback. |
+| progress | Within 30 s of the last fault, every replica is ready and every signer signs. The operator may use only the cheapest remedy that the ground truth promises. No cold start happens unless a replica gave up its ID. |
+
+**Exemptions**, each counted. The first three end the run at a violation; a scripted scenario shows that each is needed.
+
+| exemption | applies when |
+|---|---|
+| `ShortReplicaRevert` | a replica resumed from a memory snapshot younger than the clock tolerances |
+| `JointRevert` | a majority resumed with old clocks, and a signer's clock is as far back |
+| `CutOffVouchers` | a vouched cold start dropped entries, and those had closed every voucher's session, or a voucher is a memory copy |
+| `BindingLostInRestore`, `RevocationLostInRestore` | the two answers come from different branches, with a restore since their fork |
+| `BindingVoidedByRestore` | a restore came before any active session had shown a mark at or past the binding (bug 5) |
+| `ClocksAheadOfSkip` | an entry was stamped further ahead than `max_clock_error`, and that lead covers the skip's shortfall |
+| `RaftFailureInRevertedMajority` | the Raft library fails on a replica of a majority that was reverted to different moments with old clocks; the process restarts, and all other checks go on |
+
+## Bugs found
+| | seed at the time | bug | fix |
+|---|---|---|---|
+| 1 | 2, 19, 45 | Reordered appends gave a conflict after a success, which the library takes for a follower that lost entries. | The stream treats it as a transport error. |
+| 2 | 21 | The leader purged faster than one catch-up round, so a replica copied the archive forever. | The log keeps at least 2 s of entries. |
+| 3 | 1473 | The last signer drained for 30 s, waiting for a tree that only it could build. | A draining signer refuses such requests. |
+| 4 | 1099 | The library takes every membership but the last for committed. A rollback leaves tails where that is false. | A joiner truncates the memberships that its sponsor's higher log lacks. |
+| 5 | 2797 | **A leaf signed two messages.** See below. | A restore voids unwitnessed bindings. |
+| 6 | 107 | A reverted signer repeated a `CreateToken`, and so revived a revoked token. | The ledger remembers revoked tokens. |
+| 7 | 11705 | A deposed leader forwarded its session expiries, and the new leader committed them, against R3. | An expiry applies only in its proposer's own entries. |
+
+Each regression scenario was checked to fail with its fix removed. Bug 5 is kept as a mutant.
+
+**Bug 5 was a hole in the design that the models had not shown.** A restore skips the unspent leaves, but it kept the chosen log's bindings for retries. Such a binding need not
+belong to the history that served. In the seed, a majority reverted with old clocks bound a batch that was in flight. The signers ignored the reply, as designed. The true history had
+returned the same leaf for another message. After the restore a retry got the kept binding. A plain disk copy is enough too: its uncommitted tail binds X to a leaf,
+and the next leader binds Y to it. Two fixes were possible. Voiding every binding at a restore gives up P3 for all of them. The chosen one keeps a binding once an active session has shown a
+mark at or past it, because that signer would then not vouch for any history without it. It costs the last 0.2 s or so of bindings, and one command after each burst of traffic.
+
+## Checks that were wrong
+These failures were errors of the simulator. Each change follows the design's text, except the last two, which loosen a check.
+- "A cold start needs a majority of lost IDs." One lost ID and a partition among the other voters are enough, by design.
+- "One entry per position." A majority that is reverted with old clocks can reuse a term. No signer listens to it, so the history is keyed by mark.
+- A receipt's line for a key that the restored backup lacks is only carried forward, and bounds nothing yet.
+- A signer that is shutting down may have closed its session, and so promises no automatic cold start.
+- A memory image without the proposal counter made a resumed replica's proposals look like duplicates. That hid what a reverted majority can bind.
+- If the log's tail expires every session, `--nothing-lost` is allowed. R3 ignores such expiries, but the sessions model showed that one session must be open at both ends of the tail.
+- `RaftFailureInRevertedMajority` is not a stated limit. It was needed in 3 of 5,000 dev-profile seeds, all for debug assertions.
+
+## Mutants
+`leafsign_protocol::is_mutant!` is constant false without the `mutants` feature. Each scripted scenario passes on the production code and fails with its mutant.
+
+| mutant | rule | the scenario fails on | random seeds that catch it, of 300 |
+|---|---|---|---|
+| `ReusesRaftId` | I8 | consensus | 109 |
+| `AcknowledgesBeforeSync` | I7 | P2 | 56 |
+| `MatchesBySequenceNumber` | I2 | P1 | 21 |
+| `SkipsFencingCheck` | P5 | P5 | 7 |
+| `IgnoresReceipt` | receipts | P4 | 4 |
+| `BindsBeforeRaisingMark` | R1 | P2 | 0 |
+| `RaisesCeilingAtColdStart` | R2 | P4 | 1 |
+| `ActivatesSessionAtOnce` | R3 | P2 | 0 |
+| `DropsAbsentKeysFromReceipt` | R4 | P4 | 0 |
+| `CountsEmptiedDisk` | R5 | consensus | 0 |
+| `CertifiesAboveCeiling` | R6 | P1 | 0 |
+| `CommitsEarlierTermOnFollower` | follower commit | consensus | 0 |
+| `ReplaysUnwitnessedBinding` | bug 5 | P1 | 0 |
+
+The zeros matter: random search is weak on failures that need five or more specific steps. Bug 5 showed in 1 of 3,000 seeds. Each of R1-R6 has one mutant here; the
+other clauses of those rules, such as discarding outstanding replies at a vouch, have mutants only in the models (journal/model.md).
+
+## Not simulated
+- The signer's HTTP layer, thread pool and driver, TLS, and the command-line tools. The operator speaks the operator protocol directly, over a link without faults.
+- Races between threads: a replica's tasks and blocking jobs run on one thread, and a job is atomic unless a disk operation fails in it.
+- A replica resumes from memory with a new Raft instance under the old ID, so a leader resumes as a follower. Replicas are never cloned live.
+- Clock drift, trees above height 10, and false assertions by the operator.
