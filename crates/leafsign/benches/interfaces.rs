@@ -156,7 +156,7 @@ impl Bench {
 
     /// Returns curl's own measurement, which excludes starting the process.
     fn time_curl(&self, w: u8, len: usize) -> Duration {
-        let config = ClientConfig::load(self.cluster.client_config_path()).unwrap();
+        let config = ClientConfig::load(self.cluster.get_client_config_path()).unwrap();
         let mut command = Command::new("curl");
         command.args([
             "--http1.1",

@@ -112,7 +112,7 @@ fn measure_signer(args: &Args, variant: &str) -> (Rates, f64) {
     let cluster = (ClusterBuilder::new(binary).signer_count(1))
         .signer_toml(&format!("threads = {}\n{settings}", args.cores.len()))
         .start();
-    let signer = cluster.signer(0);
+    let signer = cluster.get_signer(0);
     let pid = signer.get_pid().unwrap();
     pin_process(pid, &args.cores);
 

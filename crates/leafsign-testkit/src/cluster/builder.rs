@@ -64,9 +64,10 @@ impl<'a> ClusterBuilder<'a> {
         let mut cluster = self.create_files();
         cluster.list_nodes().for_each(Node::start);
         cluster.admin_token = cluster.run_operator_command(["cluster", "bootstrap"]).trim().into();
-        let mut config: ClientConfig = load_toml(&cluster.client_config_path()).unwrap();
+        let mut config: ClientConfig = load_toml(&cluster.get_client_config_path()).unwrap();
         config.token = cluster.admin_token.clone();
-        std::fs::write(cluster.client_config_path(), toml::to_string(&config).unwrap()).unwrap();
+        std::fs::write(cluster.get_client_config_path(), toml::to_string(&config).unwrap())
+            .unwrap();
         cluster.wait_until_ready();
         cluster
     }
@@ -110,8 +111,6 @@ fn redirect_links(cluster: &Cluster, mut map: AddressMap<'_>) {
             false => map(&node.name, slot, ledger.address).to_string(),
         };
         let addresses: Vec<_> = cluster.ledgers.iter().enumerate().map(get_address).collect();
-        let mut config: toml::Table = load_toml(&node.config_path).unwrap();
-        config.insert("ledgers".into(), addresses.into());
-        std::fs::write(&node.config_path, config.to_string()).unwrap();
+        node.edit_config([("ledgers", addresses.into())]);
     }
 }

@@ -75,11 +75,11 @@ pub fn expect_failure(command: &mut Command, expected_code: i32) -> String {
 }
 
 impl Cluster {
-    pub fn ledger(&self, slot: usize) -> &Node {
+    pub fn get_ledger(&self, slot: usize) -> &Node {
         &self.ledgers[slot]
     }
 
-    pub fn signer(&self, index: usize) -> &Node {
+    pub fn get_signer(&self, index: usize) -> &Node {
         &self.signers[index]
     }
 
@@ -93,11 +93,11 @@ impl Cluster {
     }
 
     /// Returns the client file with the admin token and all signers.
-    pub fn client_config_path(&self) -> PathBuf {
+    pub fn get_client_config_path(&self) -> PathBuf {
         self.directory().join("client.toml")
     }
 
-    pub fn operator_config_path(&self) -> PathBuf {
+    pub fn get_operator_config_path(&self) -> PathBuf {
         self.directory().join("operator.toml")
     }
 
@@ -105,7 +105,7 @@ impl Cluster {
         &self.binary
     }
 
-    pub fn ca_path(&self) -> PathBuf {
+    pub fn get_ca_path(&self) -> PathBuf {
         self.directory().join("ca.pem")
     }
 
@@ -115,12 +115,12 @@ impl Cluster {
 
     /// Returns an admin client for all signers.
     pub fn create_client(&self) -> Client {
-        self.create_client_with(self.signers.iter().map(Node::endpoint).collect())
+        self.create_client_with(self.signers.iter().map(Node::get_endpoint).collect())
     }
 
     /// Returns an admin client that uses only the signer at `signer_index`.
     pub fn create_client_for(&self, signer_index: usize) -> Client {
-        self.create_client_with(vec![self.signers[signer_index].endpoint()])
+        self.create_client_with(vec![self.signers[signer_index].get_endpoint()])
     }
 
     /// Returns `leafsign ARGS`, with the client and operator files set in its environment.
@@ -135,8 +135,8 @@ impl Cluster {
     pub fn set_environment(&self, command: &mut Command) {
         command
             .current_dir(self.directory())
-            .env("LEAFSIGN_CONFIG", self.client_config_path())
-            .env("LEAFSIGN_OPERATOR_CONFIG", self.operator_config_path())
+            .env("LEAFSIGN_CONFIG", self.get_client_config_path())
+            .env("LEAFSIGN_OPERATOR_CONFIG", self.get_operator_config_path())
             .env_remove("LEAFSIGN_TOKEN")
             .stdin(Stdio::null());
     }
@@ -161,7 +161,7 @@ impl Cluster {
         args: impl IntoIterator<Item = impl AsRef<OsStr>>,
     ) -> String {
         let mut command = self.create_command(args);
-        expect_success(command.arg("--operator-config").arg(self.operator_config_path()))
+        expect_success(command.arg("--operator-config").arg(self.get_operator_config_path()))
     }
 
     /// Returns the document of `cluster status --json`. A frozen replica delays it by 2 s.
@@ -218,7 +218,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn wait_for_signers(&self, signers: &[&Node]) {
-        let endpoints: Vec<_> = signers.iter().map(|node| node.endpoint()).collect();
+        let endpoints: Vec<_> = signers.iter().map(|node| node.get_endpoint()).collect();
         if !endpoints.is_empty() {
             wait_until("every running signer is ready", || {
                 (self.count_ready_endpoints(&endpoints) == endpoints.len()).then_some(())
@@ -254,7 +254,7 @@ impl Cluster {
     }
 
     fn create_client_with(&self, endpoints: Vec<String>) -> Client {
-        Client::new(ClientConfig::new(endpoints, self.ca_path(), &self.admin_token)).unwrap()
+        Client::new(ClientConfig::new(endpoints, self.get_ca_path(), &self.admin_token)).unwrap()
     }
 
     /// Uses a thread of its own, since the caller may be inside another runtime.

@@ -5,6 +5,8 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use leafsign_transport::config::load_toml;
+
 use super::Process;
 
 /// A ledger replica or a signer. Dropping it kills its process.
@@ -35,8 +37,15 @@ impl Node {
     }
 
     /// Returns a signer's base URL.
-    pub fn endpoint(&self) -> String {
+    pub fn get_endpoint(&self) -> String {
         format!("https://{}", self.address)
+    }
+
+    /// Sets top-level fields of the node's configuration file.
+    pub fn edit_config<const N: usize>(&self, settings: [(&str, toml::Value); N]) {
+        let mut config: toml::Table = load_toml(&self.config_path).unwrap();
+        config.extend(settings.map(|(field, value)| (field.to_owned(), value)));
+        std::fs::write(&self.config_path, config.to_string()).unwrap();
     }
 
     /// Starts the process, without waiting for it to be ready.

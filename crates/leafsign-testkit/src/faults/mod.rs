@@ -175,7 +175,7 @@ impl FaultRun {
             let runtime = self.load_runtimes[region].handle().clone();
             self.spawn_load(&runtime, self.create_region_config(region), options);
         }
-        for endpoint in self.cluster.signers.iter().map(Node::endpoint).collect::<Vec<_>>() {
+        for endpoint in self.cluster.signers.iter().map(Node::get_endpoint).collect::<Vec<_>>() {
             self.spawn_probe(endpoint, PROBES_PER_SECOND);
         }
         wait_until("every load has started", || {
@@ -198,7 +198,7 @@ impl FaultRun {
         let start_ms = SystemClock.get_wall_time_ms() as i64;
         let output = inject();
         let end_ms = SystemClock.get_wall_time_ms() as i64;
-        let isolated_endpoints = isolated.iter().map(|node| node.endpoint()).collect();
+        let isolated_endpoints = isolated.iter().map(|node| node.get_endpoint()).collect();
         self.faults.borrow_mut().push(Fault {
             name: name.into(),
             start_ms,
@@ -252,7 +252,7 @@ impl FaultRun {
     }
 
     fn create_client_config(&self, endpoints: Vec<String>) -> ClientConfig {
-        ClientConfig::new(endpoints, self.cluster.ca_path(), self.cluster.admin_token())
+        ClientConfig::new(endpoints, self.cluster.get_ca_path(), self.cluster.admin_token())
     }
 
     /// Returns the client file of `region`: every signer through a proxy, nearest region first.

@@ -8,7 +8,6 @@ use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use leafsign_transport::SystemClock;
-use leafsign_transport::config::load_toml;
 use rand::seq::IteratorRandom;
 
 use super::memory_copy::{self, CopyableSigner, Memory};
@@ -29,25 +28,24 @@ const SEQUENCES_PER_COPY: u64 = 1 << 32;
 /// other signers have spent some of those leaves if that is later.
 pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     let mut run = FaultRun::start_cluster(RunConfig { keys: 1, ..config });
-    edit_config(
-        run.cluster.signer(0),
-        [("min_lease_len", (MIN_FROZEN_LEAVES as i64 * 11 / 10).into())],
-    );
-    run.cluster.signer(0).restart();
+    run.cluster
+        .get_signer(0)
+        .edit_config([("min_lease_len", (MIN_FROZEN_LEAVES as i64 * 11 / 10).into())]);
+    run.cluster.get_signer(0).restart();
     run.cluster.wait_until_ready();
     run.start_load();
-    let signer = run.cluster.signer(0);
+    let signer = run.cluster.get_signer(0);
     sleep(STEADY_TIME);
     wait_until("the signer holds its lease", || {
-        (run.get_leased(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10).then_some(())
+        (run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10).then_some(())
     });
 
     run.record_fault("frozen signer", &[], || {
         let wake_time = run.start.elapsed() + freeze_time;
         signer.pause();
-        let (held_count, key) = (run.get_leased(&signer.name), run.list_keys().remove(0));
+        let (held_count, key) = (run.count_leased_leaves(&signer.name), run.list_keys().remove(0));
         assert!(held_count >= MIN_FROZEN_LEAVES, "the frozen signer holds only {held_count} leaves");
-        wait_until("the lease has ended", || (run.get_leased(&signer.name) == 0).then_some(()));
+        wait_until("the lease has ended", || (run.count_leased_leaves(&signer.name) == 0).then_some(()));
         // The others held only `key.leased - held_count` of the leaves below this frontier.
         let (frontier, others_count) = (key.spent + key.leased, key.leased.saturating_sub(held_count));
         let since_ms = SystemClock.get_wall_time_ms();
@@ -59,7 +57,7 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
         signer.resume();
     });
     wait_until("the woken signer has a new lease", || {
-        (run.get_leased(&signer.name) > 0).then_some(())
+        (run.count_leased_leaves(&signer.name) > 0).then_some(())
     });
     sleep(STEADY_TIME);
     run.finish()
@@ -100,9 +98,9 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
             let builder = candidates.iter().filter(|signer| signer.tree_job_count > 0).choose(rng);
             // Every other kill at most, since killing every builder would stop all building.
             let builder = builder.filter(|_| killed_count % 2 == 0);
-            let victim = builder.or_else(|| candidates.iter().choose(rng));
-            if let Some(node) = victim
-                .and_then(|victim| run.cluster.signers.iter().find(|node| node.name == victim.name))
+            let target = builder.or_else(|| candidates.iter().choose(rng));
+            if let Some(node) = target
+                .and_then(|target| run.cluster.signers.iter().find(|node| node.name == target.name))
             {
                 node.restart();
                 killed_count += 1;
@@ -131,7 +129,7 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
 }
 
 impl FaultRun {
-    fn get_leased(&self, signer_name: &str) -> u64 {
+    fn count_leased_leaves(&self, signer_name: &str) -> u64 {
         let signers = self.get_leader_status().signers.into_iter();
         signers.filter(|signer| signer.name == signer_name).map(|signer| signer.leased).sum()
     }
@@ -160,7 +158,7 @@ impl FaultRun {
 /// The copy has the original's name, certificate and old disk, and other ports.
 fn boot_disk_snapshot(run: &mut FaultRun) {
     let copy = run.cluster.create_node("signer-copy-0");
-    let original = run.cluster.signer(0);
+    let original = run.cluster.get_signer(0);
     copy_directory(original.config_path.parent().unwrap(), copy.config_path.parent().unwrap());
     copy_directory(&original.get_copy_path(OLD_DISK), &copy.data_dir);
     let settings = [
@@ -168,10 +166,10 @@ fn boot_disk_snapshot(run: &mut FaultRun) {
         ("metrics_listen", copy.metrics_address.to_string()),
         ("data_dir", copy.data_dir.display().to_string()),
     ];
-    edit_config(&copy, settings.map(|(field, value)| (field, value.into())));
+    copy.edit_config(settings.map(|(field, value)| (field, value.into())));
     run.record_fault("disk snapshot boots", &[], || copy.start());
     run.cluster.wait_for_signers(&[&copy]);
-    run.spawn_probe(copy.endpoint(), COPY_SIGNATURE_COUNT as f64 / STEADY_TIME.as_secs_f64());
+    run.spawn_probe(copy.get_endpoint(), COPY_SIGNATURE_COUNT as f64 / STEADY_TIME.as_secs_f64());
     run.cluster.signers.push(copy);
     sleep(STEADY_TIME);
 }
@@ -182,7 +180,7 @@ fn resume_memory_snapshots(run: &mut FaultRun) {
     let (run, _context) = (&*run, run.runtime.enter());
     let resume_memory = |memory: &Memory, index: usize| {
         let (config_path, first_sequence) =
-            (&run.cluster.signer(0).config_path, index as u64 * SEQUENCES_PER_COPY);
+            (&run.cluster.get_signer(0).config_path, index as u64 * SEQUENCES_PER_COPY);
         CopyableSigner::resume(
             memory.clone(),
             config_path,
@@ -196,7 +194,7 @@ fn resume_memory_snapshots(run: &mut FaultRun) {
     let (snapshot, frame_count) = (original.memory.clone(), original.received_frames.len());
     let in_flight = snapshot.list_pending_sequences();
     assert!(
-        !in_flight.is_empty() && run.get_leased(memory_copy::NAME) > 0,
+        !in_flight.is_empty() && run.count_leased_leaves(memory_copy::NAME) > 0,
         "the snapshot has no batch or no lease"
     );
     original.serve_requests(COPY_SIGNATURE_COUNT);
@@ -230,16 +228,10 @@ fn resume_memory_snapshots(run: &mut FaultRun) {
     };
     boot_copy(&mut original, "memory copy, same token", 1, false);
     wait_until("the snapshot's lease has ended", || {
-        (run.get_leased(memory_copy::NAME) == 0).then_some(())
+        (run.count_leased_leaves(memory_copy::NAME) == 0).then_some(())
     });
     sleep(STEADY_TIME);
     boot_copy(&mut original, "memory copy, old clock", 2, false);
     boot_copy(&mut original, "memory copy, corrected clock", 3, true);
     original.finish();
-}
-
-fn edit_config<const N: usize>(node: &Node, settings: [(&str, toml::Value); N]) {
-    let mut config: toml::Table = load_toml(&node.config_path).unwrap();
-    config.extend(settings.map(|(field, value)| (field.to_owned(), value)));
-    std::fs::write(&node.config_path, config.to_string()).unwrap();
 }

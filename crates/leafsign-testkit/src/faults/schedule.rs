@@ -93,11 +93,11 @@ impl FaultRun {
     fn inject_fault(&self, kind: FaultKind, duration: Duration) {
         let status = self.get_leader_status();
         let (cluster, rng) = (&self.cluster, &mut *self.rng.borrow_mut());
-        let leader = cluster.ledger(status.id.slot.0.into());
+        let leader = cluster.get_ledger(status.id.slot.0.into());
         let followers: Vec<_> =
             cluster.ledgers.iter().filter(|node| node.name != leader.name).collect();
         let follower = *followers.choose(rng).expect("the ledger has followers");
-        let get_leased = |node: &&Node| {
+        let count_leased_leaves = |node: &&Node| {
             status
                 .signers
                 .iter()
@@ -105,8 +105,11 @@ impl FaultRun {
                 .map(|signer| signer.leased)
                 .max()
         };
-        let signer =
-            cluster.signers.iter().max_by_key(get_leased).expect("the cluster has signers");
+        let signer = cluster
+            .signers
+            .iter()
+            .max_by_key(count_leased_leaves)
+            .expect("the cluster has signers");
         let name =
             kind.to_possible_value().expect("no variant is skipped").get_name().replace('-', " ");
         let cut_links = |isolated: &[&Node], is_cut: &dyn Fn(&str, &str) -> bool| {

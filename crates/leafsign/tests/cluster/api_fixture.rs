@@ -28,7 +28,8 @@ pub fn start_cluster(signer_toml: &str) -> (Cluster, Api) {
 impl Api {
     /// Returns a client with the admin token and connections of its own.
     pub fn connect(cluster: &Cluster, version: Version) -> Self {
-        let authority = Certificate::from_pem(&std::fs::read(cluster.ca_path()).unwrap()).unwrap();
+        let authority =
+            Certificate::from_pem(&std::fs::read(cluster.get_ca_path()).unwrap()).unwrap();
         let builder = Client::builder()
             .tls_certs_only([authority])
             .no_proxy()
@@ -38,7 +39,8 @@ impl Api {
             Version::HTTP_2 => builder.http2_prior_knowledge(),
             _ => builder.http1_only(),
         };
-        let (endpoint, token) = (cluster.signer(0).endpoint(), cluster.admin_token().to_owned());
+        let (endpoint, token) =
+            (cluster.get_signer(0).get_endpoint(), cluster.admin_token().to_owned());
         Self { client: builder.build().unwrap(), endpoint, token }
     }
 
@@ -129,7 +131,7 @@ pub fn expect_problem(
 /// Returns the value of the signer's metric with exactly this name and these labels.
 pub fn read_metric(cluster: &Cluster, series: &str) -> Option<f64> {
     let client = Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
-    let url = format!("http://{}/metrics", cluster.signer(0).metrics_address);
+    let url = format!("http://{}/metrics", cluster.get_signer(0).metrics_address);
     let text = expect_status(client.get(url), 200).text().unwrap();
     text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
 }

@@ -46,7 +46,7 @@ fn signs_messages_up_to_the_limit_and_refuses_longer_ones() {
         expect_problem(api.post("/v1/teams").body(message.clone()), 413, "message_too_large");
     }
     assert_eq!(admin.get_spent("k"), lens.len() as u64);
-    let files = std::fs::read_dir(&cluster.signer(0).data_dir).unwrap();
+    let files = std::fs::read_dir(&cluster.get_signer(0).data_dir).unwrap();
     assert!(
         files
             .map(|file| file.unwrap().file_name())
@@ -66,9 +66,11 @@ fn signs_a_large_message_in_fixed_memory() {
     (0..CHUNK_COUNT).for_each(|_| verifier.update(&vec![7; 1 << 20]));
     verifier.finish().unwrap();
 
-    let status =
-        std::fs::read_to_string(format!("/proc/{}/status", cluster.signer(0).get_pid().unwrap()))
-            .unwrap();
+    let status = std::fs::read_to_string(format!(
+        "/proc/{}/status",
+        cluster.get_signer(0).get_pid().unwrap()
+    ))
+    .unwrap();
     let peak_kibibytes = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     assert!(peak_kibibytes.parse::<u64>().unwrap() < 96 << 10, "VmHWM is {peak_kibibytes} KiB");
 }
@@ -104,7 +106,7 @@ fn one_teams_uploads_leave_disk_space_for_another() {
 #[test]
 fn cuts_off_a_silent_connection_and_a_stalled_body() {
     let (cluster, api) = start_cluster("");
-    let mut silent_socket = TcpStream::connect(cluster.signer(0).address).unwrap();
+    let mut silent_socket = TcpStream::connect(cluster.get_signer(0).address).unwrap();
     silent_socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
 
     let (reader, writer) = io::pipe().unwrap();
@@ -128,7 +130,7 @@ fn a_flood_of_connections_displaces_neither_a_client_nor_a_new_one() {
     std::thread::scope(|scope| {
         let upload = scope.spawn(|| expect_bytes(api.sign("k", "").body(Body::new(reader))));
         writer.write_all(&BEYOND_PIPE_BUFFER).unwrap();
-        let connect = |_| TcpStream::connect(cluster.signer(0).address).unwrap();
+        let connect = |_| TcpStream::connect(cluster.get_signer(0).address).unwrap();
         let sockets = (0..200).map(connect).collect::<Vec<_>>();
         expect_bytes(Api::connect(&cluster, Version::HTTP_11).sign("k", "new client"));
         let is_open = |mut socket: &TcpStream| {
@@ -176,7 +178,7 @@ fn a_flooding_team_is_refused_while_another_is_served() {
 #[test]
 fn sigterm_finishes_open_requests_and_returns_the_lease() {
     let (cluster, admin) = start_cluster("min_lease_len = 100");
-    let signer = cluster.signer(0);
+    let signer = cluster.get_signer(0);
     for version in VERSIONS {
         let api = Api::connect(&cluster, version);
         expect_bytes(api.sign("k", format!("{version:?}")));
@@ -202,7 +204,7 @@ fn sigterm_finishes_open_requests_and_returns_the_lease() {
 #[test]
 fn serves_with_a_damaged_or_unwritable_state_file() {
     let (cluster, api) = start_cluster("");
-    let signer = cluster.signer(0);
+    let signer = cluster.get_signer(0);
     assert!(signer.terminate().success());
     let path = signer.data_dir.join("signer.state");
     assert!(std::fs::metadata(&path).unwrap().len() < 200);

@@ -71,7 +71,7 @@ fn histories_of_several_runs_are_checked_together() {
     assert_eq!(list_violations("bench check first third"), ["leaf_spent_without_request"]);
     run_for_json(&cluster, "bench check first third --partial");
 
-    let endpoints: Vec<_> = cluster.signers.iter().map(|signer| signer.endpoint()).collect();
+    let endpoints: Vec<_> = cluster.signers.iter().map(|signer| signer.get_endpoint()).collect();
     let faults = json!([{ "name": "cut", "start_ms": 0, "end_ms": 1u64 << 42, "isolated_endpoints": endpoints }]);
     std::fs::write(cluster.directory().join("faults.json"), faults.to_string()).unwrap();
     assert_eq!(
@@ -94,7 +94,7 @@ fn histories_of_several_runs_are_checked_together() {
 #[test]
 fn stand_ins_bind_leaves_but_refuse_a_cluster_with_a_real_key() {
     let cluster = start_cluster();
-    let signer_config_path = &cluster.signer(0).config_path;
+    let signer_config_path = &cluster.get_signer(0).config_path;
     let (ledgers, credentials) =
         leafsign_testkit::load_signer_identity(signer_config_path).unwrap();
     let config = StandInConfig {
@@ -124,7 +124,7 @@ fn stand_ins_bind_leaves_but_refuse_a_cluster_with_a_real_key() {
     });
     assert_eq!(binding_count, spent);
 
-    cluster.signer(0).start();
+    cluster.get_signer(0).start();
     cluster.run_command(["key", "create", "real", "--params", "h5w2"]);
     let error = runtime.block_on(Fleet::start(config)).err().unwrap();
     assert!(error.to_string().contains("has the key real"), "{error}");

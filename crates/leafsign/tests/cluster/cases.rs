@@ -18,7 +18,8 @@ use crate::signing_fixture::{Fixture, collect_distinct_leaves, create_builder, v
 /// Returns a connected client whose first endpoint is signer 0 behind a proxy that from now on
 /// drops everything that the signer sends. `other_endpoints` form a second region.
 fn connect_without_replies(fixture: &Fixture, other_endpoints: &[String]) -> Client {
-    let target = fixture.cluster.signer(0).endpoint().trim_start_matches("https://").to_owned();
+    let target =
+        fixture.cluster.get_signer(0).get_endpoint().trim_start_matches("https://").to_owned();
     let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let endpoint = format!("https://{}", listener.local_addr().unwrap());
     let is_dropping = Arc::new(AtomicBool::new(false));
@@ -61,12 +62,12 @@ fn certificate_survives_crashes_at_tree_boundary() {
             async move { client.sign_unverified("key", Some(&id), id.as_bytes()).await }
         });
         wait_until("the leaf is bound", || (fixture.get_status().spent > leaf_index).then_some(()));
-        fixture.cluster.signer(0).kill();
+        fixture.cluster.get_signer(0).kill();
         request.abort();
         let retry = fixture.sign_on(1, &id).unwrap();
         assert_eq!((retry.leaf_index, retry.replayed), (leaf_index, true));
         wait_until("the lease returns", || (fixture.get_status().leased == 0).then_some(()));
-        fixture.cluster.signer(0).start();
+        fixture.cluster.get_signer(0).start();
         assert_eq!(fixture.sign_on(0, &id).unwrap(), retry);
         signatures.push(retry);
     }
@@ -92,7 +93,7 @@ fn certificate_survives_crashes_at_tree_boundary() {
 #[test]
 fn retry_in_another_region_after_dropped_reply_is_identical() {
     let fixture = Fixture::start("h5w4/h5w4");
-    let client = connect_without_replies(&fixture, &[fixture.cluster.signer(1).endpoint()]);
+    let client = connect_without_replies(&fixture, &[fixture.cluster.get_signer(1).get_endpoint()]);
     let reply = fixture.runtime.block_on(client.sign_unverified("key", Some("id"), b"id".to_vec()));
     assert_eq!(
         reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect::<Vec<_>>()[..2],
@@ -107,9 +108,9 @@ fn first_signature_after_failover_hashes_one_subtree() {
     // One tree of 1,024 subtrees, so no other tree is being built.
     let fixture = Fixture::start("h15w2");
     fixture.sign_batch_on(0, "before", 100);
-    fixture.cluster.signer(0).kill();
+    fixture.cluster.get_signer(0).kill();
     let get_counter = |name: &str| -> u64 {
-        let url = format!("http://{}/metrics", fixture.cluster.signer(1).metrics_address);
+        let url = format!("http://{}/metrics", fixture.cluster.get_signer(1).metrics_address);
         let script = format!(
             "curl --silent {url} | awk '$1 == \"leafsign_signer_{name}_total\" {{ print $2 }}'"
         );
@@ -245,7 +246,7 @@ fn large_file_takes_fixed_memory_in_cli_and_signer() {
     .map(|arguments| format!("python3 -c '{measure}' leafsign {arguments}"));
     let signer_script = format!(
         "awk '/VmHWM/ {{ print $2 }}' /proc/{}/status",
-        fixture.cluster.signer(0).get_pid().unwrap()
+        fixture.cluster.get_signer(0).get_pid().unwrap()
     );
     for script in cli_scripts.iter().chain([&signer_script]) {
         let rss_kib: u64 = fixture.run_shell(script).trim().parse().unwrap();

@@ -33,7 +33,7 @@ fn signs_many_files_and_spends_nothing_on_rerun() {
     }
 
     // The pattern now matches the signatures too, and the first endpoint is down.
-    fixture.cluster.signer(0).kill();
+    fixture.cluster.get_signer(0).kill();
     let rerun = fixture.run_json("sign --key key dist/*");
     assert!(rerun["results"].as_array().unwrap().iter().all(|result| result["replayed"] == true));
     assert_eq!(read_signatures(), signatures);

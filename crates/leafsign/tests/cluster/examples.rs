@@ -31,7 +31,7 @@ fn curl_example_signs_digest() {
 fn python_example_fails_over() {
     let fixture = Fixture::start("h5w4");
     fixture.run_shell("echo image > image; leafsign key public key --output key.pub");
-    fixture.cluster.signer(0).kill();
+    fixture.cluster.get_signer(0).kill();
     fixture.run_shell(&format!(
         "python3 '{EXAMPLES}/sign_with_python.py' --config \"$LEAFSIGN_CONFIG\" --key key --public-key key.pub image
         leafsign verify --public-key key.pub --prehash sha256 image"

@@ -23,8 +23,8 @@ fn renews_certificates_without_a_restart() {
         });
     }
     // A restart makes the other nodes shake hands with their new certificates.
-    assert!(cluster.ledger(0).terminate().success());
-    cluster.ledger(0).start();
+    assert!(cluster.get_ledger(0).terminate().success());
+    cluster.get_ledger(0).start();
     cluster.wait_until_ready();
     recorded.assert_nothing_lost();
 }
@@ -41,12 +41,12 @@ fn adds_a_signer_and_revokes_a_removed_one() {
     assert_eq!(output.matches("new certificate").count(), 1, "{output}");
 
     let cluster = &recorded.fixture.cluster;
-    cluster.signer(1).start();
+    cluster.get_signer(1).start();
     wait_until("the removed signer is cut off", || {
         (read_metric(&removed, "leafsign_signer_ready_replicas")? == 0.0).then_some(())
     });
     cluster.wait_until_ready();
-    let endpoints: Vec<_> = cluster.signers.iter().map(Node::endpoint).collect();
+    let endpoints: Vec<_> = cluster.signers.iter().map(Node::get_endpoint).collect();
     assert_eq!(recorded.fixture.load_config().endpoints, endpoints);
     recorded.assert_nothing_lost();
 }
@@ -76,7 +76,7 @@ fn refuses_a_certificate_of_another_role() {
 #[test]
 fn replica_with_another_key_encryption_key_stops() {
     let cluster = create_builder().start();
-    let node = cluster.ledger(2);
+    let node = cluster.get_ledger(2);
     assert!(node.terminate().success());
     std::fs::write(node.config_path.with_file_name("key-encryption.key"), "00".repeat(32)).unwrap();
     node.start();
@@ -90,10 +90,10 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
     let cluster = &recorded.fixture.cluster;
     let spent = "leafsign_key_spent_leaves{key=\"key\"}";
     wait_until("the replica reports the spent leaves", || {
-        (read_metric(cluster.ledger(0), spent)? == recorded.fixture.get_status().spent as f64)
+        (read_metric(cluster.get_ledger(0), spent)? == recorded.fixture.get_status().spent as f64)
             .then_some(())
     });
-    let exported = fetch_metrics(cluster.ledger(0)) + &fetch_metrics(cluster.signer(0));
+    let exported = fetch_metrics(cluster.get_ledger(0)) + &fetch_metrics(cluster.get_signer(0));
     let queries = [
         include_str!("../../../../deploy/prometheus/alerts.yml"),
         include_str!("../../../../deploy/grafana/dashboard.json"),
@@ -111,9 +111,9 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
 
     cluster.ledgers[1..].iter().for_each(Node::kill);
     wait_until("a replica without a majority reports no capacity", || {
-        (read_metric(cluster.ledger(0), "leafsign_ledger_ready")? == 0.0).then_some(())
+        (read_metric(cluster.get_ledger(0), "leafsign_ledger_ready")? == 0.0).then_some(())
     });
-    assert_eq!(read_metric(cluster.ledger(0), spent), None);
+    assert_eq!(read_metric(cluster.get_ledger(0), spent), None);
 }
 
 #[test]

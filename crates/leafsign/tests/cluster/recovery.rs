@@ -30,19 +30,19 @@ fn covers_every_runbook() {
 #[test]
 fn replica_rejoins_from_an_empty_an_old_and_a_corrupt_disk() {
     let mut recorded = RecordedCluster::start();
-    recorded.fixture.cluster.ledger(1).copy_data("old");
+    recorded.fixture.cluster.get_ledger(1).copy_data("old");
     let damages: [fn(&Node); 3] = [Node::wipe_data, |node| node.restore_data("old"), corrupt_files];
     // Each replica is damaged in turn, so in the end all data has passed through a rejoin.
     for (slot, damage) in damages.into_iter().enumerate() {
-        recorded.fixture.cluster.ledger(slot).kill();
+        recorded.fixture.cluster.get_ledger(slot).kill();
         recorded.sign_round();
-        let node = recorded.fixture.cluster.ledger(slot);
+        let node = recorded.fixture.cluster.get_ledger(slot);
         damage(node);
         node.start();
         assert!(Runbook::open(LOST_DATA).run_step(&recorded, "").starts_with("ready"));
     }
-    assert!(recorded.fixture.cluster.ledger(2).read_log().contains("damaged"));
-    recorded.fixture.cluster.ledger(0).kill();
+    assert!(recorded.fixture.cluster.get_ledger(2).read_log().contains("damaged"));
+    recorded.fixture.cluster.get_ledger(0).kill();
     recorded.assert_nothing_lost();
 }
 
@@ -55,7 +55,7 @@ fn replaces_a_machine_without_a_restart_and_refuses_the_old_one() {
 
     let cluster = &mut recorded.fixture.cluster;
     cluster.ledgers[1] = cluster.create_node("ledger-1");
-    cluster.ledger(1).wipe_data();
+    cluster.get_ledger(1).wipe_data();
     cluster.write_spec();
     recorded
         .assert_failure("leafsign cluster init spec.toml --output-directory .", "moves ledger-1");
@@ -72,13 +72,13 @@ fn replaces_a_machine_without_a_restart_and_refuses_the_old_one() {
     });
     drop(old_machine);
 
-    cluster.ledger(1).wipe_data();
-    cluster.ledger(1).start();
+    cluster.get_ledger(1).wipe_data();
+    cluster.get_ledger(1).start();
     runbook.run_step(&recorded, "");
     // The new machine is now part of every majority.
-    cluster.ledger(0).kill();
+    cluster.get_ledger(0).kill();
     recorded.assert_nothing_lost();
-    let signer_log = recorded.fixture.cluster.signer(0).read_log();
+    let signer_log = recorded.fixture.cluster.get_signer(0).read_log();
     assert!(signer_log.contains("link has a new address"));
 }
 
@@ -107,13 +107,13 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
     recorded.wait_until_sealed("--nothing-lost");
 
     let status = recorded.run_shell("leafsign cluster status");
-    let operator_path = cluster.operator_config_path();
+    let operator_path = cluster.get_operator_config_path();
     let command =
         format!("leafsign recover --operator-config {} --nothing-lost", operator_path.display());
     assert!(status.contains(&command) && status.contains("missing: ledger-2"), "{status}");
     recorded.assert_failure("leafsign cluster bootstrap", "already holds data");
 
-    cluster.ledger(2).start();
+    cluster.get_ledger(2).start();
     let output = Runbook::open(FULL_RESTART).run_step(&recorded, "");
     assert!(output.starts_with("sealed") && output.contains("No leaf was skipped"), "{output}");
     recorded.assert_nothing_lost();
@@ -265,14 +265,14 @@ fn continuous_backup_outlasts_its_source_replica() {
         ["cluster", "backup", "--output-directory", "backup", "--continuous", "--interval", "1"];
     let backup = recorded.fixture.cluster.spawn_command(args);
     for slot in 0..3 {
-        recorded.fixture.cluster.ledger(slot).kill();
+        recorded.fixture.cluster.get_ledger(slot).kill();
         recorded.sign_round();
         let now_ms = jiff::Timestamp::now().as_millisecond();
         let cluster = &recorded.fixture.cluster;
         wait_until("the backup is current", || {
             (cluster.get_cluster_status()["last_backup_time_ms"].as_i64()? > now_ms).then_some(())
         });
-        cluster.ledger(slot).start();
+        cluster.get_ledger(slot).start();
         cluster.wait_until_ready();
     }
     assert!(backup.terminate().success());

@@ -38,7 +38,7 @@ fn retry_on_another_signer_is_identical_and_other_message_conflicts() {
     let fixture = Fixture::start("h5w4/h5w4");
     let first = fixture.post_message(0, "key", "build-1", b"image");
     verify_outside(&fixture.get_public_key("key"), b"image", &first.body);
-    fixture.cluster.signer(0).kill();
+    fixture.cluster.get_signer(0).kill();
     assert_eq!(fixture.post_message(1, "key", "build-1", b"image").body, first.body);
     assert_eq!(
         fixture.post_message(1, "key", "build-1", b"other").get_error(),
@@ -61,7 +61,7 @@ fn curl_gets_refusals_that_precede_end_of_upload() {
 fn signs_after_leader_is_killed() {
     let fixture = Fixture::start("h5w4/h5w4");
     let mut signatures = fixture.sign_batch_on(0, "before", 50);
-    fixture.cluster.ledger(fixture.cluster.wait_for_leader()).kill();
+    fixture.cluster.get_ledger(fixture.cluster.wait_for_leader()).kill();
     signatures.extend(
         (0..2).flat_map(|index| fixture.sign_batch_on(index, &format!("after{index}"), 50)),
     );
@@ -86,7 +86,9 @@ fn signers_with_leases_refuse_without_majority() {
     assert!(fixture.get_status().leased > 0);
     // The leader survives, so only the missing majority stops it.
     let leader = fixture.cluster.wait_for_leader();
-    (0..3).filter(|&index| index != leader).for_each(|index| fixture.cluster.ledger(index).kill());
+    (0..3)
+        .filter(|&index| index != leader)
+        .for_each(|index| fixture.cluster.get_ledger(index).kill());
     for (signer_index, request_id) in [(0, "new"), (1, "new"), (0, "before-0")] {
         let reply = fixture.post_message(signer_index, "key", request_id, request_id.as_bytes());
         assert_eq!(reply.get_error().0, 503);
@@ -101,7 +103,7 @@ fn resumed_signer_reuses_no_leaf_of_its_expired_lease() {
     let mut signatures =
         vec![fixture.runtime.block_on(client.sign("key", None, b"first".to_vec())).unwrap()];
     assert!(fixture.get_status().leased >= 100);
-    fixture.cluster.signer(0).pause();
+    fixture.cluster.get_signer(0).pause();
     // These wait in the frozen signer's socket, and are the first thing that it sees on resuming.
     let spawn_request = |index: u8| {
         let client = client.with_timeout(std::time::Duration::from_secs(120));
@@ -119,7 +121,7 @@ fn resumed_signer_reuses_no_leaf_of_its_expired_lease() {
         "the expired lease was not given to the other signer"
     );
 
-    fixture.cluster.signer(0).resume();
+    fixture.cluster.get_signer(0).resume();
     signatures
         .extend(waiting.into_iter().map(|task| fixture.runtime.block_on(task).unwrap().unwrap()));
     signatures.extend(fixture.sign_batch_on(0, "resumed", 300));
@@ -133,7 +135,7 @@ fn killed_signers_lease_returns_without_skipped_leaf() {
     let fixture = start_with_large_leases();
     let mut signatures = fixture.sign_batch_on(0, "first", 24);
     assert!(fixture.get_status().leased >= 100);
-    fixture.cluster.signer(0).kill();
+    fixture.cluster.get_signer(0).kill();
     let status = wait_until("the lease returns", || {
         Some(fixture.get_status()).filter(|status| status.leased == 0)
     });

@@ -81,7 +81,7 @@ impl Fixture {
     }
 
     pub fn load_config(&self) -> ClientConfig {
-        ClientConfig::load(self.cluster.client_config_path()).unwrap()
+        ClientConfig::load(self.cluster.get_client_config_path()).unwrap()
     }
 
     /// Returns a bash command that has `leafsign` on its path, with the admin's client file.
@@ -140,12 +140,15 @@ impl Fixture {
                 "@-",
                 "--cacert",
             ])
-            .arg(self.cluster.ca_path());
+            .arg(self.cluster.get_ca_path());
         command.args(["--write-out", "%{stderr}%{http_code} %header{retry-after}"]);
         command
             .args(["--header", &format!("Authorization: Bearer {}", self.cluster.admin_token())]);
         command.args(["--header", &format!("Idempotency-Key: {request_id}")]);
-        command.arg(format!("{}/v1/keys/{key}/sign", self.cluster.signer(signer_index).endpoint()));
+        command.arg(format!(
+            "{}/v1/keys/{key}/sign",
+            self.cluster.get_signer(signer_index).get_endpoint()
+        ));
         let output = run_with_input(command, message);
         let stderr = String::from_utf8(output.stderr).unwrap();
         assert!(output.status.success(), "{stderr}");
