@@ -139,7 +139,7 @@ fn write_log(mut log: RaftLog, record_len: usize, is_finished: &AtomicBool) -> R
     let payload = vec![1; record_len];
     let (mut append_latencies, mut total_latencies, mut purges) = (vec![], vec![], vec![]);
     while !is_finished.load(Ordering::Relaxed) {
-        let (start, index) = (Instant::now(), log.next_index());
+        let (start, index) = (Instant::now(), log.get_next_index());
         log.append(index, &payload)?;
         append_latencies.push(start.elapsed());
         log.create_sync_job().run()?;

@@ -71,7 +71,7 @@ impl Backup {
         self.get_checkpoint().map(|checkpoint| checkpoint.mark)
     }
 
-    pub fn archive_len(&self) -> u64 {
+    pub fn get_archive_len(&self) -> u64 {
         self.archive.len()
     }
 

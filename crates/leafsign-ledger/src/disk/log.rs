@@ -49,7 +49,7 @@ impl Log {
             cache_len: 0,
         };
         log.align_with(history)?;
-        for index in history.get_next_index()..log.files.next_index() {
+        for index in history.get_next_index()..log.files.get_next_index() {
             let (entry, _) = log.read_entry(index)?;
             log.memberships.extend(entry.payload.members.map(|_| entry.position));
         }
@@ -65,7 +65,7 @@ impl Log {
     }
 
     pub fn get_next_index(&self) -> u64 {
-        self.files.next_index()
+        self.files.get_next_index()
     }
 
     /// Returns the positions of the membership entries after the applied entry `applied`.
@@ -77,7 +77,7 @@ impl Log {
 
     pub fn contains(&self, position: LogPosition) -> Result<bool, ReplicaError> {
         let is_in_range =
-            (self.files.first_index()..self.files.next_index()).contains(&position.index);
+            (self.files.get_first_index()..self.files.get_next_index()).contains(&position.index);
         Ok(is_in_range && self.read_entry(position.index)?.0.position == position)
     }
 
@@ -89,8 +89,8 @@ impl Log {
     ) -> Result<Vec<LogEntry>, ReplicaError> {
         let mut entries = Vec::new();
         let mut total_len = 0;
-        for index in
-            indexes.start.max(self.files.first_index())..indexes.end.min(self.files.next_index())
+        for index in indexes.start.max(self.files.get_first_index())
+            ..indexes.end.min(self.files.get_next_index())
         {
             let (entry, len) = self.read_entry(index)?;
             entries.push(entry);
@@ -127,7 +127,7 @@ impl Log {
     /// Durably removes the entries after `last`.
     pub fn truncate_after(&mut self, last: Option<LogPosition>) -> Result<(), ReplicaError> {
         let next_index = last.map_or(0, |last| last.index + 1);
-        if next_index < self.files.next_index() {
+        if next_index < self.files.get_next_index() {
             self.files.truncate_from(next_index)?;
             self.last = last;
             self.memberships.retain(|position| position.index < next_index);
@@ -144,7 +144,8 @@ impl Log {
 
     /// Returns the highest index up to `max_index` after which `retention_len` bytes remain.
     pub fn find_purge_index(&self, max_index: u64, retention_len: u64) -> Option<u64> {
-        let mut candidates = self.files.first_index()..(max_index + 1).min(self.files.next_index());
+        let mut candidates =
+            self.files.get_first_index()..(max_index + 1).min(self.files.get_next_index());
         let mut purge_index = None;
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
@@ -176,31 +177,34 @@ impl Log {
     /// before it or conflict with it, so none of them is both committed and unapplied.
     pub(super) fn align_with(&mut self, history: &History) -> Result<(), ReplicaError> {
         let applied_end = history.get_next_index();
-        if self.files.first_index() > applied_end {
+        if self.files.get_first_index() > applied_end {
             return Err(ReplicaError::Inconsistent(format!(
                 "the log starts at index {}, but the checkpoint ends before index {applied_end}",
-                self.files.first_index()
+                self.files.get_first_index()
             )));
         }
         if let Some(applied) = history.get_mark()
-            && self.files.first_index() < applied_end
+            && self.files.get_first_index() < applied_end
             && !self.contains(applied.position)?
         {
             self.files.reset(applied_end)?;
             self.memberships.clear();
             self.clear_cache();
         }
-        self.purged =
-            self.files.first_index().checked_sub(1).and_then(|index| history.get_position(index));
-        self.last = match self.files.next_index() {
-            next_index if next_index == self.files.first_index() => self.purged,
+        self.purged = self
+            .files
+            .get_first_index()
+            .checked_sub(1)
+            .and_then(|index| history.get_position(index));
+        self.last = match self.files.get_next_index() {
+            next_index if next_index == self.files.get_first_index() => self.purged,
             next_index => Some(self.read_entry(next_index - 1)?.0.position),
         };
         Ok(())
     }
 
     fn read_entry(&self, index: u64) -> Result<(LogEntry, usize), ReplicaError> {
-        let age = (self.files.next_index() - 1 - index) as usize;
+        let age = (self.files.get_next_index() - 1 - index) as usize;
         if let Some(cached) = self.cache.iter().nth_back(age) {
             return Ok(cached.clone());
         }

@@ -74,8 +74,8 @@ impl World {
             directory = MemoryFileSystem::new();
             (backup, checkpoint.contains_base) = (open(&directory), true);
         }
-        while backup.archive_len() < checkpoint.archive_len {
-            let (offset, end) = (backup.archive_len(), checkpoint.archive_len);
+        while backup.get_archive_len() < checkpoint.archive_len {
+            let (offset, end) = (backup.get_archive_len(), checkpoint.archive_len);
             let request = OperatorRequest::ReadArchive { checkpoint: checkpoint.mark, offset, end };
             let Ok(OperatorReply::Archive(records)) = self.call_replica(slot, request)? else {
                 return Ok(false);

@@ -44,7 +44,7 @@ impl FingerprintTable {
     /// each once per matching entry.
     pub fn find_blocks(&self, fingerprint: Fingerprint, block_count: u64) -> Vec<u64> {
         let (shard_index, item) = create_item(fingerprint, 0);
-        let (bucket, lowest) = (self.shards[shard_index].get_bucket(item), item.entry());
+        let (bucket, lowest) = (self.shards[shard_index].get_bucket(item), item.get_entry());
         let entries = bucket[find_position(bucket, lowest)..].iter().map(decode_slot);
         let mut numbers = Vec::new();
         for entry in entries.take_while(|&entry| entry < lowest + LOCATOR_MODULUS) {
@@ -94,11 +94,11 @@ impl FingerprintTable {
 struct Item(u64);
 
 impl Item {
-    fn bucket_index(self) -> usize {
+    fn get_bucket_index(self) -> usize {
         (self.0 >> ENTRY_BITS) as usize
     }
 
-    fn entry(self) -> u64 {
+    fn get_entry(self) -> u64 {
         self.0 & EMPTY
     }
 }
@@ -144,7 +144,7 @@ fn prefetch_items<'a>(items: impl Iterator<Item = (&'a Shard, Item)>) {
     for (addresses, (shard, item)) in addresses.iter_mut().zip(items) {
         let bucket = shard.get_bucket(item);
         if let Some(last) = bucket.len().checked_sub(1) {
-            let first = get_home(bucket, item.entry()).saturating_sub(1);
+            let first = get_home(bucket, item.get_entry()).saturating_sub(1);
             // 10 slots are just under one cache line.
             *addresses = [0, 10, 20].map(|distance| &bucket[last.min(first + distance)][0]);
         }
@@ -160,13 +160,13 @@ struct Shard {
 }
 
 impl Shard {
-    fn bucket_len(&self) -> usize {
+    fn get_bucket_len(&self) -> usize {
         self.slots.len() / BUCKETS_PER_SHARD
     }
 
     fn get_bucket_range(&self, item: Item) -> Range<usize> {
-        let start = item.bucket_index() * self.bucket_len();
-        start..start + self.bucket_len()
+        let start = item.get_bucket_index() * self.get_bucket_len();
+        start..start + self.get_bucket_len()
     }
 
     fn get_bucket(&self, item: Item) -> &[Slot] {
@@ -177,18 +177,18 @@ impl Shard {
         loop {
             let range = self.get_bucket_range(item);
             let is_below_max_load = self.len as usize * 100 < self.slots.len() * MAX_LOAD_PERCENT;
-            if is_below_max_load && insert_entry(&mut self.slots[range], item.entry()) {
+            if is_below_max_load && insert_entry(&mut self.slots[range], item.get_entry()) {
                 self.len += 1;
                 return;
             }
-            self.grow_buckets(self.bucket_len() + 2);
+            self.grow_buckets(self.get_bucket_len() + 2);
         }
     }
 
     /// Makes room for a Poisson-distributed number of entries per bucket, with mean `mean_len`.
     fn reserve_buckets(&mut self, mean_len: usize) {
         let min_len = (mean_len * 100 / MAX_LOAD_PERCENT).max(mean_len + 3 * mean_len.isqrt());
-        if self.bucket_len() < min_len {
+        if self.get_bucket_len() < min_len {
             self.grow_buckets(min_len);
         }
     }
@@ -200,7 +200,7 @@ impl Shard {
         let exponent = ((min_len as f64).log(GROWTH_FACTOR) - phase).ceil() + phase;
         let bucket_len = min_len.max(GROWTH_FACTOR.powf(exponent) as usize);
         let mut slots = SlotArray::new(bucket_len * BUCKETS_PER_SHARD);
-        let old_buckets = self.slots.chunks(self.bucket_len().max(1));
+        let old_buckets = self.slots.chunks(self.get_bucket_len().max(1));
         old_buckets.zip(slots.chunks_mut(bucket_len)).for_each(|(old, new)| copy_bucket(old, new));
         self.slots = slots;
     }

@@ -31,7 +31,7 @@ impl<'a> Frame<'a> {
         Ok(Self { tag: frame[3], payload: &frame[4..] })
     }
 
-    pub fn encoded_len(&self) -> usize {
+    pub fn get_encoded_len(&self) -> usize {
         HEADER_LEN + self.payload.len()
     }
 }

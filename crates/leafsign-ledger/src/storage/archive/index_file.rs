@@ -88,8 +88,8 @@ impl IndexFile {
                 && let Some((block, fingerprints)) = self.decode_block(&frame)
                 && block.end() <= archive_len
             {
-                rest = &rest[frame.encoded_len()..];
-                self.len += frame.encoded_len() as u64;
+                rest = &rest[frame.get_encoded_len()..];
+                self.len += frame.get_encoded_len() as u64;
                 self.indexed_len = block.end();
                 blocks.push((block, fingerprints));
             }

@@ -21,14 +21,14 @@ pub struct ArchiveReader {
 }
 
 impl ArchiveReader {
-    pub fn flushed_len(&self) -> u64 {
+    pub fn get_flushed_len(&self) -> u64 {
         self.flushed_len.load(Ordering::Acquire)
     }
 
     /// Returns whole, verified records from `offset` that end by `end`: as many as fit in
     /// `max_len` bytes, but at least one. Returns no bytes if `offset == end`.
     pub fn read_raw(&self, offset: u64, end: u64, max_len: usize) -> Result<Vec<u8>> {
-        let flushed_len = self.flushed_len();
+        let flushed_len = self.get_flushed_len();
         ensure_argument!(
             offset <= end && end <= flushed_len,
             "range {offset}..{end} is outside the archive of length {flushed_len}"
@@ -41,7 +41,7 @@ impl ArchiveReader {
         let mut len = 0;
         while len < bytes.len() {
             match Frame::decode(&bytes[len..]) {
-                Ok(frame) => len += frame.encoded_len(),
+                Ok(frame) => len += frame.get_encoded_len(),
                 Err(FrameError::Incomplete) if len > 0 => break,
                 Err(error) => return Err(describe_damage(offset + len as u64, error)),
             }
@@ -52,7 +52,7 @@ impl ArchiveReader {
 
     /// Returns the bytes of the blob that `append_blob` put at `offset`.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
-        extract_blob(&self.read_raw(offset, self.flushed_len(), 0)?, offset)
+        extract_blob(&self.read_raw(offset, self.get_flushed_len(), 0)?, offset)
     }
 
     fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {

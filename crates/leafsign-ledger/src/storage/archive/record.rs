@@ -50,7 +50,7 @@ pub fn parse_records_at(
             let describe = |error| describe_damage(base_offset + start as u64, error);
             let frame = Frame::decode(&bytes[start..]).map_err(describe)?;
             let record = decode_record(&frame).ok_or(FrameError::Payload).map_err(describe)?;
-            position = start + frame.encoded_len();
+            position = start + frame.get_encoded_len();
             Ok((start..position, record))
         })
     })

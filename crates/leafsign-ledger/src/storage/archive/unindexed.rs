@@ -61,7 +61,7 @@ impl UnindexedArchive {
 
     /// Returns the length in bytes, unflushed appends included.
     pub fn len(&self) -> u64 {
-        self.reader.flushed_len() + self.buffer.len() as u64
+        self.reader.get_flushed_len() + self.buffer.len() as u64
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,7 +80,7 @@ impl UnindexedArchive {
 
     /// Makes all appends visible to readers. Does not sync.
     pub fn flush(&mut self) -> Result<()> {
-        let (start, end) = (self.reader.flushed_len(), self.len());
+        let (start, end) = (self.reader.get_flushed_len(), self.len());
         if start == end {
             return Ok(());
         }
@@ -114,7 +114,7 @@ impl UnindexedArchive {
 
     /// Returns the bytes of the blob at `offset`, flushed or not.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
-        match offset.checked_sub(self.reader.flushed_len()) {
+        match offset.checked_sub(self.reader.get_flushed_len()) {
             Some(start) => extract_blob(self.buffer.get(start as usize..).unwrap_or(&[]), offset),
             None => self.reader.read_blob(offset),
         }
@@ -127,7 +127,7 @@ impl UnindexedArchive {
 
     /// Returns `len` bytes from `offset`, flushed or not.
     pub(super) fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let flushed_len = self.reader.flushed_len();
+        let flushed_len = self.reader.get_flushed_len();
         let mut bytes = vec![0; len];
         let (from_file, from_buffer) =
             bytes.split_at_mut(len.min(flushed_len.saturating_sub(offset) as usize));

@@ -91,10 +91,11 @@ impl Durability {
 
     pub fn create_sync_job(self: &Arc<Self>, segments: &[Segment]) -> SyncJob {
         let synced_index = self.get_synced_index();
-        let unsynced = &segments[segments.partition_point(|s| s.next_index() <= synced_index)..];
+        let unsynced =
+            &segments[segments.partition_point(|s| s.get_next_index() <= synced_index)..];
         let Some(last) = unsynced.last() else { return SyncJob::new(|| Ok(())) };
-        let (last_first_index, next_index) = (last.first_index(), last.next_index());
-        let files: Vec<_> = unsynced.iter().map(|segment| segment.file().clone()).collect();
+        let (last_first_index, next_index) = (last.get_first_index(), last.get_next_index());
+        let files: Vec<_> = unsynced.iter().map(|segment| segment.get_file().clone()).collect();
         let truncation_count = self.truncation_count.load(Ordering::SeqCst);
         let this = self.clone();
         SyncJob::new(move || {

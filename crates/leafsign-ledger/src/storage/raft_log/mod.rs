@@ -41,17 +41,17 @@ impl RaftLog {
         Ok(Manifest::read(file_system)?.is_some())
     }
 
-    pub fn first_index(&self) -> u64 {
+    pub fn get_first_index(&self) -> u64 {
         self.manifest.first_index
     }
 
-    pub fn next_index(&self) -> u64 {
-        self.segments.last().map_or(self.first_index(), Segment::next_index)
+    pub fn get_next_index(&self) -> u64 {
+        self.segments.last().map_or(self.get_first_index(), Segment::get_next_index)
     }
 
-    /// Writes `payload` as record `index`, which must equal `next_index()`. Never syncs.
+    /// Writes `payload` as record `index`, which must equal `get_next_index()`. Never syncs.
     pub fn append(&mut self, index: u64, payload: &[u8]) -> Result<()> {
-        let (next_index, len) = (self.next_index(), payload.len());
+        let (next_index, len) = (self.get_next_index(), payload.len());
         ensure_argument!(index == next_index, "log index {index} is not next_index {next_index}");
         ensure_argument!(
             len <= MAX_LOG_RECORD_LEN,
@@ -76,7 +76,7 @@ impl RaftLog {
     }
 
     pub fn read(&self, index: u64) -> Result<Bytes> {
-        let range = self.first_index()..self.next_index();
+        let range = self.get_first_index()..self.get_next_index();
         ensure_argument!(range.contains(&index), "log index {index} is outside {range:?}");
         self.segments[self.count_segments_before(index)].read_record(index)
     }
@@ -84,20 +84,21 @@ impl RaftLog {
     /// Durably removes the records from `index` on. A crash leaves a prefix of the old log that
     /// includes every synced record before `index`.
     pub fn truncate_from(&mut self, index: u64) -> Result<()> {
-        let first_index = self.first_index();
+        let first_index = self.get_first_index();
         ensure_argument!(index >= first_index, "log index {index} is below {first_index}");
-        if index >= self.next_index() {
+        if index >= self.get_next_index() {
             return Ok(());
         }
         self.durability.lower_synced_index(index)?;
         // One at a time from the end, because a gap between segments would be corruption.
-        while let Some(segment) = self.segments.pop_if(|segment| segment.first_index() >= index) {
+        while let Some(segment) = self.segments.pop_if(|segment| segment.get_first_index() >= index)
+        {
             self.file_system.remove_file(&segment.get_name())?;
             self.file_system.sync_directory()?;
         }
         if let Some(segment) = self.segments.last_mut() {
             segment.truncate_from(index)?;
-            self.durability.sync_file(&**segment.file())?;
+            self.durability.sync_file(&**segment.get_file())?;
         }
         self.create_sync_job().run()
     }
@@ -113,7 +114,7 @@ impl RaftLog {
             return sync_job;
         }
         let purged: Vec<Segment> = self.segments.drain(..count).collect();
-        self.manifest.first_index = self.segments[0].first_index();
+        self.manifest.first_index = self.segments[0].get_first_index();
         let (file_system, manifest) = (self.file_system.clone(), self.manifest);
         let durability = self.durability.clone();
         SyncJob::new(move || {
@@ -140,6 +141,6 @@ impl RaftLog {
     }
 
     fn count_segments_before(&self, index: u64) -> usize {
-        self.segments.partition_point(|segment| segment.next_index() <= index)
+        self.segments.partition_point(|segment| segment.get_next_index() <= index)
     }
 }

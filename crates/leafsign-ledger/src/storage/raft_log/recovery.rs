@@ -33,8 +33,8 @@ pub fn recover_log(
         let Some(file) = file_system.open_file(name)? else { continue };
         let (segment, claimed_synced_index) = Segment::scan(file, salt, first_index)?;
         synced_index = synced_index.max(claimed_synced_index);
-        if first_index == next_index && segment.next_index() > next_index {
-            next_index = segment.next_index();
+        if first_index == next_index && segment.get_next_index() > next_index {
+            next_index = segment.get_next_index();
             segments.push(segment);
         } else {
             obsolete_names.push(name);
@@ -56,7 +56,7 @@ pub fn recover_log(
         segment.truncate_from(next_index)?;
     }
     // After a failed fsync, these records can be in the page cache, marked clean, and not on disk.
-    for segment in segments.iter().filter(|segment| segment.next_index() > synced_index) {
+    for segment in segments.iter().filter(|segment| segment.get_next_index() > synced_index) {
         segment.rewrite_from(synced_index)?;
     }
     Ok((manifest, segments))

@@ -29,7 +29,7 @@ impl Segment {
         let bytes = file.read_all()?;
         let mut segment = Self { file, salt, first_index, offsets: vec![0] };
         let (mut offset, mut synced_index) = (0, 0);
-        while let Some(header) = decode_record(&bytes[offset..], salt, segment.next_index()) {
+        while let Some(header) = decode_record(&bytes[offset..], salt, segment.get_next_index()) {
             offset += HEADER_LEN + header.payload_len as usize;
             segment.offsets.push(offset as u64);
             synced_index = synced_index.max(header.synced_index);
@@ -39,7 +39,7 @@ impl Segment {
         Ok((segment, later_headers.map(|header| header.synced_index).fold(synced_index, u64::max)))
     }
 
-    pub fn file(&self) -> &Arc<dyn File> {
+    pub fn get_file(&self) -> &Arc<dyn File> {
         &self.file
     }
 
@@ -47,11 +47,11 @@ impl Segment {
         format_name(self.salt, self.first_index)
     }
 
-    pub fn first_index(&self) -> u64 {
+    pub fn get_first_index(&self) -> u64 {
         self.first_index
     }
 
-    pub fn next_index(&self) -> u64 {
+    pub fn get_next_index(&self) -> u64 {
         self.first_index + (self.offsets.len() as u64 - 1)
     }
 
@@ -61,12 +61,13 @@ impl Segment {
 
     /// Returns the offset of record `index`, clamped to this segment.
     pub fn get_offset(&self, index: u64) -> u64 {
-        self.offsets[(index.clamp(self.first_index, self.next_index()) - self.first_index) as usize]
+        self.offsets
+            [(index.clamp(self.first_index, self.get_next_index()) - self.first_index) as usize]
     }
 
     pub fn append_record(&mut self, synced_index: u64, payload: &[u8]) -> Result<()> {
         let header = Header {
-            index: self.next_index(),
+            index: self.get_next_index(),
             synced_index,
             payload_len: payload.len() as u32,
             payload_checksum: crc32fast::hash(payload),

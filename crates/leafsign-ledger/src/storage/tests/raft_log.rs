@@ -24,13 +24,15 @@ fn list_segments(disk: &MemoryFileSystem) -> Vec<String> {
 }
 
 fn read_records(log: &RaftLog) -> Vec<Vec<u8>> {
-    (log.first_index()..log.next_index()).map(|index| log.read(index).unwrap().to_vec()).collect()
+    (log.get_first_index()..log.get_next_index())
+        .map(|index| log.read(index).unwrap().to_vec())
+        .collect()
 }
 
 #[test]
 fn rejects_invalid_arguments() {
     let mut log = open_log(&MemoryFileSystem::new()).unwrap();
-    assert_eq!((log.first_index(), log.next_index()), (0, 0));
+    assert_eq!((log.get_first_index(), log.get_next_index()), (0, 0));
     log.reset(5).unwrap();
     assert!(is_invalid_argument(log.append(6, b"")));
     assert!(is_invalid_argument(log.append(5, &vec![0; MAX_LOG_RECORD_LEN + 1])));
@@ -54,12 +56,12 @@ fn purges_whole_segments_and_counts_bytes() {
     let disk = create_synced_disk();
     let mut log = open_log(&disk).unwrap();
     let job = log.purge_before(7);
-    assert_eq!((log.first_index(), list_segments(&disk).len()), (6, 4));
+    assert_eq!((log.get_first_index(), list_segments(&disk).len()), (6, 4));
     job.run().unwrap();
     assert_eq!(list_segments(&disk).len(), 2);
     assert_eq!([0, 7, 12, 99].map(|index| log.get_len_from(index)), [600, 500, 0, 0]);
     disk.lose_power(0);
-    assert_eq!(open_log(&disk).unwrap().first_index(), 6);
+    assert_eq!(open_log(&disk).unwrap().get_first_index(), 6);
 }
 
 #[test]
@@ -100,7 +102,7 @@ fn detects_damage_from_later_headers_without_watermark() {
         let copy = disk.deep_copy();
         copy.flip_bit(&last_segment, offset * 8);
         match open_log(&copy) {
-            Ok(log) => assert!(offset >= 200 && log.next_index() == 11, "offset {offset}"),
+            Ok(log) => assert!(offset >= 200 && log.get_next_index() == 11, "offset {offset}"),
             Err(error) => assert!(offset < 200 && error.is_corruption(), "offset {offset}"),
         }
     }
@@ -129,15 +131,15 @@ struct LogModel {
 
 impl LogModel {
     fn new(log: RaftLog) -> Self {
-        let mut records = vec![Vec::new(); log.first_index() as usize];
+        let mut records = vec![Vec::new(); log.get_first_index() as usize];
         records.extend(read_records(&log));
-        let (max_first_index, durable_index) = (log.first_index(), log.next_index());
+        let (max_first_index, durable_index) = (log.get_first_index(), log.get_next_index());
         Self { log, records, max_first_index, durable_index, pending_reset: None, jobs: Vec::new() }
     }
 
     fn run_random_operation(&mut self, rng: &mut Rng) -> Result<()> {
-        let next_index = self.log.next_index();
-        let index = rng.u64(self.log.first_index()..=next_index);
+        let next_index = self.log.get_next_index();
+        let index = rng.u64(self.log.get_first_index()..=next_index);
         match rng.u8(..40) {
             0 => {
                 let index = *self.pending_reset.insert(rng.u64(..next_index + 5));
@@ -168,12 +170,12 @@ impl LogModel {
                 self.log.append(next_index, &self.records[next_index as usize])?;
             }
         }
-        assert_eq!(self.log.next_index(), self.records.len() as u64);
+        assert_eq!(self.log.get_next_index(), self.records.len() as u64);
         Ok(())
     }
 
     fn check_recovered_log(&self, log: &RaftLog) {
-        let (first_index, next_index) = (log.first_index(), log.next_index());
+        let (first_index, next_index) = (log.get_first_index(), log.get_next_index());
         if self.pending_reset == Some(first_index) && first_index == next_index {
             return;
         }

@@ -116,7 +116,7 @@ async fn update_backup(
         )));
     }
 
-    let start_offset = backup.archive_len();
+    let start_offset = backup.get_archive_len();
     let (sender, mut receiver) = mpsc::channel::<bytes::Bytes>(PIPELINE_DEPTH);
     let writer = tokio::task::spawn_blocking(move || {
         while let Some(chunk) = receiver.blocking_recv() {

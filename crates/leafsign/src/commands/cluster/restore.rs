@@ -53,7 +53,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         format_time(checkpoint.wall_time_ms),
         args.operator_config.as_deref().map_or(OPERATOR_FILE.into(), quote_path)
     );
-    let document = serde_json::json!({ "wall_time_ms": checkpoint.wall_time_ms, "archive_len": backup.archive_len() });
+    let document = serde_json::json!({ "wall_time_ms": checkpoint.wall_time_ms, "archive_len": backup.get_archive_len() });
     print_result(options, &document, |_| text)?;
     Ok(())
 }
