@@ -159,7 +159,7 @@ impl Log {
         purge_index
     }
 
-    /// Lets go of the entries up to `position`, which a checkpoint holds; the job deletes their files.
+    /// Removes the entries up to `position`, which a checkpoint holds; the job deletes their files.
     pub fn purge_through(&mut self, position: LogPosition) -> SyncJob {
         self.purged = Some(position);
         self.files.purge_before(position.index + 1)

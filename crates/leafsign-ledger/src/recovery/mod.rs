@@ -53,7 +53,7 @@ pub struct Survey {
     /// The replicas that take part, the founder included.
     pub participants: Vec<DiskReport>,
     /// Other replicas that were heard earlier, or whose clock is skewed. They count only as evidence.
-    pub bystanders: Vec<DiskReport>,
+    pub non_participants: Vec<DiskReport>,
     pub answering_replicas: Vec<Slot>,
     pub skewed_replicas: Vec<Slot>,
     pub signers: Vec<SurveyedSigner>,
@@ -97,13 +97,14 @@ impl Survey {
         best.expect("a survey includes its author").slot
     }
 
-    /// Turns the participants that do not count into bystanders, if the others are a majority.
+    /// Moves the participants that do not count to `non_participants`, if the others are a majority.
     ///
     /// Unless a restore skips past it, a disk that was emptied must not vote on the epoch's first
     /// entry: it may have forgotten a later promise. It rejoins as a learner instead (R5).
     pub fn exclude_uncounted(&mut self) {
         if self.count_counted() > usize::from(self.replica_count / 2) {
-            self.bystanders.extend(self.participants.extract_if(.., |report| !report.is_counted));
+            self.non_participants
+                .extend(self.participants.extract_if(.., |report| !report.is_counted));
         }
     }
 
@@ -153,7 +154,7 @@ impl Survey {
                 self.describe_missing_replicas()
             ));
         }
-        // A seal ends only with a restore, so a bystander's old seal is void if a restore forgave its mark.
+        // A seal ends only with a restore, so a non-participant's old seal is void if a restore forgave its mark.
         let other_seals = self.list_reports().filter_map(|report| report.missing_mark);
         let mut other_seals =
             other_seals.filter(|mark| Some(mark.epoch()) >= review.state.get_last_restore());
@@ -245,7 +246,7 @@ impl Survey {
     }
 
     fn list_reports(&self) -> impl Iterator<Item = &DiskReport> {
-        self.participants.iter().chain(&self.bystanders)
+        self.participants.iter().chain(&self.non_participants)
     }
 }
 

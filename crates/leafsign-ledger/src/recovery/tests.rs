@@ -45,7 +45,7 @@ fn create_survey(wall_time_ms: u64, signers: &[(u128, Option<Mark>)]) -> Survey 
         timing: Timing::default(),
         wall_time_ms,
         participants: vec![create_report(0), create_report(1)],
-        bystanders: Vec::new(),
+        non_participants: Vec::new(),
         answering_replicas: vec![Slot(0), Slot(1)],
         skewed_replicas: Vec::new(),
         signers: signers.iter().map(create_signer).collect(),

@@ -47,19 +47,19 @@ impl Node {
         // Any other unknown mark is evidence of a rollback, and reaches the leader by heartbeat.
         let last_restore = state
             .get_last_restore()
-            .max(self.seal.lock().get_founded_restore(self.check_clocks().0));
+            .max(self.seal.lock().get_founded_restore(self.get_current_id()));
         (outline.origin == state.origin && Some(mark.epoch()) < last_restore)
             .then_some(Response::HistoryReplaced)
     }
 
-    /// Makes the disk a prefix of the history of `sponsor`, a leader or founder. Raft must be stopped.
+    /// Makes the disk a prefix of the history of `confirmer`, a leader or founder. Raft must be stopped.
     ///
     /// Returns whether Raft may start.
     pub(super) async fn prepare_to_join(
         self: &Arc<Self>,
         id: ReplicaId,
-        sponsor: Slot,
-        sponsor_index: u64,
+        confirmer: Slot,
+        confirmer_index: u64,
     ) -> Result<bool, ReplicaError> {
         let outline = {
             let (log, applied) = (self.disk.log.lock(), self.applied.lock());
@@ -70,7 +70,8 @@ impl Node {
                 memberships: log.list_memberships(applied.mark.map(|mark| mark.position)).to_vec(),
             }
         };
-        match self.call_peer(id, sponsor, Request::ConfirmHistory(outline), CONFIRM_TIMEOUT).await {
+        match self.call_peer(id, confirmer, Request::ConfirmHistory(outline), CONFIRM_TIMEOUT).await
+        {
             Some(Response::HistoryConfirmed { conflict: None }) => {}
             // The library takes every membership but the last for committed, and cannot truncate it.
             // That is wrong before the first entry of an epoch, and after a rollback.
@@ -87,8 +88,8 @@ impl Node {
         }
         self.access_disk(|disk| disk.remove_quarantined_files()).await?;
         let next_index = self.disk.log.lock().get_next_index();
-        if sponsor_index > next_index + MAX_REPLAYED_COUNT {
-            self.catch_up(id, sponsor).await?;
+        if confirmer_index > next_index + MAX_REPLAYED_COUNT {
+            self.catch_up(id, confirmer).await?;
         }
         Ok(true)
     }

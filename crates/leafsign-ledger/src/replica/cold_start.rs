@@ -1,6 +1,6 @@
 //! Starts a new epoch when no majority of the current members is left.
 //!
-//! The replica with the highest log is the founder. It checks that a way out is at hand, collects
+//! The replica with the highest log is the founder. It checks the conditions of a recovery, collects
 //! promises, checks again, and appends the epoch's first entry. That entry makes the promisers'
 //! new IDs the voters, and only its holders campaign, so plain Raft commits it or loses it whole.
 
@@ -77,7 +77,7 @@ impl ColdStart {
         Self { node, stalled_since: None, review: None, prepared: None }
     }
 
-    /// Updates the seal, and takes the automatic way out if it is at hand.
+    /// Updates the seal, and starts a new epoch if the signers can vouch for the log.
     pub async fn check_for_cold_start(&mut self) -> Result<(), ReplicaError> {
         let now = self.node.host.get_monotonic_time();
         self.prepared
@@ -95,11 +95,11 @@ impl ColdStart {
         let (is_founder, description) = match self.start_vouched_epoch().await {
             Ok(()) | Err(Abort::Declined(OperatorError::Unavailable(_))) => return Ok(()),
             Err(Abort::Fatal(error)) => return Err(error),
-            Err(Abort::Declined(OperatorError::Refused(obstacle))) => (true, Some(obstacle)),
+            Err(Abort::Declined(OperatorError::Refused(seal_cause))) => (true, Some(seal_cause)),
             Err(Abort::Declined(OperatorError::Redirect(slot))) => {
                 let founder =
                     self.node.list_peer_statuses().into_iter().find(|peer| peer.id.slot == slot);
-                (false, founder.and_then(|founder| founder.obstacle))
+                (false, founder.and_then(|founder| founder.seal_cause))
             }
         };
         let mut seal = self.node.seal.lock();
@@ -341,7 +341,7 @@ impl ColdStart {
         .await;
 
         let mut survey = node.take_survey();
-        survey.bystanders.append(&mut survey.participants);
+        survey.non_participants.append(&mut survey.participants);
         survey.participants.push(*disk);
         let mut voters = BTreeSet::from([id]);
         let were_all_counted = earlier_survey.participants.iter().all(|report| report.is_counted);
@@ -392,7 +392,7 @@ impl ColdStart {
             }
             tokio::time::sleep(VOUCH_INTERVAL).await;
             attempt.survey.signers = node.signers.lock().list_vouches(attempt.epoch);
-            attempt.survey.bystanders.push(node.get_disk_report());
+            attempt.survey.non_participants.push(node.get_disk_report());
             result = attempt.survey.check_vouchers(review);
             if result.is_ok() {
                 break;
@@ -403,7 +403,7 @@ impl ColdStart {
 
     async fn found_epoch(&mut self, attempt: Attempt, start: EpochStart) -> Result<Epoch, Abort> {
         let node = &self.node;
-        if node.check_clocks().0 != attempt.id || node.get_group().is_some() {
+        if node.get_current_id() != attempt.id || node.get_group().is_some() {
             return Err(OperatorError::Unavailable("the cold start was interrupted".into()).into());
         }
         tracing::warn!(epoch = %attempt.epoch, "starting a new epoch");

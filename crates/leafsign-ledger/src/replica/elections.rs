@@ -18,7 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const TIMEOUT_SLACK: Duration = Duration::from_millis(15);
 /// Time for a pre-vote and a vote across regions, before the next candidate starts.
 const CAMPAIGN_DURATION: Duration = Duration::from_millis(320);
-/// A better placed replica takes over once it has been better for this many checks in a row.
+/// A more central replica takes over once it has been more central for this many checks in a row.
 const HANDOVER_CHECK_COUNT: u32 = 6;
 const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Time for signers to hear that this replica is not ready, and to choose another.

@@ -30,7 +30,7 @@ pub async fn run(node: Arc<Node>, mut tasks: mpsc::Receiver<Task>) -> Result<(),
         match tokio::time::timeout(CHECK_INTERVAL, tasks.recv()).await.ok().flatten() {
             Some(Task::Promise { from, call_id, epoch, last_log }) => {
                 let response = cold_start.give_promise(epoch, last_log).await?;
-                node.send_response(node.check_clocks().0, from, call_id, response);
+                node.send_response(node.get_current_id(), from, call_id, response);
             }
             Some(Task::CatchUp(position)) => node.catch_up_as_member(position).await?,
             Some(Task::Operator(call, request)) => {
@@ -93,18 +93,18 @@ impl Node {
     /// Starts Raft once a leader, or a founder that made this ID a voter, has confirmed the disk.
     async fn join_group(self: &Arc<Self>, id: ReplicaId) -> Result<(), ReplicaError> {
         let now = self.host.get_monotonic_time();
-        let sponsor = {
+        let confirmer = {
             let peers = self.peers.lock();
             let mut statuses = peers.list_answering(now).map(|peer| &peer.heartbeat.status);
-            let sponsor =
+            let confirmer =
                 peers.find_leader(now).or_else(|| statuses.find(|peer| peer.members.is_voter(id)));
-            sponsor
+            confirmer
                 .map(|peer| (peer.id.slot, peer.disk.applied.map_or(0, |mark| mark.position.index)))
         };
-        if let Some((slot, index)) = sponsor
+        if let Some((slot, index)) = confirmer
             && self.prepare_to_join(id, slot, index).await?
         {
-            tracing::info!(%id, sponsor = %slot, "joining the group");
+            tracing::info!(%id, confirmer = %slot, "joining the group");
             self.start_group(id).await?;
         }
         Ok(())

@@ -72,7 +72,7 @@ pub struct PeerStatus {
     pub heard_count: u8,
     pub round_trip_sum_us: u64,
     /// Why a cold start cannot proceed, if this replica would found it.
-    pub obstacle: Option<String>,
+    pub seal_cause: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -99,6 +99,11 @@ impl Node {
         self.identity.lock().check_clocks(&*self.host)
     }
 
+    /// Like [`Self::check_clocks`], without the wall time.
+    pub(super) fn get_current_id(&self) -> ReplicaId {
+        self.check_clocks().0
+    }
+
     pub(super) fn replace_id(&self, reason: &str) -> ReplicaId {
         self.identity.lock().replace_id(&*self.host, reason)
     }
@@ -155,7 +160,7 @@ impl Node {
         self.host.run_blocking(move || job(&node.disk)).await
     }
 
-    /// Stops all output for good. The first error is the one reported.
+    /// Stops all output permanently. The first error is the one reported.
     pub fn fail(&self, error: ReplicaError) {
         self.failure.send_if_modified(|failure| {
             let is_first = failure.is_none();

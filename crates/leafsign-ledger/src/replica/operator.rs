@@ -42,7 +42,7 @@ impl Node {
             }
             OperatorRequest::GetCheckpoint { base } => {
                 // A replica that is not ready may lag, or hold a history that a restore has replaced.
-                let is_ready = self.get_readiness(self.check_clocks().0) == Readiness::Ready;
+                let is_ready = self.get_readiness(self.get_current_id()) == Readiness::Ready;
                 let checkpoint = is_ready.then(|| self.create_checkpoint(base)).flatten();
                 self.answer_operator(
                     call,
@@ -84,7 +84,7 @@ impl Node {
     pub(super) fn answer_when_serving(self: &Arc<Self>, call: OperatorCall, epoch: Epoch) {
         self.answer_when(call, move |node| {
             let applied_epoch = node.applied.lock().epoch;
-            applied_epoch == epoch && node.get_readiness(node.check_clocks().0) == Readiness::Ready
+            applied_epoch == epoch && node.get_readiness(node.get_current_id()) == Readiness::Ready
         });
     }
 

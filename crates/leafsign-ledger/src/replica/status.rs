@@ -133,7 +133,7 @@ impl Node {
             let applied = self.applied.lock();
             (applied.origin, applied.entry_time_ms)
         };
-        let obstacle = {
+        let seal_cause = {
             let seal = self.seal.lock();
             seal.description.clone().filter(|_| seal.is_founder)
         };
@@ -153,7 +153,7 @@ impl Node {
             disk: self.get_disk_report(),
             heard_count: round_trips.len() as u8,
             round_trip_sum_us: round_trips.iter().sum(),
-            obstacle,
+            seal_cause,
         }
     }
 
@@ -172,7 +172,7 @@ impl Node {
             timing: self.config.timing,
             wall_time_ms: self.check_clocks().1,
             participants,
-            bystanders: Vec::new(),
+            non_participants: Vec::new(),
             answering_replicas: vec![self.config.slot],
             skewed_replicas: Vec::new(),
             signers,
@@ -184,7 +184,7 @@ impl Node {
                 survey.participants.push(report);
             } else {
                 survey.skewed_replicas.extend(peer.is_heard(now).then_some(report.slot));
-                survey.bystanders.push(report);
+                survey.non_participants.push(report);
             }
         }
         survey

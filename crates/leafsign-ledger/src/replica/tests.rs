@@ -81,7 +81,7 @@ impl Pair {
     /// Starts a catch-up, and answers its first read with at least one record of `max_len` bytes.
     async fn start_catch_up(&mut self, max_len: usize) {
         let node = self.replica.node.clone();
-        let id = node.check_clocks().0;
+        let id = node.get_current_id();
         self.replica.node.spawn_service(async move { node.catch_up(id, PEER).await });
         self.answer_request(Response::Checkpoint(self.peer.create_checkpoint(None).unwrap())).await;
         let records = read_records(&self.peer, self.base.archive_len, max_len);

@@ -120,7 +120,7 @@ pub enum Action {
     /// Outside Raft, a replica drops the entries that a higher log lacks, without learning its term.
     TruncateOnJoin {
         joiner: usize,
-        sponsor: usize,
+        confirmer: usize,
     },
     /// The founder saves its own promise.
     ProposeEpoch {

@@ -162,10 +162,10 @@ impl State {
                 let is_counted = model.has_mutant(Mutant::CountsRolledBackDisk);
                 self.restart_machine(model, machine, Disk { is_counted, ..disk });
             }
-            Action::TruncateOnJoin { joiner, sponsor } => {
+            Action::TruncateOnJoin { joiner, confirmer } => {
                 self.remaining.join_truncations -= 1;
                 let log = &self.machines[joiner].disk.log;
-                let common_len = get_common_len(log, &self.machines[sponsor].disk.log);
+                let common_len = get_common_len(log, &self.machines[confirmer].disk.log);
                 self.machines[joiner].disk.log = log[..common_len].into();
             }
             Action::ProposeEpoch { founder, epoch } => {
@@ -219,12 +219,12 @@ impl State {
         if self.remaining.join_truncations == 0 || own.role != Role::Follower {
             return;
         }
-        for (sponsor, other) in self.list_peers(joiner) {
+        for (confirmer, other) in self.list_peers(joiner) {
             let is_higher = get_last_position(&other.disk.log) > get_last_position(&own.disk.log);
             if (1..own.disk.log.len()).contains(&get_common_len(&own.disk.log, &other.disk.log))
                 && (is_higher || model.has_mutant(Mutant::TruncatesForLowerLog))
             {
-                actions.push(Action::TruncateOnJoin { joiner, sponsor });
+                actions.push(Action::TruncateOnJoin { joiner, confirmer });
             }
         }
     }
