@@ -102,7 +102,7 @@ impl Survey {
     /// Unless a restore skips past it, a disk that was emptied must not vote on the epoch's first
     /// entry: it may have forgotten a later promise. It rejoins as a learner instead (R5).
     pub fn exclude_uncounted(&mut self) {
-        if self.count_counted() > usize::from(self.replica_count / 2) {
+        if is_majority(self.count_counted_disks(), self.replica_count) {
             self.non_participants
                 .extend(self.participants.extract_if(.., |report| !report.is_counted));
         }
@@ -123,7 +123,7 @@ impl Survey {
     }
 
     pub fn check_majority(&self) -> Result<(), String> {
-        if self.participants.len() > usize::from(self.replica_count / 2) {
+        if is_majority(self.participants.len(), self.replica_count) {
             return Ok(());
         }
         Err(format!("a majority of the replicas must answer.{}", self.describe_missing_replicas()))
@@ -186,8 +186,8 @@ impl Survey {
                 signer.evidence.name
             ));
         }
-        let counted_count = self.count_counted();
-        if counted_count <= usize::from(self.replica_count / 2) {
+        let counted_count = self.count_counted_disks();
+        if !is_majority(counted_count, self.replica_count) {
             return Err(format!(
                 "only {counted_count} of {} replicas have a disk that was not emptied, damaged or restored from a \
                  backup.{} Start the other replicas on their own disks, or run {RESTORED_COMMAND}",
@@ -241,13 +241,18 @@ impl Survey {
         }
     }
 
-    fn count_counted(&self) -> usize {
+    fn count_counted_disks(&self) -> usize {
         self.participants.iter().filter(|report| report.is_counted).count()
     }
 
     fn list_reports(&self) -> impl Iterator<Item = &DiskReport> {
         self.participants.iter().chain(&self.non_participants)
     }
+}
+
+/// Returns whether `count` is more than half of `replica_count`.
+pub fn is_majority(count: usize, replica_count: u8) -> bool {
+    count > usize::from(replica_count / 2)
 }
 
 /// Explains that `witness` has seen a committed `mark` that the ledger lacks.

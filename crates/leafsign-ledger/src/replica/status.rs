@@ -11,7 +11,7 @@ use leafsign_protocol::{ReplicaId, SessionId, is_mutant};
 use super::Node;
 use super::messages::PeerStatus;
 use crate::disk::Damage;
-use crate::recovery::{DiskReport, Evidence, Survey, describe_rollback};
+use crate::recovery::{DiskReport, Evidence, Survey, describe_rollback, is_majority};
 
 /// A replica whose last entry is this much older than the leader's is not ready.
 const MAX_READY_LAG_MS: u64 = 1000;
@@ -88,7 +88,7 @@ impl Node {
                 && status.members.is_voter(status.id)
                 && status.members.has_quorum(is_answering)
         };
-        statuses.len() > usize::from(self.config.replica_count / 2)
+        is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing || can_elect(status))
     }
 
