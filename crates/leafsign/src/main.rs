@@ -7,7 +7,9 @@ mod deployment;
 mod files;
 mod node;
 mod operator;
+mod output;
 mod secrets;
+mod time;
 mod user;
 
 use std::path::PathBuf;

@@ -19,6 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use crate::output::quote_path;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -227,11 +229,6 @@ impl Operator {
             result => Ok(*expect_reply!(result?, Status)?),
         }
     }
-}
-
-/// Formats `path` as one shell word.
-pub fn quote_path(path: &Path) -> String {
-    shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL byte").into_owned()
 }
 
 fn describe_failures(statuses: &[anyhow::Result<ReplicaStatus>]) -> String {

@@ -11,10 +11,10 @@ use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord};
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use serde_json::json;
 
+use crate::output::{OutputFile, print_bytes, print_result};
+use crate::time::{format_time, parse_time_ms};
 use crate::user::audit_log::{ExportWriter, TrustedHashes, verify_export};
-use crate::user::output::{OutputFile, print_bytes, print_result};
 use crate::user::run_with_client;
-use crate::user::time::{format_time, parse_time_ms};
 use crate::{GlobalOptions, UsageError};
 
 #[derive(clap::Args)]

@@ -14,11 +14,13 @@ use leafsign_protocol::formats::{FormatError, PublicKeyFormat, encode_public_key
 use leafsign_protocol::http::CreateKeyBody;
 use serde_json::json;
 
+use crate::output::{
+    format_table, format_table_with_header, print_bytes, print_result, write_file,
+};
+use crate::time::format_time;
 use crate::user::formats::format_c_array;
-use crate::user::output::{format_table, print_bytes, print_result, write_file};
 use crate::user::profiles::DeviceProfile;
 use crate::user::run_with_client;
-use crate::user::time::format_time;
 use crate::{GlobalOptions, UsageError};
 
 const CAPACITY_BAR_LEN: u64 = 40;
@@ -189,11 +191,7 @@ fn format_keys(keys: &[KeyStatus]) -> String {
             format_share(key.remaining, key.capacity),
         ]
     });
-    format_table(
-        [["KEY", "STATE", "PARAMS", "HASH", "SPENT", "REMAINING"].map(String::from)]
-            .into_iter()
-            .chain(rows),
-    )
+    format_table_with_header(["KEY", "STATE", "PARAMS", "HASH", "SPENT", "REMAINING"], rows)
 }
 
 fn format_status(key: &KeyStatus) -> String {

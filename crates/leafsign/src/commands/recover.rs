@@ -13,10 +13,10 @@ use leafsign_transport::config::read_text;
 
 use crate::GlobalOptions;
 use crate::files::{PUBLIC_MODE, create_file, get_parent_directory};
-use crate::operator::{Operator, OperatorOptions, expect_reply, quote_path};
+use crate::operator::{Operator, OperatorOptions, expect_reply};
+use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
 use crate::secrets::generate_token;
-use crate::user::output::{format_table, print_result};
-use crate::user::time::format_time;
+use crate::time::format_time;
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("assertion").required(true)))]
@@ -78,14 +78,6 @@ pub fn save_receipt(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
         return Ok(());
     }
     create_file(path, &(serde_json::to_string_pretty(receipt)? + "\n"), PUBLIC_MODE)
-}
-
-/// Asks `question` on the terminal, and returns the answer in lower case.
-pub fn read_answer(question: &str) -> anyhow::Result<String> {
-    eprint!("{question} ");
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    Ok(answer.trim().to_lowercase())
 }
 
 async fn recover_restored(
@@ -183,7 +175,7 @@ fn load_receipt(path: &Path) -> anyhow::Result<Receipt> {
 }
 
 fn format_plan(plan: &RestorePlan) -> String {
-    let header = ["KEY", "SKIPPED", "OF CAPACITY", "REMAINING"].map(String::from);
+    let header = ["KEY", "SKIPPED", "OF CAPACITY", "REMAINING"];
     let rows = plan.losses.iter().map(|loss| {
         let share = format!("{:.2}%", 100.0 * loss.skipped as f64 / loss.capacity as f64);
         [loss.name.clone(), loss.skipped.to_string(), share, loss.remaining_after.to_string()]
@@ -192,7 +184,7 @@ fn format_plan(plan: &RestorePlan) -> String {
         "The latest log is on {} and ends at {}.\n{}",
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
-        format_table([header].into_iter().chain(rows))
+        format_table_with_header(header, rows)
     )
 }
 

@@ -10,8 +10,8 @@ use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::limits::check_request_id;
 use serde_json::json;
 
+use crate::output::print_result;
 use crate::user::formats::{Prehash, SignatureFormat, read_public_key};
-use crate::user::output::print_result;
 use crate::user::run_with_client;
 use crate::user::sign_jobs::{FileJob, FileResult, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};

@@ -8,7 +8,7 @@ use leafsign_protocol::admin::{TeamSpec, TeamStatus, TeamUpdate};
 use leafsign_protocol::http::TeamList;
 
 use crate::GlobalOptions;
-use crate::user::output::{format_table, print_result};
+use crate::output::{format_table_with_header, print_result};
 use crate::user::run_with_client;
 
 #[derive(clap::Args)]
@@ -128,6 +128,6 @@ fn format_teams(teams: &[TeamStatus]) -> String {
             if team.name == ADMIN_TEAM { "(all)".into() } else { team.keys.join(",") },
         ]
     });
-    let header = ["TEAM", "STATE", "SPENT", "LEAF QUOTA", "RATE LIMIT", "KEYS"].map(String::from);
-    format_table([header].into_iter().chain(rows))
+    let header = ["TEAM", "STATE", "SPENT", "LEAF QUOTA", "RATE LIMIT", "KEYS"];
+    format_table_with_header(header, rows)
 }

@@ -7,9 +7,9 @@ use leafsign_protocol::http::TokenList;
 use serde_json::json;
 
 use crate::GlobalOptions;
-use crate::user::output::{format_table, print_result};
+use crate::output::{format_table_with_header, print_result};
+use crate::time::{format_time, parse_duration_seconds};
 use crate::user::run_with_client;
-use crate::user::time::{format_time, parse_duration_seconds};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +75,7 @@ fn format_tokens(list: &TokenList) -> String {
     let rows = list.tokens.iter().map(|token| {
         [token.id.clone(), format_time(token.created_at_ms), format_expiry(token.expires_at_ms)]
     });
-    format_table([["ID", "CREATED", "EXPIRES"].map(String::from)].into_iter().chain(rows))
+    format_table_with_header(["ID", "CREATED", "EXPIRES"], rows)
 }
 
 fn format_expiry(expires_at_ms: Option<u64>) -> String {

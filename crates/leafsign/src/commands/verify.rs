@@ -10,10 +10,10 @@ use leafsign_protocol::formats::FormatError;
 use serde_json::json;
 
 use crate::GlobalOptions;
+use crate::output::print_result;
 use crate::user::formats::{
     Prehash, SignatureFormat, open_message_file, read_public_key, read_small_file,
 };
-use crate::user::output::print_result;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -2,10 +2,8 @@
 
 pub mod audit_log;
 pub mod formats;
-pub mod output;
 pub mod profiles;
 pub mod sign_jobs;
-pub mod time;
 
 use std::process::ExitCode;
 

@@ -13,7 +13,7 @@ use leafsign_protocol::formats::convert_signature_to_lms;
 use tokio::task::spawn_blocking;
 
 use super::formats::{Prehash, SignatureFormat, open_message_file};
-use super::output::write_file;
+use crate::output::write_file;
 
 /// A longer file is streamed by itself.
 const MAX_BATCHED_FILE_LEN: u64 = 64 * 1024;

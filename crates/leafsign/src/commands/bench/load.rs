@@ -14,7 +14,7 @@ use leafsign_bench::workload::Workload;
 use leafsign_protocol::limits::MAX_BATCH_LEN;
 
 use super::setup::WorkloadArgs;
-use crate::user::time::parse_duration_seconds;
+use crate::time::parse_duration_seconds;
 use crate::{GlobalOptions, UsageError};
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 86_400);

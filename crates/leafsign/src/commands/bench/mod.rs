@@ -11,8 +11,8 @@ use leafsign_bench::report::Report;
 use leafsign_client::ClientConfig;
 
 use crate::GlobalOptions;
+use crate::output::print_result;
 use crate::user::load_client_config;
-use crate::user::output::print_result;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]

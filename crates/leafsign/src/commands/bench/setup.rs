@@ -11,8 +11,8 @@ use leafsign_protocol::http::DEFAULT_PARAMS;
 use serde_json::json;
 
 use crate::GlobalOptions;
-use crate::user::output::print_result;
-use crate::user::time::parse_duration_seconds;
+use crate::output::print_result;
+use crate::time::parse_duration_seconds;
 
 #[derive(clap::Args)]
 #[group(id = "setup")]

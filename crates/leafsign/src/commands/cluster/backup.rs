@@ -16,8 +16,8 @@ use tokio::task::block_in_place;
 
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
-use crate::user::output::print_result;
-use crate::user::time::format_time;
+use crate::output::print_result;
+use crate::time::format_time;
 
 /// Chunks that may wait for the disk while the next is fetched.
 const PIPELINE_DEPTH: usize = 4;

@@ -5,8 +5,8 @@ use leafsign_protocol::operator::OperatorRequest;
 
 use crate::GlobalOptions;
 use crate::operator::OperatorOptions;
+use crate::output::print_result;
 use crate::secrets::generate_token;
-use crate::user::output::print_result;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -9,8 +9,8 @@ use crate::deployment::{
     Changes, OPERATOR_FILE, OPERATOR_NAME, Report, Spec, has_authority, write_deployment,
 };
 use crate::files::get_parent_directory;
-use crate::operator::{OperatorOptions, quote_path};
-use crate::user::output::print_result;
+use crate::operator::OperatorOptions;
+use crate::output::{print_result, quote_path};
 use crate::{GlobalOptions, UsageError};
 
 #[derive(clap::Args)]

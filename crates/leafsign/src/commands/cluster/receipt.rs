@@ -8,7 +8,7 @@ use leafsign_protocol::operator::OperatorRequest;
 use crate::GlobalOptions;
 use crate::commands::recover::save_receipt;
 use crate::operator::{OperatorOptions, expect_reply};
-use crate::user::output::print_result;
+use crate::output::print_result;
 
 #[derive(clap::Args)]
 pub struct Args {

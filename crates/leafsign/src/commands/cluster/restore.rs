@@ -11,9 +11,9 @@ use leafsign_ledger::storage::OsFileSystem;
 use super::status::{ClusterStatus, State};
 use crate::GlobalOptions;
 use crate::deployment::OPERATOR_FILE;
-use crate::operator::{Operator, quote_path};
-use crate::user::output::print_result;
-use crate::user::time::format_time;
+use crate::operator::Operator;
+use crate::output::{print_result, quote_path};
+use crate::time::format_time;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -13,8 +13,8 @@ use serde::Serialize;
 
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions};
-use crate::user::output::{format_table, print_result};
-use crate::user::time::format_time;
+use crate::output::{format_table, print_result};
+use crate::time::format_time;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

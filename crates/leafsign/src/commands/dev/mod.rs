@@ -21,9 +21,9 @@ use self::layout::Layout;
 use self::processes::Processes;
 use crate::GlobalOptions;
 use crate::commands::cluster::status::{ClusterStatus, State};
-use crate::commands::recover::read_answer;
 use crate::deployment::{CLIENT_FILE, OPERATOR_FILE};
-use crate::operator::{Operator, quote_path};
+use crate::operator::Operator;
+use crate::output::{quote_path, read_answer};
 
 const DEMO_KEY: &str = "demo";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

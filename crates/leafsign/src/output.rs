@@ -1,4 +1,4 @@
-//! Standard output and output files.
+//! Standard output, prompts and output files.
 
 use std::fs::{File, Permissions};
 use std::io::{BufWriter, Write};
@@ -107,4 +107,25 @@ pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>)
         format!("{}\n", cells.trim_end())
     };
     rows.iter().map(format_row).collect()
+}
+
+/// Like [`format_table`], with `header` as the first row.
+pub fn format_table_with_header<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    format_table([header.map(String::from)].into_iter().chain(rows))
+}
+
+/// Formats `path` as one shell word.
+pub fn quote_path(path: &Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL byte").into_owned()
+}
+
+/// Prints `question` to standard error, and returns a line of standard input in lower case.
+pub fn read_answer(question: &str) -> anyhow::Result<String> {
+    eprint!("{question} ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    Ok(answer.trim().to_lowercase())
 }
