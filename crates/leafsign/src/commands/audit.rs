@@ -17,14 +17,8 @@ use crate::user::audit_log::{ExportWriter, TrustedHashes, verify_export};
 use crate::user::run_with_client;
 use crate::{GlobalOptions, UsageError};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Action,
-}
-
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Print the records that match every filter, oldest first
     Search(SearchArgs),
     /// Write the whole log as JSON Lines, ending in the ledger's head
@@ -48,7 +42,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct SearchArgs {
+pub struct SearchArgs {
     /// SHA-256 of the signed message
     #[arg(long, value_name = "HEX", value_parser = parse_hash)]
     digest: Option<[u8; 32]>,
@@ -72,8 +66,8 @@ struct SearchArgs {
     limit: Option<u64>,
 }
 
-pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
-    match args.action {
+pub fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    match action {
         Action::Search(args) => {
             run_with_client(options, async |client| search_log(&client, args, options).await)
         }

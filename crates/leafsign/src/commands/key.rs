@@ -20,19 +20,12 @@ use crate::output::{
 use crate::time::format_time;
 use crate::user::formats::format_c_array;
 use crate::user::profiles::DeviceProfile;
-use crate::user::run_with_client;
 use crate::{GlobalOptions, UsageError};
 
 const CAPACITY_BAR_LEN: u64 = 40;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Action,
-}
-
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Create a key, and wait until it can sign
     Create(CreateArgs),
     /// List the keys that the token may use
@@ -48,7 +41,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct CreateArgs {
+pub struct CreateArgs {
     name: String,
     /// One or two levels, top first: heights 5, 10, 15, 20, 25; w 1, 2, 4, 8 [default: h15w8/h15w8]
     #[arg(long, value_parser = parse_params)]
@@ -66,7 +59,7 @@ struct CreateArgs {
 }
 
 #[derive(clap::Args)]
-struct PublicArgs {
+pub struct PublicArgs {
     name: String,
     /// [default: raw, or pem on a terminal]
     #[arg(long, ignore_case = true)]
@@ -94,11 +87,7 @@ enum OutputFormat {
     CLms,
 }
 
-pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
-    run_with_client(options, async |client| run_action(&client, args.action, options).await)
-}
-
-async fn run_action(
+pub async fn run(
     client: &Client,
     action: Action,
     options: &GlobalOptions,

@@ -1,4 +1,4 @@
-//! One module per command group, each with `Args` and `run`.
+//! One module per command group, each with its arguments and `run`.
 
 mod audit;
 mod bench;
@@ -17,6 +17,7 @@ mod verify;
 use std::process::ExitCode;
 
 use crate::GlobalOptions;
+use crate::user::run_with_client;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,13 +26,17 @@ pub enum Command {
     /// Verify a signature offline
     Verify(verify::Args),
     /// Create, inspect and freeze keys
-    Key(key::Args),
+    #[command(subcommand)]
+    Key(key::Action),
     /// Manage teams, their grants and their limits
-    Team(team::Args),
+    #[command(subcommand)]
+    Team(team::Action),
     /// Manage bearer tokens
-    Token(token::Args),
+    #[command(subcommand)]
+    Token(token::Action),
     /// Search, export and verify the audit log
-    Audit(audit::Args),
+    #[command(subcommand)]
+    Audit(audit::Action),
     /// Offer a load, measure it, and check the promises from what the clients saw
     Bench(Box<bench::Args>),
     /// Run a whole cluster on this machine
@@ -55,10 +60,16 @@ impl Command {
         match self {
             Self::Sign(args) => sign::run(args, options),
             Self::Verify(args) => verify::run(args, options),
-            Self::Key(args) => key::run(args, options),
-            Self::Team(args) => team::run(args, options),
-            Self::Token(args) => token::run(args, options),
-            Self::Audit(args) => audit::run(args, options),
+            Self::Key(action) => {
+                run_with_client(options, async |client| key::run(&client, action, options).await)
+            }
+            Self::Team(action) => {
+                run_with_client(options, async |client| team::run(&client, action, options).await)
+            }
+            Self::Token(action) => {
+                run_with_client(options, async |client| token::run(&client, action, options).await)
+            }
+            Self::Audit(action) => audit::run(action, options),
             Self::Bench(args) => bench::run(*args, options),
             Self::Dev(args) => dev::run(args, options),
             Self::Cluster(args) => cluster::run(args, options),

@@ -9,16 +9,9 @@ use leafsign_protocol::http::TeamList;
 
 use crate::GlobalOptions;
 use crate::output::{format_table_with_header, print_result};
-use crate::user::run_with_client;
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Action,
-}
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Create a team
     Create {
         name: String,
@@ -59,7 +52,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct Limits {
+pub struct Limits {
     /// New leaves per second, across the cluster
     #[arg(long, value_name = "N")]
     rate_limit: Option<u64>,
@@ -70,18 +63,14 @@ struct Limits {
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-struct Target {
+pub struct Target {
     name: Option<String>,
     /// Every team but admin
     #[arg(long)]
     all: bool,
 }
 
-pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
-    run_with_client(options, async |client| run_action(&client, args.action, options).await)
-}
-
-async fn run_action(
+pub async fn run(
     client: &Client,
     action: Action,
     options: &GlobalOptions,

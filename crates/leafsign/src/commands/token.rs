@@ -9,16 +9,9 @@ use serde_json::json;
 use crate::GlobalOptions;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::{format_time, parse_duration_seconds};
-use crate::user::run_with_client;
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    action: Action,
-}
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Create a token and print it, once; the team `admin` makes an admin token
     Create {
         team: String,
@@ -36,11 +29,7 @@ enum Action {
     },
 }
 
-pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
-    run_with_client(options, async |client| run_action(&client, args.action, options).await)
-}
-
-async fn run_action(
+pub async fn run(
     client: &Client,
     action: Action,
     options: &GlobalOptions,
