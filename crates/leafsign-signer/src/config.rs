@@ -1,10 +1,11 @@
 //! The signer's configuration file.
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use leafsign_transport::TlsFiles;
+use leafsign_transport::config::{ConfigError, check_ledger_addresses, load_toml, resolve_path};
 use serde::{Deserialize, Serialize};
 
 use crate::SignerError;
@@ -57,6 +58,15 @@ pub struct SignerConfig {
 }
 
 impl SignerConfig {
+    /// Reads the file at `path`, and resolves the paths in it against its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(path)?;
+        check_ledger_addresses(path, &config.ledgers)?;
+        resolve_path(path, &mut config.data_dir);
+        config.tls.resolve_paths(path);
+        Ok(config)
+    }
+
     pub(crate) fn check_values(&self) -> Result<(), SignerError> {
         let min_pause_ms = 5 * HEARTBEAT_INTERVAL.as_millis() as u64;
         for (field, value, minimum) in [

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use leafsign_transport::config::follow_ledger_addresses;
 use leafsign_transport::{
-    Credentials, CredentialsError, bind_listener, serve_metrics, wait_for_termination,
+    Credentials, CredentialsError, Role, bind_listener, serve_metrics, wait_for_termination,
 };
 
 use crate::SignerConfig;
@@ -40,7 +40,7 @@ pub enum SignerError {
 /// `config_path` is the source of `config`; changes to its `ledgers` take effect at once.
 pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> {
     config.check_values()?;
-    let credentials = Credentials::load(&config.tls)?;
+    let credentials = Credentials::load_for_role(&config.tls, Role::Signer)?;
     // HTTP and TLS take a fraction of the time that hashing takes.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.get_thread_count().div_ceil(2))

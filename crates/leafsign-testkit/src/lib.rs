@@ -11,13 +11,11 @@ use std::sync::Arc;
 
 use leafsign_signer::SignerConfig;
 use leafsign_transport::Credentials;
-use leafsign_transport::config::load_toml;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Returns the replicas' addresses and the certificate that a signer's configuration file names.
 pub fn load_signer_identity(path: &Path) -> anyhow::Result<(Vec<String>, Arc<Credentials>)> {
-    let mut config: SignerConfig = load_toml(path)?;
-    config.tls.resolve_paths(path);
+    let config = SignerConfig::load(path)?;
     Ok((config.ledgers, Credentials::load(&config.tls)?))
 }
 

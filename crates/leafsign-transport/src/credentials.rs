@@ -112,6 +112,19 @@ impl Credentials {
         Ok(credentials)
     }
 
+    /// Like [`Self::load`], and refuses a certificate that is not for `expected`, which peers would
+    /// refuse or misread.
+    pub fn load_for_role(files: &TlsFiles, expected: Role) -> Result<Arc<Self>, CredentialsError> {
+        let credentials = Self::load(files)?;
+        let role = credentials.get_role();
+        if role != expected {
+            return Err(
+                files.fail_certificate(format!("it is for {role}; use the one for {expected}"))
+            );
+        }
+        Ok(credentials)
+    }
+
     /// Returns the time at which the current certificate expires.
     pub fn get_expiry(&self) -> SystemTime {
         self.get_snapshot().info.expiry

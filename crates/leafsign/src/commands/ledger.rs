@@ -12,7 +12,7 @@ use leafsign_transport::config::follow_ledger_addresses;
 use leafsign_transport::{Credentials, Role, serve_metrics, wait_for_termination};
 
 use crate::GlobalOptions;
-use crate::node::{LedgerConfig, SystemHost, check_role, prepare_node, render_metrics};
+use crate::node::{LedgerConfig, SystemHost, prepare_node, render_metrics};
 
 /// A replica that cannot hand over and stop within this time exits anyway, which is as safe as a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,8 +44,8 @@ pub fn run(_args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
 async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Result<()> {
     let termination = wait_for_termination();
     let name_file = || config_path.display().to_string();
-    let credentials = Credentials::load(&config.tls).with_context(name_file)?;
-    check_role(&credentials, Role::Replica(config.slot)).with_context(name_file)?;
+    let credentials = Credentials::load_for_role(&config.tls, Role::Replica(config.slot))
+        .with_context(name_file)?;
     let replica_config = config.create_replica_config().with_context(name_file)?;
     let name_data_dir = || format!("data_dir {}", config.data_dir.display());
     let file_system = OsFileSystem::open(&config.data_dir).with_context(name_data_dir)?;

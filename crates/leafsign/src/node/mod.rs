@@ -8,8 +8,7 @@ use std::backtrace::Backtrace;
 use std::io::IsTerminal;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-use leafsign_transport::{Credentials, Role};
+use anyhow::Context;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -35,13 +34,6 @@ pub fn prepare_node(options: &GlobalOptions) -> anyhow::Result<&Path> {
         std::process::abort();
     }));
     Ok(config_path)
-}
-
-/// Peers would refuse or misread a certificate of another role, so it is reported at the start.
-pub fn check_role(credentials: &Credentials, expected: Role) -> anyhow::Result<()> {
-    let role = credentials.get_role();
-    ensure!(role == expected, "`tls.certificate_file` is for {role}; use the one for {expected}");
-    Ok(())
 }
 
 fn start_logging(is_json: bool) -> anyhow::Result<()> {
