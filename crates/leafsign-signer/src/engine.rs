@@ -305,11 +305,9 @@ impl SignTask {
     }
 }
 
-/// Returns bytes from the operating system; a generator in this process would repeat its output
-/// after a memory snapshot is resumed.
 pub(crate) fn generate_random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).expect("the operating system supplies randomness");
+    leafsign_transport::fill_random(&mut bytes);
     bytes
 }
 

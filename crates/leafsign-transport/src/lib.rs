@@ -1,5 +1,5 @@
 //! Mutual-TLS message links between leafsign nodes, and the other operating-system services that
-//! every node needs: clocks, signals, configuration files and a metrics port.
+//! every node needs: clocks, randomness, signals, configuration files and a metrics port.
 //!
 //! A link is a fire-and-forget pipe of frames. Frames arrive in order within one connection, and
 //! are lost while it is down or its queue is full. The peer's role comes from its certificate.
@@ -24,4 +24,4 @@ pub use link::Link;
 pub use listener::bind_listener;
 pub use metrics::serve_metrics;
 pub use server::Server;
-pub use system::{SystemClock, prepare_node_process, wait_for_termination};
+pub use system::{SystemClock, fill_random, prepare_node_process, wait_for_termination};

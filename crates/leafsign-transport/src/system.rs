@@ -1,4 +1,4 @@
-//! Clocks, signals and process limits.
+//! Clocks, randomness, signals and process limits.
 
 use std::io;
 use std::time::{Duration, SystemTime};
@@ -26,6 +26,12 @@ impl SystemClock {
         let time = clock_gettime(ClockId::Monotonic);
         time.try_into().expect("the time since boot is not negative")
     }
+}
+
+/// Fills `output` from the kernel. A generator in this process would repeat its output after a
+/// memory snapshot is resumed.
+pub fn fill_random(output: &mut [u8]) {
+    getrandom::fill(output).expect("the operating system provides random bytes");
 }
 
 /// Installs handlers for SIGTERM and SIGINT at once; the result completes on the first of them.

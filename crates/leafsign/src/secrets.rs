@@ -1,11 +1,7 @@
 //! Fresh secrets from the operating system.
 
+use leafsign_transport::fill_random;
 use zeroize::Zeroizing;
-
-/// Fills `output` from the kernel. No generator state is kept that a memory snapshot would copy.
-pub fn fill_random(output: &mut [u8]) {
-    getrandom::fill(output).expect("the operating system provides random bytes");
-}
 
 pub fn generate_secret() -> Zeroizing<[u8; 32]> {
     let mut secret = Zeroizing::new([0; 32]);

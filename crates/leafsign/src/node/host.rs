@@ -60,7 +60,7 @@ impl Host for SystemHost {
     }
 
     fn fill_random(&self, output: &mut [u8]) {
-        crate::secrets::fill_random(output);
+        leafsign_transport::fill_random(output);
     }
 
     fn send_frame(&self, to: Address, frame: Bytes) {
