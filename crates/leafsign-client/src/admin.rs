@@ -1,27 +1,25 @@
-//! Keys, teams, tokens and the audit log.
+//! Keys, teams and tokens.
 //!
 //! A create or a revoke whose reply was lost is refused when it is retried. Those calls therefore
 //! look at the state first, and treat the refusal as success if they caused it themselves.
 
 use std::time::{Duration, Instant};
 
-use http::{HeaderValue, Method, header};
+use http::Method;
 use leafsign_protocol::admin::{KeyPage, KeyStatus, TeamSpec, TeamStatus, TeamUpdate, TokenStatus};
-use leafsign_protocol::audit::{AuditPage, AuditQuery};
 use leafsign_protocol::http::{
     CreateKeyBody, CreateTokenBody, DEFAULT_PARAMS, NewToken, TeamList, TokenList,
 };
-use leafsign_protocol::limits::check_name;
 use leafsign_protocol::{ErrorCode, Refusal};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
+use crate::encoding::{append_query, create_json_request, format_path, parse_reply};
 use crate::retry::Exchange;
 use crate::{Client, Error};
 
 /// Time beyond a small request for a change or a page of results.
-const ADMIN_TIME: Duration = Duration::from_secs(2);
+pub(crate) const ADMIN_TIME: Duration = Duration::from_secs(2);
 /// Time for building a key's first trees: 2^25 leaves on a small cluster.
 const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
 const KEY_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -154,16 +152,6 @@ impl Client {
         exchange.result.map(drop)
     }
 
-    /// Returns one page of audit records.
-    pub async fn search_audit(&self, query: &AuditQuery) -> Result<AuditPage, Error> {
-        self.get_json(append_query("/v1/audit", query), ADMIN_TIME).await
-    }
-
-    /// Returns the OpenAPI document.
-    pub async fn get_openapi_document(&self) -> Result<serde_json::Value, Error> {
-        self.get_json("/openapi.json".into(), ADMIN_TIME).await
-    }
-
     async fn wait_for_key(&self, key: &str) -> Result<KeyStatus, Error> {
         let deadline = Instant::now() + KEY_CREATION_TIME;
         loop {
@@ -179,7 +167,7 @@ impl Client {
         }
     }
 
-    async fn get_json<T: DeserializeOwned>(
+    pub(crate) async fn get_json<T: DeserializeOwned>(
         &self,
         path: String,
         extra_time: Duration,
@@ -190,28 +178,6 @@ impl Client {
     async fn send_change<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         parse_reply(self.send_with_retries(request, ADMIN_TIME).await)
     }
-}
-
-/// Returns `/v1/{kind}s/{name}{suffix}`; `kind` is "key" or "team".
-pub(crate) fn format_path(kind: &str, name: &str, suffix: &str) -> Result<String, Error> {
-    check_name(kind, name)?;
-    Ok(format!("/v1/{kind}s/{name}{suffix}"))
-}
-
-pub(crate) fn create_json_request(method: Method, path: String, body: &impl Serialize) -> Request {
-    let mut request = Request::new(method, path);
-    request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    request.body = serde_json::to_vec(body).expect("request bodies have a JSON encoding").into();
-    request
-}
-
-pub(crate) fn parse_reply<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {
-    serde_json::from_slice(&exchange.result?)
-        .map_err(|error| Error::InvalidReply(error.to_string()))
-}
-
-fn append_query(path: &str, query: &impl Serialize) -> String {
-    format!("{path}?{}", serde_urlencoded::to_string(query).expect("queries are flat"))
 }
 
 fn is_absent<T>(result: Result<T, Error>) -> Result<bool, Error> {

@@ -17,8 +17,10 @@
 #![forbid(unsafe_code)]
 
 mod admin;
+mod audit;
 mod config;
 mod connection;
+mod encoding;
 mod endpoints;
 mod error;
 mod message;
@@ -33,6 +35,7 @@ use http::HeaderValue;
 use leafsign_protocol::TokenHash;
 use parking_lot::Mutex;
 
+pub use audit::AuditPages;
 pub use config::{ClientConfig, TOKEN_VARIABLE};
 pub use error::Error;
 pub use message::{Message, MessageFile};

@@ -13,8 +13,8 @@ use leafsign_protocol::http::{
 };
 use leafsign_protocol::limits::{MAX_BATCH_LEN, check_request_id};
 
-use crate::admin::{create_json_request, format_path, parse_reply};
 use crate::connection::Request;
+use crate::encoding::{create_json_request, format_path, parse_reply};
 use crate::retry::Exchange;
 use crate::{Attempt, Client, Error, Message};
 

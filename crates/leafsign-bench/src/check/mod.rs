@@ -21,7 +21,6 @@ use indexmap::IndexSet;
 use leafsign_client::Client;
 use leafsign_protocol::MessageDigest;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
-use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use serde::{Deserialize, Serialize};
 
 use self::counters::CounterCheck;
@@ -156,16 +155,12 @@ impl Checker {
 
     /// Adds the whole audit log of a running cluster; `admin` has an admin token.
     pub async fn add_audit_log(&mut self, admin: &Client) -> Result<()> {
-        let mut query = AuditQuery { limit: Some(MAX_AUDIT_PAGE_LEN), ..AuditQuery::default() };
-        loop {
-            let page = admin.search_audit(&query).await.context("cannot read the audit log")?;
+        let mut pages = admin.list_audit_pages(AuditQuery::default());
+        while let Some(page) = pages.fetch_page().await.context("cannot read the audit log")? {
             ensure!(page.head.is_some(), "reading the whole audit log needs an admin token");
             self.add_audit_records(&page.records)?;
-            query.cursor = page.next_cursor;
-            if query.cursor.is_none() {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 
     pub fn finish(self) -> Result<Report> {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use leafsign_bench::report::Report;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
-use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use leafsign_transport::SystemClock;
 use rand::seq::IteratorRandom;
 
@@ -136,22 +135,14 @@ impl FaultRun {
 
     fn count_bindings_below(&self, frontier: u64, since_ms: u64) -> u64 {
         let until_ms = Some(SystemClock.get_wall_time_ms());
-        let mut query = AuditQuery {
-            since_ms: Some(since_ms),
-            until_ms,
-            limit: Some(MAX_AUDIT_PAGE_LEN),
-            ..AuditQuery::default()
-        };
+        let query = AuditQuery { since_ms: Some(since_ms), until_ms, ..AuditQuery::default() };
+        let mut pages = self.admin.list_audit_pages(query);
         let is_below = |record: &&AuditRecord| matches!(record, AuditRecord::Binding { leaf_index, .. } if *leaf_index < frontier);
         let mut count = 0;
-        loop {
-            let page = self.runtime.block_on(self.admin.search_audit(&query)).unwrap();
+        while let Some(page) = self.runtime.block_on(pages.fetch_page()).unwrap() {
             count += page.records.iter().filter(is_below).count() as u64;
-            query.cursor = page.next_cursor;
-            if query.cursor.is_none() {
-                return count;
-            }
         }
+        count
     }
 }
 

@@ -94,7 +94,8 @@ async fn search_log(
     args: SearchArgs,
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
-    let mut query = AuditQuery {
+    let (limit, mut record_count) = (args.limit.unwrap_or(u64::MAX), 0);
+    let mut pages = client.list_audit_pages(AuditQuery {
         digest: args.digest.map(hex::encode),
         team: args.team,
         key: args.key,
@@ -102,14 +103,14 @@ async fn search_log(
         leaf_index: args.leaf,
         since_ms: args.since,
         until_ms: args.until,
-        ..AuditQuery::default()
-    };
-    let (limit, mut record_count) = (args.limit.unwrap_or(u64::MAX), 0);
+        limit: Some(limit.min(MAX_AUDIT_PAGE_LEN.into()) as u32),
+        cursor: None,
+    });
     let mut text = String::from(if options.json { "{\"records\": [" } else { "" });
-    while record_count < limit {
-        query.limit = Some((limit - record_count).min(MAX_AUDIT_PAGE_LEN.into()) as u32);
-        let page = client.search_audit(&query).await?;
-        for record in &page.records {
+    while record_count < limit
+        && let Some(page) = pages.fetch_page().await?
+    {
+        for (_, record) in (record_count..limit).zip(&page.records) {
             if options.json {
                 text += if record_count == 0 { "\n  " } else { ",\n  " };
                 text += &serde_json::to_string(record)?;
@@ -119,10 +120,6 @@ async fn search_log(
             record_count += 1;
         }
         print_bytes(std::mem::take(&mut text))?;
-        query.cursor = page.next_cursor;
-        if query.cursor.is_none() {
-            break;
-        }
     }
     if options.json {
         print_bytes(text + "\n]}\n")?;
@@ -150,16 +147,13 @@ async fn export_log(
 /// Stops at `head`, so the export ends even if the log grows faster than it is read.
 async fn write_export<W: Write>(client: &Client, writer: W, head: AuditHead) -> anyhow::Result<W> {
     let mut writer = ExportWriter::new(writer, head);
-    let mut query = AuditQuery { limit: Some(MAX_AUDIT_PAGE_LEN), ..AuditQuery::default() };
+    let mut pages = client.list_audit_pages(AuditQuery::default());
     let progress_bar = indicatif::ProgressBar::new(head.record_count);
-    while !writer.is_complete() {
-        let page = client.search_audit(&query).await?;
+    while !writer.is_complete()
+        && let Some(page) = pages.fetch_page().await?
+    {
         page.records.iter().try_for_each(|record| writer.write_record(record))?;
         progress_bar.set_position(writer.get_record_count());
-        query.cursor = page.next_cursor;
-        if query.cursor.is_none() {
-            break;
-        }
     }
     progress_bar.finish_and_clear();
     writer.write_head()

@@ -1,0 +1,32 @@
+//! The paths, queries and JSON bodies of the HTTP API.
+
+use http::{HeaderValue, Method, header};
+use leafsign_protocol::limits::check_name;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::connection::Request;
+use crate::retry::Exchange;
+
+/// Returns `/v1/{kind}s/{name}{suffix}`; `kind` is "key" or "team".
+pub(crate) fn format_path(kind: &str, name: &str, suffix: &str) -> Result<String, Error> {
+    check_name(kind, name)?;
+    Ok(format!("/v1/{kind}s/{name}{suffix}"))
+}
+
+pub(crate) fn create_json_request(method: Method, path: String, body: &impl Serialize) -> Request {
+    let mut request = Request::new(method, path);
+    request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    request.body = serde_json::to_vec(body).expect("request bodies have a JSON encoding").into();
+    request
+}
+
+pub(crate) fn parse_reply<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {
+    serde_json::from_slice(&exchange.result?)
+        .map_err(|error| Error::InvalidReply(error.to_string()))
+}
+
+pub(crate) fn append_query(path: &str, query: &impl Serialize) -> String {
+    format!("{path}?{}", serde_urlencoded::to_string(query).expect("queries are flat"))
+}
