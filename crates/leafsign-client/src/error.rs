@@ -45,7 +45,6 @@ impl Error {
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
-        let code = refusal.get_code();
-        Self::Refused(Problem { status: code.get_http_status(), code, detail: refusal.to_string() })
+        Self::Refused(refusal.into())
     }
 }

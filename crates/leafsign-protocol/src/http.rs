@@ -1,29 +1,10 @@
-//! JSON bodies of the HTTP API that the ledger never sees.
-//!
-//! | route | body | reply |
-//! |---|---|---|
-//! | `POST /v1/keys` | [`CreateKeyBody`] | 201 `KeyStatus` |
-//! | `GET /v1/keys?after=&limit=` | | `KeyPage` |
-//! | `GET /v1/keys/{key}` | | `KeyStatus` |
-//! | `GET /v1/keys/{key}/public-key?format=` | | bytes |
-//! | `POST /v1/keys/{key}/freeze`, `/unfreeze` | | `KeyStatus` |
-//! | `POST /v1/keys/{key}/sign?format=` | the message | bytes, or [`SignatureBody`] |
-//! | `POST /v1/keys/{key}/sign-batch?format=` | [`SignBatchBody`] | [`SignBatchReply`] |
-//! | `POST /v1/teams` | `TeamSpec` | 201 `TeamStatus` |
-//! | `GET /v1/teams` | | [`TeamList`] |
-//! | `GET`, `PATCH /v1/teams/{team}` | none, `TeamUpdate` | `TeamStatus` |
-//! | `POST /v1/teams/{team}/suspend`, `/resume` | | [`TeamList`] |
-//! | `POST /v1/suspend-teams`, `/v1/resume-teams` | | [`TeamList`] |
-//! | `POST /v1/teams/{team}/tokens` | none, or [`CreateTokenBody`] | 201 [`NewToken`] |
-//! | `GET /v1/teams/{team}/tokens` | | [`TokenList`] |
-//! | `DELETE /v1/teams/{team}/tokens/{id}` | | 204 |
-//! | `GET /v1/audit?` `AuditQuery` | | `AuditPage` |
+//! JSON bodies of the HTTP API that the ledger never sees. docs/api.md lists the routes.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ErrorCode;
 use crate::admin::{TeamStatus, TokenStatus};
+use crate::{ErrorCode, Refusal};
 
 /// `params` of a key that names none.
 pub const DEFAULT_PARAMS: &str = "h15w8/h15w8";
@@ -34,6 +15,19 @@ pub struct Problem {
     pub status: u16,
     pub code: ErrorCode,
     pub detail: String,
+}
+
+impl Problem {
+    /// Creates a problem with the HTTP status of `code`.
+    pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
+        Self { status: code.get_http_status(), code, detail: detail.into() }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(refusal.get_code(), refusal.to_string())
+    }
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -144,8 +144,7 @@ async fn run_action(action: Action) -> Result<Response<Full<Bytes>>, &'static st
             Ok(Response::new(body.into()))
         }
         Action::Refuse(code) => {
-            let problem =
-                Problem { status: code.get_http_status(), code, detail: format!("{code:?}") };
+            let problem = Problem::new(code, format!("{code:?}"));
             let builder = Response::builder().status(problem.status).header("retry-after", "1");
             Ok(builder.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
         }

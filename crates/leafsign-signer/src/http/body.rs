@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use leafsign_protocol::http::Problem;
 use leafsign_protocol::{ErrorCode, MessageDigest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -17,9 +18,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::extract::Caller;
-use super::problem::{ApiError, ApiResult, report_invalid};
+use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::SignerConfig;
-use crate::core::{Client, FairBudget, create_problem, report_unavailable};
+use crate::core::{Client, FairBudget, report_unavailable};
 
 /// More of a body is read only once the ledger has accepted the token.
 const MAX_UNCHECKED_LEN: u64 = 16 << 10;
@@ -130,8 +131,9 @@ pub(super) async fn receive_json<T: DeserializeOwned>(
 
 pub(super) fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-    serde_json::from_slice(bytes)
-        .map_err(|error| report_invalid(format_args!("the JSON body is invalid: {error}")))
+    serde_json::from_slice(bytes).map_err(|error| {
+        create_invalid_request_error(format_args!("the JSON body is invalid: {error}"))
+    })
 }
 
 pub(super) fn check_len(len: u64, max_len: u64, limit_name: &str) -> ApiResult<()> {
@@ -140,7 +142,7 @@ pub(super) fn check_len(len: u64, max_len: u64, limit_name: &str) -> ApiResult<(
     }
     let detail =
         format!("at least {len} bytes were sent or announced, but {limit_name} is {max_len}");
-    Err(create_problem(ErrorCode::MessageTooLarge, detail).into())
+    Err(Problem::new(ErrorCode::MessageTooLarge, detail).into())
 }
 
 struct BodyReader {
@@ -181,8 +183,9 @@ impl BodyReader {
             ))
         })?;
         let Some(frame) = frame else { return Ok(None) };
-        let frame = frame
-            .map_err(|error| report_invalid(format_args!("the body is incomplete: {error}")))?;
+        let frame = frame.map_err(|error| {
+            create_invalid_request_error(format_args!("the body is incomplete: {error}"))
+        })?;
         let chunk = frame.into_data().unwrap_or_default();
         self.received_len += chunk.len() as u64;
         check_len(self.received_len, self.max_len, self.limit_name)?;

@@ -6,12 +6,13 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
+use leafsign_protocol::http::Problem;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use serde::de::DeserializeOwned;
 
 use super::Api;
-use super::problem::{ApiError, ApiResult, report_invalid};
-use crate::core::{Client, create_problem};
+use super::problem::{ApiError, ApiResult, create_invalid_request_error};
+use crate::core::Client;
 
 /// Names in the path and query enter the ledger's log before the token is checked.
 const MAX_TARGET_LEN: usize = 2048;
@@ -76,14 +77,14 @@ impl FromRequestParts<Arc<Api>> for Caller {
             core.check_accepting().map(|()| token_hash.and_then(|hash| core.find_client(&hash)))
         })?;
         let token_hash = token_hash.ok_or_else(|| {
-            create_problem(
+            Problem::new(
                 ErrorCode::Unauthenticated,
                 "send the header `Authorization: Bearer TOKEN`",
             )
         })?;
         let target_len = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
         if target_len > MAX_TARGET_LEN {
-            return Err(report_invalid(format_args!(
+            return Err(create_invalid_request_error(format_args!(
                 "the path and query have {target_len} bytes; the limit is {MAX_TARGET_LEN}"
             )));
         }
@@ -99,7 +100,7 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         let path = axum::extract::Path::from_request_parts(parts, state).await;
-        Ok(Self(path.map_err(report_invalid)?.0))
+        Ok(Self(path.map_err(create_invalid_request_error)?.0))
     }
 }
 
@@ -107,6 +108,8 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        Ok(Self(axum::extract::Query::try_from_uri(&parts.uri).map_err(report_invalid)?.0))
+        Ok(Self(
+            axum::extract::Query::try_from_uri(&parts.uri).map_err(create_invalid_request_error)?.0,
+        ))
     }
 }

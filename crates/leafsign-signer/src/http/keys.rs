@@ -23,7 +23,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::body::receive_json;
 use super::extract::{Caller, Path, Query, call_ledger};
-use super::problem::{ApiError, ApiResult, report_invalid};
+use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use super::signatures::Binary;
 
 /// The pause between checks whether a new key can sign grows by a quarter, up to the maximum.
@@ -69,10 +69,11 @@ struct PublicKeyQuery {
 async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Json<KeyStatus>)> {
     let CreateKeyBody { name, params, hash, max_rate } = receive_json(&mut caller, body).await?;
     check_name("key", &name)?;
-    let hash =
-        hash.map_or(Ok(HashFamily::default()), |hash| hash.parse()).map_err(report_invalid)?;
+    let hash = hash
+        .map_or(Ok(HashFamily::default()), |hash| hash.parse())
+        .map_err(create_invalid_request_error)?;
     let params = KeyParams::parse(params.as_deref().unwrap_or(DEFAULT_PARAMS), hash)
-        .map_err(report_invalid)?;
+        .map_err(create_invalid_request_error)?;
     let mut key =
         *call_ledger!(caller, AdminRequest::CreateKey(KeySpec { name, params, max_rate }), Key);
 
@@ -131,7 +132,7 @@ async fn get_public_key(
         PublicKeyFormat::Pem => "application/x-pem-file",
         _ => "application/octet-stream",
     };
-    let bytes = encode_public_key(&public_key, format).map_err(report_invalid)?;
+    let bytes = encode_public_key(&public_key, format).map_err(create_invalid_request_error)?;
     Ok(([(CONTENT_TYPE, content_type)], bytes))
 }
 
@@ -176,7 +177,9 @@ async fn fetch_key(caller: &Caller, name: String) -> ApiResult<KeyStatus> {
 fn check_page_len(limit: Option<u32>, max_len: u32) -> ApiResult<u32> {
     let limit = limit.unwrap_or(max_len);
     if !(1..=max_len).contains(&limit) {
-        return Err(report_invalid(format_args!("limit {limit} is invalid: use 1 to {max_len}")));
+        return Err(create_invalid_request_error(format_args!(
+            "limit {limit} is invalid: use 1 to {max_len}"
+        )));
     }
     Ok(limit)
 }

@@ -31,7 +31,7 @@ pub(crate) use body::{MessageContent, ReceivedMessage};
 pub(crate) use connections::serve_connections;
 
 use crate::SignerConfig;
-use crate::core::{Core, create_problem, report_unavailable};
+use crate::core::{Core, report_unavailable};
 use crate::engine::Engine;
 use crate::metrics::Metrics;
 use body::BodyLimits;
@@ -107,7 +107,7 @@ async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str>
 
 async fn refuse_path(uri: Uri) -> ApiError {
     let detail = format!("no route has the path {:.200}; see /openapi.json", uri.path());
-    create_problem(ErrorCode::NotFound, detail).into()
+    Problem::new(ErrorCode::NotFound, detail).into()
 }
 
 async fn refuse_method(method: Method) -> ApiError {

@@ -11,8 +11,6 @@ use leafsign_protocol::http::Problem;
 use leafsign_protocol::{ErrorCode, Refusal};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 
-use crate::core::create_problem;
-
 const PROBLEM_JSON: &str = "application/problem+json";
 /// Parsers quote the input in their errors, and the input can be megabytes long.
 const MAX_CAUSE_LEN: usize = 500;
@@ -22,9 +20,9 @@ pub(super) type ApiResult<T> = Result<T, ApiError>;
 #[derive(Debug)]
 pub(super) struct ApiError(pub Problem);
 
-pub(super) fn report_invalid(cause: impl Display) -> ApiError {
+pub(super) fn create_invalid_request_error(cause: impl Display) -> ApiError {
     let detail = cause.to_string().chars().take(MAX_CAUSE_LEN).collect::<String>();
-    create_problem(ErrorCode::InvalidRequest, detail).into()
+    Problem::new(ErrorCode::InvalidRequest, detail).into()
 }
 
 impl From<Problem> for ApiError {
@@ -35,7 +33,7 @@ impl From<Problem> for ApiError {
 
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
-        Self(create_problem(refusal.get_code(), refusal.to_string()))
+        Self(refusal.into())
     }
 }
 

@@ -26,7 +26,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::body::{ReceivedMessage, check_len, parse_json, receive_bytes, receive_message};
 use super::extract::{Caller, Path, Query, call_ledger};
-use super::problem::{ApiError, ApiResult, report_invalid};
+use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::core::report_unavailable;
 use crate::engine::PendingSignature;
 use crate::jobs::Signature;
@@ -165,14 +165,16 @@ fn parse_batch(
     let SignBatchBody { requests } = parse_json(bytes)?;
     if requests.len() > MAX_BATCH_LEN {
         let count = requests.len();
-        return Err(report_invalid(format_args!(
+        return Err(create_invalid_request_error(format_args!(
             "`requests` has {count} items; the limit is {MAX_BATCH_LEN}"
         )));
     }
     let parse_item = |SignBatchItem { request_id, message }| {
         request_id.as_deref().map(check_request_id).transpose()?;
         let message = BASE64.decode(message).map_err(|error| {
-            report_invalid(format_args!("`message` is not padded standard Base64: {error}"))
+            create_invalid_request_error(format_args!(
+                "`message` is not padded standard Base64: {error}"
+            ))
         })?;
         check_len(message.len() as u64, max_message_len, "the signer's max_message_len")?;
         let digest = MessageDigest::from_message(&message);
@@ -198,10 +200,12 @@ fn find_request_id(headers: &HeaderMap) -> ApiResult<Option<&str>> {
     let mut values = headers.get_all("idempotency-key").iter();
     let Some(value) = values.next() else { return Ok(None) };
     if values.next().is_some() {
-        return Err(report_invalid("the request has several Idempotency-Key headers; send one"));
+        return Err(create_invalid_request_error(
+            "the request has several Idempotency-Key headers; send one",
+        ));
     }
     check_request_id(&String::from_utf8_lossy(value.as_bytes()))?;
-    value.to_str().map(Some).map_err(report_invalid)
+    value.to_str().map(Some).map_err(create_invalid_request_error)
 }
 
 fn create_request(
@@ -222,7 +226,7 @@ async fn check_key(caller: &Caller, key_name: &str, format: SignatureFormat) -> 
     if format == SignatureFormat::Lms && !one_level_keys.lock().contains(key_name) {
         let key = call_ledger!(caller, AdminRequest::GetKey { name: key_name.to_owned() }, Key);
         if key.params.contains('/') {
-            return Err(report_invalid(FormatError::MultipleLevels));
+            return Err(create_invalid_request_error(FormatError::MultipleLevels));
         }
         one_level_keys.lock().insert(key.name);
     }
