@@ -63,17 +63,17 @@ pub enum Mutant {
     CountsTimeBeforeTerm,
     /// R2: a backup pairs the last ceiling with its own wall time.
     SplitsCeilingFromWallTime,
-    /// R2.
+    /// R2: the leader reads the monotonic clock before the wall clock.
     ReadsMonotonicTimeFirst,
-    /// R2.
+    /// R2: the bound covers only the state at the end of the log.
     BoundsLastStateOnly,
-    /// R2.
+    /// R2: only the committed state's ceiling is extended by the elapsed time.
     BoundsCommittedStateOnly,
-    /// R2.
+    /// R2: a cold start refills the burst.
     ColdStartRaisesCeiling,
-    /// R4.
+    /// R4: a receipt identifies a key by its name, not by its public key.
     NamesKeysByName,
-    /// R4.
+    /// R4: a receipt drops the keys that the restored backup lacks.
     DropsLinesOfAbsentKeys,
     /// R6: the tree after the ceiling is certified too.
     CertifiesAboveCeiling,

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::connection::{Connection, RESEND_TIMEOUT};
 use super::{Demand, Shared};
 
-/// Least time between two batches, as in a real signer.
+/// Least time between two batches.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 /// Later arrivals wait, and their latency still counts from their scheduled time.

@@ -86,13 +86,13 @@ pub enum Mutant {
     NeedsOneVoucher,
     /// A cold start needs no session that is open both at the commit index and at the log's end.
     NeedsNoCommittedVoucher,
-    /// R1.
+    /// R1: a signer uses a binding before it raises its mark.
     SignsBeforeRaisingMark,
     /// R1: a vouch also counts for later attempts.
     ReusesVouch,
-    /// R1.
+    /// R1: a signer uses replies that were outstanding when it vouched.
     KeepsRepliesAfterVouch,
-    /// R1.
+    /// R1: a signer accepts an epoch below the one that it vouched for.
     AcceptsLowerEpochAfterVouch,
     /// R1: an epoch serves before its vouchers acknowledge its first entry.
     ServesBeforeAcknowledgement,
@@ -104,9 +104,9 @@ pub enum Mutant {
     IgnoresClockGap,
     /// A memory copy takes a new session after a clock gap, but uses the old one's replies.
     KeepsRepliesAfterClockGap,
-    /// R3.
+    /// R3: a cold start closes the open sessions.
     ColdStartClosesSessions,
-    /// R3.
+    /// R3: a signer shuts down without closing its session.
     ShutdownLeavesSessionOpen,
     /// R3: a new session binds before an older one has acknowledged its opening.
     BindsWithoutAcknowledgement,
