@@ -34,7 +34,7 @@ impl Backup {
             write_checkpoint(&*file_system, None)?;
         } else if !has_checkpoint_file(&*file_system)? {
             return Err(ReplicaError::InvalidConfig(
-                "the directory is not empty, and has no backup's checkpoint file".into(),
+                "the directory is not empty, and has no backup's checkpoint file; use an empty directory".into(),
             ));
         }
         let checkpoint = read_checkpoint(&*file_system)?;
