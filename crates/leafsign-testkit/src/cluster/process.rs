@@ -6,7 +6,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::{POLL_INTERVAL, WAIT_TIMEOUT, wait_until};
 
@@ -50,9 +50,11 @@ impl Process {
         self.wait_for_exit()
     }
 
-    /// Freezes the process with SIGSTOP.
+    /// Freezes the process with SIGSTOP, and waits until all of its threads have stopped.
     pub fn pause(&self) {
-        self.send_signal(Signal::STOP);
+        let pid = self.send_signal(Signal::STOP);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(pid), options).expect("a child can be waited for");
     }
 
     pub fn resume(&self) {
@@ -81,12 +83,13 @@ impl Process {
         String::from_utf8_lossy(&std::fs::read(&self.log_path).unwrap_or_default()).into_owned()
     }
 
-    fn send_signal(&self, signal: Signal) {
+    fn send_signal(&self, signal: Signal) -> Pid {
         // The lock keeps the process from being reaped, so its ID cannot name another.
         let mut child = self.child.lock();
         let pid = get_running_pid(&mut child).and_then(|pid| Pid::from_raw(pid as i32));
-        kill_process(pid.unwrap_or_else(|| panic!("{} is not running", self.name)), signal)
-            .unwrap();
+        let pid = pid.unwrap_or_else(|| panic!("{} is not running", self.name));
+        kill_process(pid, signal).unwrap();
+        pid
     }
 }
 
