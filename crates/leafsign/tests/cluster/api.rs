@@ -84,8 +84,8 @@ fn a_batch_has_one_result_per_request_in_order() {
         (&results[0]["signature"], &json!(true))
     );
     let public_key = api.get_public_key("k");
-    for index in 5..1000 {
-        let signature = BASE64.decode(results[index]["signature"].as_str().unwrap()).unwrap();
+    for (index, result) in (5..).zip(&results[5..1000]) {
+        let signature = BASE64.decode(result["signature"].as_str().unwrap()).unwrap();
         verify_hss(&public_key, format!("m{index}").as_bytes(), &signature).unwrap();
     }
     assert_eq!(api.get_spent("k"), 996);
