@@ -9,10 +9,11 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, Unbou
 use bytes::Bytes;
 use leafsign_lms::{KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, sign_message};
 use leafsign_protocol::KeyId;
+use leafsign_protocol::signer::has_stored_leaves;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::state::{Key, KeyOrder, NewKey};
+use crate::state::{Key, KeyOrder, NewKey, SliceLayout, TreeSlice};
 use crate::{Host, ReplicaError};
 
 const IDENTIFIER_LEN: usize = 16;
@@ -45,12 +46,12 @@ impl KeyEncryptionKey {
         self.fingerprint
     }
 
-    /// Draws a master seed, and builds the top tree and the first lower tree with `build_summary`.
+    /// Draws a master seed, and builds the top tree and the first signing tree.
     pub(crate) fn generate_key(
         &self,
         order: KeyOrder,
         host: &dyn Host,
-        build_summary: fn(&TreeSecret) -> TreeSummary,
+        is_parallel: bool,
     ) -> NewKey {
         let params = order.spec.params;
         let mut secret = Zeroizing::new(Vec::with_capacity(
@@ -59,11 +60,16 @@ impl KeyEncryptionKey {
         secret.resize(IDENTIFIER_LEN + SEED_LEN, 0);
         host.fill_random(&mut secret);
         let top_secret = parse_top_secret(params, &secret);
-        let top_summary = build_summary(&top_secret);
-        let first_summary =
-            params.lower().map(|lower| build_summary(&top_secret.derive_child(0, lower)));
-        let level_count = if first_summary.is_some() { 2 } else { 1 };
-        let public_key = Bytes::from(encode_hss_public_key(level_count, &top_summary.public_key()));
+        let lower_secret = params.lower().map(|lower| top_secret.derive_child(0, lower));
+        let first_slices = build_slices(lower_secret.as_ref().unwrap_or(&top_secret), is_parallel);
+        let top_summary = if lower_secret.is_some() {
+            build_summary(&top_secret, is_parallel)
+        } else {
+            let roots: Vec<_> = first_slices.iter().map(|slice| &slice.subtree_roots[..]).collect();
+            parse_summary(&top_secret, &roots.concat()).expect("the slices cover the tree")
+        };
+        let public_key =
+            Bytes::from(encode_hss_public_key(params.level_count(), &top_summary.public_key()));
 
         let mut nonce = [0; NONCE_LEN];
         host.fill_random(&mut nonce);
@@ -79,9 +85,9 @@ impl KeyEncryptionKey {
             key_id: KeyId(host.get_random_u64()),
             public_key,
             wrapped_seed: [&nonce[..], &secret].concat().into(),
-            top_summary_nodes: Bytes::copy_from_slice(top_summary.nodes()),
-            first_summary_nodes: first_summary
-                .map(|summary| Bytes::copy_from_slice(summary.nodes())),
+            top_summary_nodes: lower_secret
+                .map_or_else(Bytes::new, |_| top_summary.nodes().to_vec().into()),
+            first_slices,
         }
     }
 
@@ -147,6 +153,27 @@ impl From<&Key> for WrappedKey {
             wrapped_seed: key.wrapped_seed.clone(),
         }
     }
+}
+
+fn build_summary(secret: &TreeSecret, is_parallel: bool) -> TreeSummary {
+    if is_parallel { TreeSummary::build_parallel(secret) } else { TreeSummary::build(secret) }
+}
+
+fn build_slices(secret: &TreeSecret, is_parallel: bool) -> Vec<TreeSlice> {
+    if !has_stored_leaves(secret.params()) {
+        let subtree_roots = Bytes::copy_from_slice(build_summary(secret, is_parallel).nodes());
+        return vec![TreeSlice { subtree_roots, leaf_hashes: Bytes::new() }];
+    }
+    let layout = SliceLayout(secret.params());
+    let hashes = if is_parallel {
+        secret.compute_leaf_hashes_parallel()
+    } else {
+        secret.compute_leaf_hashes()
+    };
+    let create_slice = |(index, nodes)| {
+        layout.create_slice(secret.identifier(), index, Bytes::copy_from_slice(nodes))
+    };
+    (0..).zip(hashes.chunks(layout.get_nodes_len())).map(create_slice).collect()
 }
 
 fn bind_public_values(params: KeyParams, public_key: &[u8]) -> Aad<Vec<u8>> {

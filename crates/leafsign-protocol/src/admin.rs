@@ -105,7 +105,7 @@ pub struct KeyStatus {
     pub remaining: u64,
     /// The part of `skipped` that restores passed over.
     pub skipped_by_restore: u64,
-    /// The part of `skipped` in subtrees whose summary was wrong.
+    /// The part of `skipped` that a faulty signer built wrongly.
     pub skipped_by_faulty_tree: u64,
     /// The RFC 8554 HSS public key in hexadecimal.
     pub public_key: String,

@@ -15,6 +15,12 @@ use crate::{
     TreeId,
 };
 
+/// Whether the ledger stores the leaf hashes of a signing tree, so that no signer recomputes a
+/// subtree. They take 1 MiB at height 15; a taller tree has only its summary stored.
+pub fn has_stored_leaves(params: TreeParams) -> bool {
+    params.height() <= 15
+}
+
 /// A frame from a signer to a replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SignerMessage {
@@ -24,11 +30,15 @@ pub enum SignerMessage {
     Submit { sequence: u64, submission: Submission },
     /// Answered with [`ReplicaMessage::Tree`], or not at all if the replica cannot confirm `claim`.
     FetchTree { tree_id: TreeId, claim: TreeClaim },
-    /// The subtree roots of a [`TreeJob`], sent once to the replica that issued it. If they are
-    /// lost, the leader issues the job again.
-    SubmitJob { job_id: TreeJobId, subtree_roots: Bytes },
-    /// The signer's own subtree differs from the summary; answered with `SubtreeVerdict`.
-    ReportSubtree { tree_id: TreeId, subtree_index: u32 },
+    /// For a tree that [`has_stored_leaves`]; answered with [`ReplicaMessage::Leaves`], which may
+    /// cover only the first of `subtrees`. Leaf hashes are public, so it needs no claim.
+    FetchLeaves { tree_id: TreeId, subtrees: Range<u32> },
+    /// The result of a [`TreeJob`]: its leaf hashes if the tree [`has_stored_leaves`], else its
+    /// subtree roots. Sent once to the replica that issued it, which reissues a lost job.
+    SubmitJob { job_id: TreeJobId, nodes: Bytes },
+    /// The leaf's subtree differs from the summary, or its signature failed verification; answered
+    /// with `SubtreeVerdict`.
+    ReportLeaf { tree_id: TreeId, leaf_index: u32 },
     /// Answers [`ReplicaMessage::RequestVouch`]. Before sending it, the signer discards
     /// outstanding replies and raises `min_epoch` to `epoch`.
     Vouch { epoch: Epoch, evidence: SignerEvidence },
@@ -130,12 +140,18 @@ pub enum ReplicaMessage {
         sequence: u64,
     },
     Tree(TreeMaterial),
-    /// If the summary is correct, the signer leaves service. Otherwise the subtree is being
-    /// skipped, and its requests get new leaves when they are submitted again.
+    /// The concatenated leaf hashes of whole subtrees. The signer checks them against the summary.
+    Leaves {
+        tree_id: TreeId,
+        first_subtree: u32,
+        leaf_hashes: Bytes,
+    },
+    /// If the ledger's nodes are correct, the signer leaves service. Otherwise the leaves that cannot
+    /// sign are being skipped, and their requests get new ones when they are submitted again.
     SubtreeVerdict {
         tree_id: TreeId,
         subtree_index: u32,
-        is_summary_correct: bool,
+        is_ledger_correct: bool,
     },
     RequestVouch {
         epoch: Epoch,
@@ -231,7 +247,7 @@ pub struct TreeJobId {
     pub first_subtree: u32,
 }
 
-/// Subtrees whose roots a signer computes. Many signers share one tree, so it is built quickly.
+/// Subtrees that a signer computes. Many signers share one tree, so it is built quickly.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TreeJob {
     pub job_id: TreeJobId,

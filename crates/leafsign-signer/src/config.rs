@@ -46,14 +46,6 @@ pub struct SignerConfig {
     pub queue_capacity: Option<u64>,
     /// Open client connections; 4,096 by default.
     pub max_connections: Option<NonZero<usize>>,
-    /// Sign with the leaf hashes that this signer computed for a tree job, instead of computing each
-    /// subtree a second time. It saves about a fifth of the hashing where one signer builds and
-    /// uses a tree. It is off because the second computation is what exposes a hardware fault in
-    /// the first before any signature depends on it: with the switch on, such a fault can make the
-    /// retries of up to 31 requests return new signatures. No leaf is reused either way. Turn it on
-    /// for one or two saturated signers whose clients accept that. See journal/signer-throughput.md.
-    #[serde(default)]
-    pub reuse_built_leaves: bool,
     pub tls: TlsFiles,
 }
 
@@ -108,7 +100,6 @@ impl SignerConfig {
                 .map_or(defaults.max_clock_error, Duration::from_millis),
             min_lease_len: self.min_lease_len.unwrap_or(defaults.min_lease_len),
             queue_capacity: self.queue_capacity.unwrap_or(defaults.queue_capacity),
-            reuses_built_leaves: self.reuse_built_leaves,
             ..defaults
         }
     }

@@ -102,11 +102,12 @@ impl Node {
             SignerMessage::FetchTree { tree_id, claim } => {
                 self.send_tree(id, connection, tree_id, &claim)
             }
-            SignerMessage::SubmitJob { job_id, subtree_roots } => {
-                self.collect_job(job_id, subtree_roots)
+            SignerMessage::FetchLeaves { tree_id, subtrees } => {
+                self.send_leaves(id, connection, tree_id, subtrees)
             }
-            SignerMessage::ReportSubtree { tree_id, subtree_index } => {
-                self.check_subtree(id, connection, tree_id, subtree_index);
+            SignerMessage::SubmitJob { job_id, nodes } => self.collect_job(job_id, nodes),
+            SignerMessage::ReportLeaf { tree_id, leaf_index } => {
+                self.check_leaf(id, connection, tree_id, leaf_index)
             }
             SignerMessage::Vouch { epoch, evidence } => {
                 let signer = self.survey_signer(wall_time_ms, evidence);

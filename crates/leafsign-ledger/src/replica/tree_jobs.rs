@@ -1,83 +1,51 @@
-//! The leader hands out slices of lower trees and assembles their summaries.
+//! The leader hands out slices of lower trees, and proposes each result.
 //!
-//! This is soft state: a new leader starts unfinished trees again, and the first summary wins.
+//! Which signer has which slice is soft state: a new leader hands out the uncommitted ones again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_lms::TreeParams;
 use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{TreeJob, TreeJobId};
 
 use super::Node;
-use super::leader::DUTY_RETRY_INTERVAL;
-use crate::state::{Command, LedgerState};
+use crate::state::{Command, LedgerState, SliceLayout};
 
-/// Leaves in one job, as a power of two: about half a second of one core for W8.
-const SLICE_HEIGHT: u8 = 12;
-/// A job that no heartbeat lists for this long goes to another signer.
+/// A job that no heartbeat lists for this long, and whose result is not committed, goes to another
+/// signer.
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A saturated signer gives urgent jobs half its time; two cores then need about 5 s for a tree.
 const URGENT_SECONDS: u64 = 10;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
+/// Bytes of results that may be outstanding. They share the log with requests, so a fleet of idle
+/// signers must not flood it with trees that nobody needs yet.
+const MAX_CLAIMED_LEN: usize = 4 << 20;
+const MAX_URGENT_CLAIMED_LEN: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct TreeJobs {
-    builds: BTreeMap<TreeId, Build>,
+    claims: BTreeMap<TreeJobId, Claim>,
+    /// The total length of the results of `claims`.
+    claimed_len: usize,
     /// Unbuilt trees with the seconds until each is needed, most urgent first.
     queue: Vec<(u64, TreeId)>,
 }
 
-struct Build {
-    params: TreeParams,
-    slices: Vec<Slice>,
-    proposed_at: Option<Duration>,
-}
-
-#[derive(Clone, Default)]
-struct Slice {
-    roots: Option<Bytes>,
-    /// When the slice was handed out or last listed in a heartbeat.
-    claimed_at: Option<Duration>,
-}
-
-impl Build {
-    fn new(params: TreeParams) -> Self {
-        let slice_count = 1 << params.height().saturating_sub(SLICE_HEIGHT);
-        Self { params, slices: vec![Slice::default(); slice_count], proposed_at: None }
-    }
-
-    fn get_subtrees_per_slice(&self) -> u32 {
-        1 << (self.params.height().min(SLICE_HEIGHT) - self.params.subtree_height())
-    }
-
-    fn find_slice(&mut self, job_id: TreeJobId) -> Option<&mut Slice> {
-        let subtree_count = self.get_subtrees_per_slice();
-        let slice = self.slices.get_mut((job_id.first_subtree / subtree_count) as usize);
-        slice.filter(|_| job_id.first_subtree.is_multiple_of(subtree_count))
-    }
-
-    /// Returns the command that stores the summary, if it is complete and not proposed recently.
-    fn take_command(&mut self, tree_id: TreeId, now: Duration) -> Option<Command> {
-        if self
-            .proposed_at
-            .is_some_and(|proposed_at| now.saturating_sub(proposed_at) < 4 * DUTY_RETRY_INTERVAL)
-        {
-            return None;
-        }
-        let slices: Option<Vec<_>> =
-            self.slices.iter().map(|slice| slice.roots.as_deref()).collect();
-        let nodes = slices?.concat().into();
-        self.proposed_at = Some(now);
-        Some(Command::StoreSummary { tree_id, nodes })
-    }
+/// A slice that a signer is building, or whose result is on its way into the log.
+struct Claim {
+    layout: SliceLayout,
+    identifier: [u8; 16],
+    slice_index: u32,
+    /// When the slice was handed out, proposed, or last listed in a heartbeat.
+    renewed_at: Duration,
+    is_proposed: bool,
 }
 
 impl Node {
-    /// Updates the queue from the keys' demand.
+    /// Updates the queue from the keys' demand, and ends the committed and the silent claims.
     pub(super) fn plan_tree_jobs(&self, state: &LedgerState, now: Duration) {
-        let TreeJobs { builds, queue } = &mut *self.tree_jobs.lock();
+        let TreeJobs { claims, claimed_len, queue } = &mut *self.tree_jobs.lock();
         queue.clear();
         for key in state.keys.values() {
             let trees = key.list_unbuilt_trees();
@@ -86,14 +54,12 @@ impl Node {
             );
         }
         queue.sort_unstable();
-        builds.retain(|tree_id, _| {
-            state.keys[&tree_id.key_id].get_tree(tree_id.tree_index).is_none()
+        claims.retain(|TreeJobId { tree_id, .. }, claim| {
+            let key = state.keys.get(&tree_id.key_id);
+            now.saturating_sub(claim.renewed_at) < JOB_TIMEOUT
+                && key.is_some_and(|key| key.needs_slice(tree_id.tree_index, claim.slice_index))
         });
-        for command in
-            builds.iter_mut().filter_map(|(tree_id, build)| build.take_command(*tree_id, now))
-        {
-            self.propose(&command, None);
-        }
+        *claimed_len = claims.values().map(|claim| claim.layout.get_nodes_len()).sum();
     }
 
     /// Renews the claims on `held_jobs`, and returns new jobs for about `capacity` leaves.
@@ -104,31 +70,27 @@ impl Node {
         capacity: u32,
     ) -> Vec<TreeJob> {
         let now = self.host.get_monotonic_time();
-        let TreeJobs { builds, queue } = &mut *self.tree_jobs.lock();
+        let TreeJobs { claims, claimed_len, queue } = &mut *self.tree_jobs.lock();
         for job_id in held_jobs {
-            if let Some(slice) =
-                builds.get_mut(&job_id.tree_id).and_then(|build| build.find_slice(*job_id))
-            {
-                slice.claimed_at = Some(now);
-            }
+            claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
         }
         let mut jobs = Vec::new();
-        let mut free_capacity = u64::from(capacity);
+        let mut free_capacity = capacity;
         for (seconds, tree_id) in queue.iter().copied() {
             let Some(key) = state.keys.get(&tree_id.key_id) else { continue };
-            if free_capacity == 0 || jobs.len() >= MAX_JOBS_PER_HEARTBEAT {
-                break;
-            }
-            if key.get_tree(tree_id.tree_index).is_some() {
-                continue;
-            }
-            let build = builds.entry(tree_id).or_insert_with(|| Build::new(key.params.bottom()));
-            let subtree_count = build.get_subtrees_per_slice();
-            for (index, slice) in build.slices.iter_mut().enumerate() {
-                let is_claimed = slice
-                    .claimed_at
-                    .is_some_and(|claimed_at| now.saturating_sub(claimed_at) < JOB_TIMEOUT);
-                if slice.roots.is_some() || is_claimed || free_capacity == 0 {
+            let (layout, is_urgent) = (key.get_layout(), seconds < URGENT_SECONDS);
+            let max_claimed_len = if is_urgent { MAX_URGENT_CLAIMED_LEN } else { MAX_CLAIMED_LEN };
+            let subtree_count = layout.get_subtrees_per_slice();
+            for slice_index in 0..layout.get_slice_count() {
+                if free_capacity == 0
+                    || jobs.len() >= MAX_JOBS_PER_HEARTBEAT
+                    || *claimed_len >= max_claimed_len
+                {
+                    return jobs;
+                }
+                let job_id = TreeJobId { tree_id, first_subtree: slice_index * subtree_count };
+                if claims.contains_key(&job_id) || !key.needs_slice(tree_id.tree_index, slice_index)
+                {
                     continue;
                 }
                 let secret = self
@@ -136,30 +98,30 @@ impl Node {
                     .key_encryption_key
                     .derive_signing_tree(&key.into(), tree_id.tree_index);
                 let Some(secret) = self.unwrap_or_fail(secret) else { return Vec::new() };
-                slice.claimed_at = Some(now);
-                free_capacity = free_capacity
-                    .saturating_sub(u64::from(subtree_count) << build.params.subtree_height());
-                jobs.push(TreeJob {
-                    job_id: TreeJobId { tree_id, first_subtree: index as u32 * subtree_count },
-                    subtree_count,
-                    seed: (&secret).into(),
-                    is_urgent: seconds < URGENT_SECONDS,
-                });
+                let identifier = secret.identifier();
+                claims.insert(
+                    job_id,
+                    Claim { layout, identifier, slice_index, renewed_at: now, is_proposed: false },
+                );
+                *claimed_len += layout.get_nodes_len();
+                free_capacity =
+                    free_capacity.saturating_sub(subtree_count * layout.0.subtree_leaf_count());
+                jobs.push(TreeJob { job_id, subtree_count, seed: (&secret).into(), is_urgent });
             }
         }
         jobs
     }
 
-    pub(super) fn collect_job(&self, job_id: TreeJobId, roots: Bytes) {
+    pub(super) fn collect_job(&self, job_id: TreeJobId, nodes: Bytes) {
         let mut tree_jobs = self.tree_jobs.lock();
-        let Some(build) = tree_jobs.builds.get_mut(&job_id.tree_id) else { return };
-        let expected_len =
-            build.get_subtrees_per_slice() as usize * build.params.hash().output_len();
-        if let Some(slice) = build.find_slice(job_id).filter(|_| roots.len() == expected_len) {
-            slice.roots.get_or_insert(roots);
+        let Some(claim) = tree_jobs.claims.get_mut(&job_id) else { return };
+        if nodes.len() != claim.layout.get_nodes_len() || claim.is_proposed {
+            return;
         }
-        if let Some(command) = build.take_command(job_id.tree_id, self.host.get_monotonic_time()) {
-            self.propose(&command, None);
-        }
+        (claim.is_proposed, claim.renewed_at) = (true, self.host.get_monotonic_time());
+        let Claim { layout, identifier, slice_index, .. } = *claim;
+        drop(tree_jobs);
+        let slice = layout.create_slice(identifier, slice_index, nodes);
+        self.propose(&Command::StoreSlice { tree_id: job_id.tree_id, slice_index, slice }, None);
     }
 }

@@ -1,10 +1,11 @@
 //! Work that needs a master seed: creating keys, certifying trees, and serving them to signers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_lms::TreeSummary;
+use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
 use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
 use leafsign_protocol::{ConnectionId, ReplicaId, TreeId};
 use parking_lot::Mutex;
@@ -15,8 +16,8 @@ use super::leader::DUTY_RETRY_INTERVAL;
 use super::proposals::Waiter;
 use crate::ReplicaError;
 use crate::disk::Machine;
-use crate::state::{Command, KeyOrder, LedgerState};
-use crate::storage::ArchiveReader;
+use crate::state::{Command, KeyOrder, LedgerState, SliceLayout, Tree};
+use crate::storage::{ArchiveReader, StorageError};
 use crate::vault::WrappedKey;
 
 /// Keys built at once, so that a tall tree does not hold up every other order.
@@ -43,8 +44,7 @@ struct StoredTree {
     tree_id: TreeId,
     key: WrappedKey,
     public_key: bytes::Bytes,
-    summary_offset: u64,
-    certificate_offset: Option<u64>,
+    tree: Tree,
     archive: ArchiveReader,
 }
 
@@ -74,13 +74,11 @@ impl Node {
         self.runtime.spawn(async move {
             let permit = node.tree_work.key_builders.acquire().await;
             let is_parallel = node.config.storage.thread_count > 1;
-            let build_summary =
-                if is_parallel { TreeSummary::build_parallel } else { TreeSummary::build };
             let (key_encryption_key, host) =
                 (node.config.key_encryption_key.clone(), node.host.clone());
             let new_key = node
                 .host
-                .run_blocking(move || key_encryption_key.generate_key(order, &*host, build_summary))
+                .run_blocking(move || key_encryption_key.generate_key(order, &*host, is_parallel))
                 .await;
             drop(permit);
             let command = Command::CreateKey(Box::new(new_key));
@@ -114,7 +112,7 @@ impl Node {
                 {
                     certifications.insert(tree_id, None);
                     running_count += 1;
-                    trees.push((tree_id, tree.summary_offset));
+                    trees.push((tree_id, tree.clone()));
                 }
             }
             if !trees.is_empty() {
@@ -165,39 +163,56 @@ impl Node {
         });
     }
 
-    /// Recomputes a subtree that a signer disputes, and skips it if its summary is wrong.
-    pub(super) fn check_subtree(
+    pub(super) fn send_leaves(
         self: &Arc<Self>,
         id: ReplicaId,
         to: ConnectionId,
         tree_id: TreeId,
-        subtree_index: u32,
+        subtrees: Range<u32>,
     ) {
         let Some(tree) = StoredTree::find(&self.disk.machine.lock(), tree_id) else { return };
         self.spawn_blocking(move |node| {
-            let Some(material) = node.unwrap_or_fail(tree.read_material(node)) else { return };
-            let node_len = tree.key.params.bottom().hash().output_len();
-            let Some(stored_root) =
-                material.summary_nodes.chunks(node_len).nth(subtree_index as usize)
+            let first_subtree = subtrees.start;
+            if let Some(hashes) = node.unwrap_or_fail(tree.read_leaf_hashes(subtrees)) {
+                let leaf_hashes = hashes.into();
+                node.send_to_signer(
+                    id,
+                    to,
+                    ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes },
+                );
+            }
+        });
+    }
+
+    /// Recomputes the subtree of a leaf that a signer disputes, and skips what cannot sign.
+    pub(super) fn check_leaf(
+        self: &Arc<Self>,
+        id: ReplicaId,
+        to: ConnectionId,
+        tree_id: TreeId,
+        leaf_index: u32,
+    ) {
+        let Some(tree) = StoredTree::find(&self.disk.machine.lock(), tree_id) else { return };
+        let params = tree.key.params.bottom();
+        if u64::from(leaf_index) >= params.leaf_count() {
+            return;
+        }
+        self.spawn_blocking(move |node| {
+            let Some(faulty_leaves) =
+                node.unwrap_or_fail(tree.find_faulty_leaves(node, leaf_index))
             else {
                 return;
             };
-            let secret = leafsign_lms::TreeSecret::from(&material.seed);
-            let is_summary_correct =
-                secret.compute_subtree_roots(subtree_index..subtree_index + 1) == stored_root;
-            tracing::error!(
-                ?tree_id,
-                subtree_index,
-                is_summary_correct,
-                "a signer computed a different subtree"
-            );
-            if !is_summary_correct {
-                node.propose(&Command::SkipSubtree { tree_id, subtree_index }, None);
+            tracing::error!(?tree_id, leaf_index, ?faulty_leaves, "a signer disputes a leaf");
+            let is_ledger_correct = faulty_leaves.is_none();
+            if let Some(leaves) = faulty_leaves {
+                node.propose(&Command::SkipLeaves { tree_id, leaves }, None);
             }
+            let subtree_index = leaf_index >> params.subtree_height();
             node.send_to_signer(
                 id,
                 to,
-                ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_summary_correct },
+                ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_ledger_correct },
             );
         });
     }
@@ -206,12 +221,12 @@ impl Node {
         &self,
         key: &WrappedKey,
         top_offset: u64,
-        trees: Vec<(TreeId, u64)>,
+        trees: Vec<(TreeId, Tree)>,
     ) -> Result<(), ReplicaError> {
         let archive = self.disk.machine.lock().archive.create_reader();
         let top_nodes = archive.read_blob(top_offset)?;
-        for (tree_id, summary_offset) in trees {
-            let lower_nodes = archive.read_blob(summary_offset)?;
+        for (tree_id, tree) in trees {
+            let lower_nodes = read_summary(&archive, &tree)?;
             let certificate = self.config.key_encryption_key.certify_tree(
                 key,
                 &top_nodes,
@@ -236,10 +251,44 @@ impl StoredTree {
             tree_id,
             key: key.into(),
             public_key: key.public_key.clone(),
-            summary_offset: tree.summary_offset,
-            certificate_offset: tree.certificate_offset,
+            tree: tree.clone(),
             archive: machine.archive.create_reader(),
         })
+    }
+
+    fn read_leaf_hashes(&self, subtrees: Range<u32>) -> Result<Vec<u8>, ReplicaError> {
+        let layout = SliceLayout(self.key.params.bottom());
+        Ok(layout.read_leaf_hashes(&self.archive, &self.tree.slice_offsets, subtrees)?)
+    }
+
+    /// Returns the leaves from which no valid signature can have come, if `leaf_index` is one.
+    ///
+    /// Stored hashes that give the certified root let each correct leaf sign, whatever its
+    /// neighbors are. Those leaves must keep their bindings, so only the disputed leaf is judged.
+    fn find_faulty_leaves(
+        &self,
+        node: &Node,
+        leaf_index: u32,
+    ) -> Result<Option<Range<u32>>, ReplicaError> {
+        let material = self.read_material(node)?;
+        let secret = TreeSecret::from(&material.seed);
+        let (params, node_len) = (secret.params(), secret.params().hash().output_len());
+        let subtree_index = leaf_index >> params.subtree_height();
+        let first_leaf = subtree_index << params.subtree_height();
+        let root = material.summary_nodes.chunks(node_len).nth(subtree_index as usize);
+        let computed = Subtree::compute(&secret, subtree_index, Checkpoints::None);
+        let stored_hashes = self.read_leaf_hashes(subtree_index..subtree_index + 1)?;
+        let stored =
+            Subtree::from_leaf_hashes(params, secret.identifier(), subtree_index, &stored_hashes);
+        if stored.is_ok_and(|stored| Some(stored.root()) == root) {
+            let start = (leaf_index - first_leaf) as usize * node_len;
+            let is_wrong =
+                stored_hashes[start..][..node_len] != computed.leaf_hashes()[start..][..node_len];
+            return Ok(is_wrong.then_some(leaf_index..leaf_index + 1));
+        }
+        // Signers use stored hashes if there are any, and these contradict the summary.
+        let is_wrong = !stored_hashes.is_empty() || Some(computed.root()) != root;
+        Ok(is_wrong.then(|| first_leaf..first_leaf + params.subtree_leaf_count()))
     }
 
     fn read_material(&self, node: &Node) -> Result<TreeMaterial, ReplicaError> {
@@ -247,15 +296,23 @@ impl StoredTree {
             .config
             .key_encryption_key
             .derive_signing_tree(&self.key, self.tree_id.tree_index)?;
-        let certificate =
-            self.certificate_offset.map(|offset| self.archive.read_blob(offset)).transpose()?;
+        let certificate = self
+            .tree
+            .certificate_offset
+            .map(|offset| self.archive.read_blob(offset))
+            .transpose()?;
         Ok(TreeMaterial {
             tree_id: self.tree_id,
             key_params: self.key.params,
             public_key: self.public_key.clone(),
             seed: (&secret).into(),
-            summary_nodes: self.archive.read_blob(self.summary_offset)?.into(),
+            summary_nodes: read_summary(&self.archive, &self.tree)?.into(),
             certificate: certificate.map(Into::into),
         })
     }
+}
+
+fn read_summary(archive: &ArchiveReader, tree: &Tree) -> Result<Vec<u8>, StorageError> {
+    let roots = tree.slice_offsets.iter().map(|offset| archive.read_blob(*offset));
+    Ok(roots.collect::<Result<Vec<_>, _>>()?.concat())
 }

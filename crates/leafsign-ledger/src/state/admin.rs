@@ -159,9 +159,9 @@ impl LedgerState {
             records.append_blob(BlobKind::Summary, &new_key.top_summary_nodes)?,
             self.now,
         );
-        if let Some(nodes) = &new_key.first_summary_nodes {
-            key.store_summary(0, records.append_blob(BlobKind::Summary, nodes)?);
-        }
+        let layout = key.get_layout();
+        let offsets = new_key.first_slices.iter().map(|slice| layout.append_slice(slice, records));
+        key.store_tree(0, offsets.collect::<Result<_, _>>()?);
         let action = format!(
             "create key {} ({}, public key {})",
             key.name,

@@ -1,6 +1,7 @@
 //! The content of log entries. These types are part of the disk format and of the wire format.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use leafsign_protocol::admin::KeySpec;
@@ -12,6 +13,8 @@ use leafsign_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+
+use super::TreeSlice;
 
 /// One log entry. A new leader's first entry has none of the parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,18 +58,19 @@ pub struct Proposal {
 pub enum Command {
     Signer(Box<Submission>),
     CreateKey(Box<NewKey>),
-    StoreSummary {
+    StoreSlice {
         tree_id: TreeId,
-        nodes: Bytes,
+        slice_index: u32,
+        slice: TreeSlice,
     },
     StoreCertificate {
         tree_id: TreeId,
         certificate: Bytes,
     },
-    /// A replica recomputed this subtree and found its summary wrong.
-    SkipSubtree {
+    /// A replica recomputed these leaves, and found that none of them can give a valid signature.
+    SkipLeaves {
         tree_id: TreeId,
-        subtree_index: u32,
+        leaves: Range<u32>,
     },
     ExpireSession {
         session_id: SessionId,
@@ -98,9 +102,10 @@ pub struct NewKey {
     pub key_id: KeyId,
     pub public_key: Bytes,
     pub wrapped_seed: Bytes,
+    /// Empty for a one-level key.
     pub top_summary_nodes: Bytes,
-    /// Lower tree 0 of a two-level key.
-    pub first_summary_nodes: Option<Bytes>,
+    /// Signing tree 0. Without stored leaves, one slice holds the whole summary.
+    pub first_slices: Vec<TreeSlice>,
 }
 
 /// The first entry of an epoch.

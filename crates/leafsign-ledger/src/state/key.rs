@@ -1,7 +1,8 @@
 //! One key: its identity, its trees and its status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
@@ -11,6 +12,7 @@ use leafsign_protocol::signer::LeaseHint;
 use leafsign_protocol::{KeyId, SessionId, TreeId, is_mutant};
 use serde::{Deserialize, Serialize};
 
+use super::SliceLayout;
 use super::entry::NewKey;
 use super::leaves::Leaves;
 use super::rate::{RateEstimate, TokenBucket};
@@ -47,16 +49,18 @@ pub struct Key {
     trees: BTreeMap<u32, Tree>,
     /// The first tree at or after the frontier that is not certified.
     first_uncertified: u64,
-    /// First leaves of the subtrees whose summary is wrong.
-    faulty_subtrees: BTreeSet<u64>,
+    /// The archive offsets of the slices of unfinished trees, by tree index and slice index.
+    partial_trees: BTreeMap<u32, BTreeMap<u32, u64>>,
+    /// The end of each range of leaves that were built wrongly, by its start.
+    faulty_leaves: BTreeMap<u64, u64>,
     /// The end of each range of leaves whose bindings a restore has voided, by its start.
     voided_leaves: BTreeMap<u64, u64>,
 }
 
 /// Archive offsets of a tree's records. Each is written once (I5).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tree {
-    pub summary_offset: u64,
+    pub slice_offsets: Arc<[u64]>,
     pub certificate_offset: Option<u64>,
 }
 
@@ -95,18 +99,22 @@ impl Key {
             created_index: now.index,
             trees: BTreeMap::new(),
             first_uncertified: 0,
-            faulty_subtrees: BTreeSet::new(),
+            partial_trees: BTreeMap::new(),
+            faulty_leaves: BTreeMap::new(),
             voided_leaves: BTreeMap::new(),
         };
         if spec.params.lower().is_none() {
-            key.store_summary(0, top_summary_offset);
             key.first_uncertified = 1;
         }
         key
     }
 
-    pub fn get_tree(&self, tree_index: u32) -> Option<Tree> {
-        self.trees.get(&tree_index).copied()
+    pub fn get_tree(&self, tree_index: u32) -> Option<&Tree> {
+        self.trees.get(&tree_index)
+    }
+
+    pub fn get_layout(&self) -> SliceLayout {
+        SliceLayout(self.params.bottom())
     }
 
     pub fn get_tree_len(&self) -> u64 {
@@ -121,7 +129,7 @@ impl Key {
 
     /// Returns whether a restore has voided the binding of `leaf`, which then must never sign.
     pub fn is_voided(&self, leaf: u64) -> bool {
-        self.voided_leaves.range(..=leaf).next_back().is_some_and(|(_, end)| leaf < *end)
+        contains_leaf(&self.voided_leaves, leaf)
     }
 
     /// Returns the end of the leaves whose tree is certified.
@@ -151,7 +159,7 @@ impl Key {
     /// Returns the built trees without a certificate whose first leaf is below the ceiling.
     ///
     /// A restore skips past the ceiling, so no later history certifies these top leaves again (R6).
-    pub fn list_certifiable_trees(&self, now_us: u64) -> impl Iterator<Item = (u32, Tree)> {
+    pub fn list_certifiable_trees(&self, now_us: u64) -> impl Iterator<Item = (u32, &Tree)> {
         let ceiling = self.leaves.get_ceiling(now_us);
         self.trees
             .range(self.first_uncertified as u32..)
@@ -160,7 +168,7 @@ impl Key {
                     || is_mutant!(CertifiesAboveCeiling)
             })
             .filter(|(_, tree)| tree.certificate_offset.is_none())
-            .map(|(index, tree)| (*index, *tree))
+            .map(|(index, tree)| (*index, tree))
     }
 
     /// Returns the session's leased leaves, split at tree boundaries.
@@ -233,14 +241,31 @@ impl Key {
         self.list_leased_ranges(session_id).take(MAX_HINTS_PER_LEASE)
     }
 
-    pub(super) fn needs_summary(&self, tree_index: u32) -> bool {
+    /// The first writer of a slice wins (I5).
+    pub fn needs_slice(&self, tree_index: u32, slice_index: u32) -> bool {
         let tree_count = self.leaves.capacity / self.get_tree_len();
         (self.first_uncertified..tree_count).contains(&tree_index.into())
+            && slice_index < self.get_layout().get_slice_count()
             && !self.trees.contains_key(&tree_index)
+            && self
+                .partial_trees
+                .get(&tree_index)
+                .is_none_or(|slices| !slices.contains_key(&slice_index))
     }
 
-    pub(super) fn store_summary(&mut self, tree_index: u32, summary_offset: u64) {
-        self.trees.insert(tree_index, Tree { summary_offset, certificate_offset: None });
+    pub(super) fn store_slice(&mut self, tree_index: u32, slice_index: u32, offset: u64) {
+        let slice_count = self.get_layout().get_slice_count();
+        let slices = self.partial_trees.entry(tree_index).or_default();
+        slices.insert(slice_index, offset);
+        if slices.len() == slice_count as usize {
+            let slice_offsets = slices.values().copied().collect();
+            self.store_tree(tree_index, slice_offsets);
+        }
+    }
+
+    pub(super) fn store_tree(&mut self, tree_index: u32, slice_offsets: Arc<[u64]>) {
+        self.partial_trees.remove(&tree_index);
+        self.trees.insert(tree_index, Tree { slice_offsets, certificate_offset: None });
     }
 
     pub(super) fn store_certificate(&mut self, tree_index: u32, certificate_offset: u64) {
@@ -258,32 +283,35 @@ impl Key {
         self.voided_leaves.insert(leaves.start, leaves.end);
     }
 
-    pub(super) fn is_in_faulty_subtree(&self, leaf: u64) -> bool {
-        self.faulty_subtrees.contains(&(leaf - leaf % self.get_subtree_len()))
+    pub(super) fn is_faulty(&self, leaf: u64) -> bool {
+        contains_leaf(&self.faulty_leaves, leaf)
     }
 
-    /// Skips a subtree's unspent leaves and returns its range, unless it is skipped or unleased.
-    pub(super) fn skip_subtree(
+    /// Skips the unspent ones of `leaves` and returns their range within the key, unless they are
+    /// skipped or unleased.
+    pub(super) fn skip_leaves(
         &mut self,
         tree_index: u32,
-        subtree_index: u32,
+        leaves: Range<u32>,
         now_us: u64,
     ) -> Option<Range<u64>> {
-        let start = u64::from(tree_index) * self.get_tree_len()
-            + u64::from(subtree_index) * self.get_subtree_len();
-        let subtree = start..start + self.get_subtree_len();
-        (start < self.leaves.frontier && self.faulty_subtrees.insert(start)).then(|| {
-            self.leaves.skip_subtree(&subtree, now_us);
-            subtree
+        let first_leaf = u64::from(tree_index) * self.get_tree_len();
+        let leaves = first_leaf + u64::from(leaves.start)..first_leaf + u64::from(leaves.end);
+        (leaves.start < self.leaves.frontier && !self.is_faulty(leaves.start)).then(|| {
+            self.faulty_leaves.insert(leaves.start, leaves.end);
+            self.leaves.skip_faulty(&leaves, now_us);
+            leaves
         })
     }
 
     pub(super) fn skip_below(&mut self, bound: u64, now_us: u64) {
         self.leaves.skip_below(bound, now_us);
         self.first_uncertified = self.first_uncertified.max(bound / self.get_tree_len());
+        self.partial_trees.retain(|index, _| u64::from(*index) >= self.first_uncertified);
     }
+}
 
-    fn get_subtree_len(&self) -> u64 {
-        1 << self.params.bottom().subtree_height()
-    }
+/// `ranges` maps the start of each range to its end.
+fn contains_leaf(ranges: &BTreeMap<u64, u64>, leaf: u64) -> bool {
+    ranges.range(..=leaf).next_back().is_some_and(|(_, end)| leaf < *end)
 }

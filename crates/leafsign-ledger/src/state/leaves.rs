@@ -144,16 +144,16 @@ impl Leaves {
         self.check_counters();
     }
 
-    /// Skips the unspent leaves of a subtree that starts below the frontier.
-    pub fn skip_subtree(&mut self, subtree: &Range<u64>, now_us: u64) {
+    /// Skips the unspent leaves of a range that starts below the frontier.
+    pub fn skip_faulty(&mut self, range: &Range<u64>, now_us: u64) {
         let leased_count: u64 =
-            self.leases.values_mut().map(|lease| lease.ranges.remove_range(subtree)).sum();
-        let unleased_count = subtree.end.saturating_sub(self.frontier);
+            self.leases.values_mut().map(|lease| lease.ranges.remove_range(range)).sum();
+        let unleased_count = range.end.saturating_sub(self.frontier);
         self.leased -= leased_count;
         self.frontier += unleased_count;
         self.pacing.withdraw(unleased_count, now_us);
         self.skipped_by_faulty_tree +=
-            leased_count + unleased_count + self.returned.remove_range(subtree);
+            leased_count + unleased_count + self.returned.remove_range(range);
         self.check_counters();
     }
 

@@ -1,6 +1,6 @@
 //! The replicated state machine. It reads no clock, RNG or network: time enters through entries (I3).
 //!
-//! The state is small and is checkpointed whole. Bindings, tree summaries and certificates go to
+//! The state is small and is checkpointed whole. Bindings, tree slices and certificates go to
 //! the archive, behind [`Records`].
 
 mod admin;
@@ -13,6 +13,7 @@ mod rate;
 mod records;
 mod sessions;
 mod signing;
+mod slice;
 mod teams;
 #[cfg(test)]
 pub mod tests;
@@ -35,11 +36,12 @@ pub use self::entry::{
     Tick,
 };
 pub use self::history::History;
-pub use self::key::{Key, Now};
+pub use self::key::{Key, Now, Tree};
 use self::rate::MICROS_PER_SECOND;
 pub use self::records::{BlobKind, Records, RecordsOverlay};
 pub use self::sessions::Sessions;
 pub use self::signing::create_audit_record;
+pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::Teams;
 use self::unwitnessed::UnwitnessedBindings;
 use crate::storage::StorageError;
@@ -185,14 +187,12 @@ impl LedgerState {
                 return self.apply_signer_command(submission.command, records);
             }
             Command::CreateKey(new_key) => return self.apply_new_key(&new_key, records),
-            Command::StoreSummary { tree_id, nodes } => {
+            Command::StoreSlice { tree_id, slice_index, slice } => {
                 if let Some(key) = self.keys.get_mut(&tree_id.key_id)
-                    && key.needs_summary(tree_id.tree_index)
+                    && key.needs_slice(tree_id.tree_index, slice_index)
                 {
-                    key.store_summary(
-                        tree_id.tree_index,
-                        records.append_blob(BlobKind::Summary, &nodes)?,
-                    );
+                    let offset = key.get_layout().append_slice(&slice, records)?;
+                    key.store_slice(tree_id.tree_index, slice_index, offset);
                 }
             }
             Command::StoreCertificate { tree_id, certificate } => {
@@ -207,13 +207,13 @@ impl LedgerState {
                     );
                 }
             }
-            Command::SkipSubtree { tree_id, subtree_index } => {
+            Command::SkipLeaves { tree_id, leaves } => {
                 if let Some(key) = self.keys.get_mut(&tree_id.key_id)
                     && let Some(leaves) =
-                        key.skip_subtree(tree_id.tree_index, subtree_index, self.now.elapsed_us)
+                        key.skip_leaves(tree_id.tree_index, leaves, self.now.elapsed_us)
                 {
                     let action = format!(
-                        "skip leaves {leaves:?} of key {}: their summary is wrong",
+                        "skip leaves {leaves:?} of key {}: they were built wrongly",
                         key.name
                     );
                     self.record_action("ledger".into(), action, records)?;

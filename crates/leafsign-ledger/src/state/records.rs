@@ -10,10 +10,13 @@ use crate::storage::{Archive, BindingRecord, StorageError};
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 #[repr(u8)]
 pub enum BlobKind {
+    /// Subtree roots: those of a top tree, or of one slice of a signing tree.
     Summary = 1,
     Certificate = 2,
     /// An encoded `AuditRecord::Admin`.
     AdminAction = 3,
+    /// The leaf hashes of one subtree.
+    Leaves = 4,
 }
 
 /// Append-only storage of everything that grows with the number of signatures.

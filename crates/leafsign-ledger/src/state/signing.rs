@@ -87,7 +87,7 @@ impl LedgerState {
             if binding.message_digest != request.message_digest.0 {
                 return Err(Refusal::RequestIdConflict.into());
             }
-            if !key.is_in_faulty_subtree(binding.leaf_index) && !key.is_voided(binding.leaf_index) {
+            if !key.is_faulty(binding.leaf_index) && !key.is_voided(binding.leaf_index) {
                 let (tree_id, leaf_index) = key.locate_leaf(binding.leaf_index);
                 return Ok(BoundLeaf { team_id, tree_id, leaf_index, is_replayed: true });
             }

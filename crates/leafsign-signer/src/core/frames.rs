@@ -33,9 +33,16 @@ impl Core {
                 }
             }
             ReplicaMessage::Tree(material) => self.trees.handle_material(material, context),
-            ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_summary_correct } => {
+            ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes } => {
+                for (tree, subtree) in
+                    self.trees.leaf_fetches.handle_leaves(tree_id, first_subtree, &leaf_hashes)
+                {
+                    self.handle_subtree(&tree, subtree.into(), context);
+                }
+            }
+            ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_ledger_correct } => {
                 let subtree_id = SubtreeId { tree_id, subtree_index };
-                self.handle_verdict(subtree_id, is_summary_correct, context);
+                self.handle_verdict(subtree_id, is_ledger_correct, context);
             }
             ReplicaMessage::RequestVouch { epoch } => self.vouch(slot, epoch, context),
         }

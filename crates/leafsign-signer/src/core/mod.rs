@@ -12,6 +12,7 @@ mod binding;
 mod cache;
 mod evidence;
 mod frames;
+mod leaves;
 mod replicas;
 mod session;
 mod signing;
@@ -92,8 +93,6 @@ pub struct CoreConfig {
     pub subtree_cache_len: usize,
     /// Bytes of cached subtrees that also have chain checkpoints.
     pub checkpoint_cache_len: usize,
-    /// See [`crate::SignerConfig::reuse_built_leaves`].
-    pub reuses_built_leaves: bool,
 }
 
 /// One reading of both clocks.
@@ -230,7 +229,6 @@ impl CoreConfig {
             tree_cache_len: 128 * MEBIBYTE,
             subtree_cache_len: 16 * MEBIBYTE,
             checkpoint_cache_len: 32 * MEBIBYTE * thread_count.min(16),
-            reuses_built_leaves: false,
         }
     }
 }

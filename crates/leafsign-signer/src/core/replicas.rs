@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use leafsign_protocol::signer::Readiness;
+use leafsign_protocol::signer::{Readiness, SignerMessage};
 use leafsign_protocol::{Mark, Slot};
 
-use super::{Action, Context};
+use super::{Action, Context, HEARTBEAT_INTERVAL};
 
 /// How long beyond its round trip a replica may leave a heartbeat unanswered.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
@@ -39,6 +39,32 @@ struct Replica {
     first_unanswered_counter: u64,
     /// Whether a warning about its clock was issued since its last usable reply.
     is_clock_lag_reported: bool,
+}
+
+/// The attempts of a request that any replica can answer. The first is due at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Retry {
+    attempt_count: usize,
+    due_at: Duration,
+}
+
+impl Retry {
+    pub fn send_if_due(
+        &mut self,
+        message: SignerMessage,
+        replicas: &Replicas,
+        context: &mut Context<'_>,
+    ) {
+        let now = context.time.monotonic;
+        if now >= self.due_at
+            && let Some(slot) = replicas.choose_for_attempt(self.attempt_count)
+        {
+            self.attempt_count += 1;
+            let timeout = replicas.get_round_trip(slot) + HEARTBEAT_INTERVAL / 2;
+            self.due_at = now + timeout * self.attempt_count as u32;
+            context.send(slot, message);
+        }
+    }
 }
 
 impl Replicas {
@@ -85,7 +111,7 @@ impl Replicas {
     }
 
     /// Returns the home for attempt 0, and every ready replica in turn for later attempts.
-    pub fn choose_for_attempt(&self, attempt: usize) -> Option<Slot> {
+    fn choose_for_attempt(&self, attempt: usize) -> Option<Slot> {
         let home = self.home?;
         let ready_slots = self.list_slots().filter(|&slot| self.is_ready(slot)).collect::<Vec<_>>();
         let home_index = ready_slots.iter().position(|&slot| slot == home)?;

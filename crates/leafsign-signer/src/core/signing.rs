@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_lms::Subtree;
+use leafsign_lms::{SignError, Subtree};
 use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::TreeClaim;
 
@@ -15,7 +15,7 @@ use super::{
     Action, Binding, Call, CallId, Client, Context, Core, LEDGER_TIMEOUT, Service,
     report_unavailable,
 };
-use crate::jobs::{JobOutput, Output, SignJob, SignReceipt, SubtreeId, Tree};
+use crate::jobs::{JobOutput, Output, SignJob, SignJobError, SignReceipt, SubtreeId, Tree};
 use queues::{Overload, Replays, TeamQueues};
 
 /// Most signatures per thread that are handed out at once: enough for full batches, and about 10 ms
@@ -33,6 +33,8 @@ pub(super) struct SigningQueue {
     replays: Replays,
     overload: Overload,
     awaiting_tree: BTreeMap<TreeId, Vec<BoundRequest>>,
+    awaiting_leaves: BTreeMap<SubtreeId, Vec<BoundRequest>>,
+    /// Requests whose subtree is being computed.
     awaiting_subtree: BTreeMap<SubtreeId, Vec<BoundRequest>>,
     awaiting_verdict: BTreeMap<SubtreeId, Vec<BoundRequest>>,
     /// Requests in `awaiting_subtree`, and sign jobs without a receipt.
@@ -149,6 +151,10 @@ impl Core {
         let subtree = self.trees.find_subtree(subtree_id);
         let now = context.time.monotonic;
         bound.waiting_since = now;
+        if subtree.is_none() && tree.has_stored_leaves() {
+            self.trees.demand_leaves(&tree, subtree_id, &self.replicas, context);
+            return self.signing.awaiting_leaves.entry(subtree_id).or_default().push(bound);
+        }
         if is_due_replay && subtree.is_some() {
             return self.signing.queues.push_request(bound);
         }
@@ -208,6 +214,14 @@ impl Core {
                 self.trees.forget_subtree_and_tree(receipt.subtree_id);
                 let subtree_id = receipt.subtree_id;
                 context.actions.push(Action::Warn(format!("{subtree_id}: {error}")));
+                if matches!(error, SignJobError::Sign(SignError::SelfVerification(_))) {
+                    self.trees.dispute_leaf(
+                        subtree_id,
+                        receipt.leaf_index,
+                        &self.replicas,
+                        context,
+                    );
+                }
             }
         }
     }
@@ -224,36 +238,31 @@ impl Core {
                 self.trees.handle_invalid_material(tree_id);
             }
             Output::Subtree { tree, subtree, is_prefetch } => {
-                self.handle_subtree(&tree, subtree, is_prefetch, context);
+                let subtree_id = SubtreeId { tree_id: tree.id, subtree_index: subtree.index() };
+                self.trees.finish_computation(subtree_id, is_prefetch);
+                self.signing.replays.computing.remove(&subtree_id);
+                self.handle_subtree(&tree, subtree, context);
             }
-            Output::Slice(output) => {
-                if self.config.reuses_built_leaves {
-                    let tree_id = output.slice.job_id.tree_id;
-                    for subtree in &output.subtrees {
-                        let subtree_id = SubtreeId { tree_id, subtree_index: subtree.index() };
-                        self.trees.insert_subtree(subtree_id, subtree.clone());
-                    }
-                }
-                self.tree_jobs.handle_slice(output, context);
-            }
+            Output::Slice(output) => self.tree_jobs.handle_slice(output, context),
         }
     }
 
-    fn handle_subtree(
+    /// Checks a computed or fetched subtree against the summary, and resumes its requests.
+    pub(super) fn handle_subtree(
         &mut self,
         tree: &Arc<Tree>,
         subtree: Arc<Subtree>,
-        is_prefetch: bool,
         context: &mut Context<'_>,
     ) {
         let subtree_id = SubtreeId { tree_id: tree.id, subtree_index: subtree.index() };
+        let fetch_waiters = self.signing.awaiting_leaves.remove(&subtree_id).unwrap_or_default();
+        fetch_waiters.into_iter().for_each(|bound| self.signing.queues.push_request(bound));
         let waiters = self.signing.awaiting_subtree.remove(&subtree_id).unwrap_or_default();
-        self.trees.finish_computation(subtree_id, is_prefetch);
-        self.signing.replays.computing.remove(&subtree_id);
         if !tree.summary.matches(&subtree) {
             self.signing.window_len -= waiters.len();
             self.signing.awaiting_verdict.entry(subtree_id).or_default().extend(waiters);
-            return self.trees.dispute_subtree(subtree_id, &self.replicas, context);
+            let first_leaf = subtree.index() << tree.secret.params().subtree_height();
+            return self.trees.dispute_leaf(subtree_id, first_leaf, &self.replicas, context);
         }
         self.trees.insert_subtree(subtree_id, subtree.clone());
         for bound in waiters {
@@ -264,14 +273,14 @@ impl Core {
     pub(super) fn handle_verdict(
         &mut self,
         subtree_id: SubtreeId,
-        is_summary_correct: bool,
+        is_ledger_correct: bool,
         context: &mut Context<'_>,
     ) {
         if !self.trees.end_dispute(subtree_id) {
             return;
         }
         let waiters = self.signing.awaiting_verdict.remove(&subtree_id).unwrap_or_default();
-        if !is_summary_correct {
+        if !is_ledger_correct {
             return waiters.into_iter().for_each(|bound| self.submissions.hold(bound.pending));
         }
         let reason = format!(
@@ -295,6 +304,7 @@ impl Core {
             !waiters.is_empty()
         };
         self.signing.awaiting_tree.retain(|_, waiters| retain_current(waiters));
+        self.signing.awaiting_leaves.retain(|_, waiters| retain_current(waiters));
         self.signing.awaiting_verdict.retain(|_, waiters| retain_current(waiters));
         for bound in expired {
             let problem =

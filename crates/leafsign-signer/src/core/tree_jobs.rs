@@ -41,8 +41,8 @@ struct ActiveJob {
     secret: Arc<TreeSecret>,
     subtree_count: u32,
     subtrees_per_slice: u32,
-    /// The subtree roots of each finished slice.
-    slice_roots: Vec<Option<Vec<u8>>>,
+    /// The result of each finished slice.
+    slice_nodes: Vec<Option<Vec<u8>>>,
     issued_slice_count: usize,
     finished_subtree_count: u32,
     urgent_at: Duration,
@@ -93,7 +93,7 @@ impl TreeJobs {
                 secret,
                 subtree_count: new_job.subtree_count,
                 subtrees_per_slice,
-                slice_roots: vec![
+                slice_nodes: vec![
                     None;
                     new_job.subtree_count.div_ceil(subtrees_per_slice) as usize
                 ],
@@ -118,7 +118,7 @@ impl TreeJobs {
             let is_urgent = now >= job.urgent_at;
             let priority = if is_urgent { Priority::UrgentBuild } else { Priority::Build };
             let outstanding_count = &mut self.outstanding_counts[usize::from(is_urgent)];
-            while job.issued_slice_count < job.slice_roots.len() && *outstanding_count < window_len
+            while job.issued_slice_count < job.slice_nodes.len() && *outstanding_count < window_len
             {
                 job.run_slice(job.issued_slice_count, priority, context);
                 job.issued_slice_count += 1;
@@ -129,8 +129,7 @@ impl TreeJobs {
     }
 
     pub fn handle_slice(&mut self, output: SliceOutput, context: &mut Context<'_>) {
-        let SliceOutput { slice, subtrees } = output;
-        let roots = subtrees.iter().flat_map(|subtree| subtree.root()).copied().collect();
+        let SliceOutput { slice, nodes } = output;
         match slice.priority {
             Priority::Build => self.outstanding_counts[0] -= 1,
             Priority::UrgentBuild => self.outstanding_counts[1] -= 1,
@@ -140,7 +139,7 @@ impl TreeJobs {
             return;
         };
         let job = &mut self.jobs[job_index];
-        if job.slice_roots[slice.index].replace(roots).is_some() {
+        if job.slice_nodes[slice.index].replace(nodes).is_some() {
             return;
         }
         let subtree_count = slice.subtrees.len() as u32;
@@ -151,8 +150,8 @@ impl TreeJobs {
         job.finished_subtree_count += subtree_count;
         if job.finished_subtree_count == job.subtree_count {
             let job = self.jobs.remove(job_index);
-            let subtree_roots = job.slice_roots.into_iter().flatten().flatten().collect();
-            context.send(job.issuer, SignerMessage::SubmitJob { job_id: job.id, subtree_roots });
+            let nodes = job.slice_nodes.into_iter().flatten().flatten().collect();
+            context.send(job.issuer, SignerMessage::SubmitJob { job_id: job.id, nodes });
         }
     }
 
@@ -161,11 +160,11 @@ impl TreeJobs {
         let now = context.time.monotonic;
         self.recent_leaf_count -= self.recent_leaf_count.div_ceil(10);
         for job in &mut self.jobs {
-            let is_straggling = job.issued_slice_count == job.slice_roots.len()
+            let is_straggling = job.issued_slice_count == job.slice_nodes.len()
                 && now >= job.urgent_at
                 && now >= job.progressed_at + STRAGGLER_TIMEOUT;
             if is_straggling && !std::mem::replace(&mut job.is_reissued, true) {
-                let missing = (0..job.slice_roots.len()).filter(|&i| job.slice_roots[i].is_none());
+                let missing = (0..job.slice_nodes.len()).filter(|&i| job.slice_nodes[i].is_none());
                 missing.for_each(|index| job.run_slice(index, Priority::Demand, context));
             }
         }

@@ -9,8 +9,9 @@ use leafsign_protocol::signer::{LeaseHint, SignerMessage, TreeClaim, TreeMateria
 use leafsign_protocol::{KeyId, SessionId, TreeId};
 
 use super::cache::Cache;
-use super::replicas::Replicas;
-use super::{Context, CoreConfig, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Priority};
+use super::leaves::LeafFetches;
+use super::replicas::{Replicas, Retry};
+use super::{Context, CoreConfig, LEDGER_TIMEOUT, Priority};
 use crate::jobs::{Job, SubtreeId, Task, Tree};
 
 /// A lease may end before its tree is served, and the fetch is then never answered.
@@ -32,10 +33,12 @@ pub(super) struct Trees {
     checkpointed_subtrees: Cache<SubtreeId, Subtree>,
     plain_subtrees: Cache<SubtreeId, Subtree>,
     fetches: BTreeMap<TreeId, Fetch>,
+    pub leaf_fetches: LeafFetches,
+    /// Subtrees being computed, for trees without stored leaves.
     demanded: BTreeSet<SubtreeId>,
     prefetching: BTreeSet<SubtreeId>,
-    /// Subtrees that differ from their summary, with the time of the next report.
-    disputes: BTreeMap<SubtreeId, Duration>,
+    /// The disputed leaf of each subtree that has one, and the time of its next report.
+    disputes: BTreeMap<SubtreeId, (u32, Duration)>,
     forecasts: BTreeMap<KeyId, Forecast>,
     /// Keys whose forecast may name something that is not cached.
     prefetch_queue: VecDeque<KeyId>,
@@ -47,9 +50,9 @@ pub(super) struct Trees {
 #[derive(Clone)]
 struct Fetch {
     claim: TreeClaim,
-    attempt_count: usize,
-    /// `None` while a job checks the material.
-    retry_at: Option<Duration>,
+    retry: Retry,
+    /// Whether a job is checking the material.
+    is_checking: bool,
     deadline: Duration,
 }
 
@@ -69,6 +72,7 @@ impl Trees {
             checkpointed_subtrees: Cache::new(config.checkpoint_cache_len),
             plain_subtrees: Cache::new(config.subtree_cache_len),
             fetches: BTreeMap::new(),
+            leaf_fetches: LeafFetches::default(),
             demanded: BTreeSet::new(),
             prefetching: BTreeSet::new(),
             disputes: BTreeMap::new(),
@@ -113,20 +117,20 @@ impl Trees {
             }
             let was_for_lease = matches!(fetch.claim, TreeClaim::Lease(_));
             fetch.claim = claim;
-            if was_for_lease && fetch.retry_at.is_some() {
-                fetch.attempt_count = 0;
-                fetch.send_request(tree_id, replicas, context);
+            if was_for_lease {
+                fetch.retry = Retry::default();
+                fetch.send_if_due(tree_id, replicas, context);
             }
         } else {
-            let mut fetch = Fetch { claim, attempt_count: 0, retry_at: Some(now), deadline };
-            fetch.send_request(tree_id, replicas, context);
+            let mut fetch = Fetch { claim, retry: Retry::default(), is_checking: false, deadline };
+            fetch.send_if_due(tree_id, replicas, context);
             self.fetches.insert(tree_id, fetch);
         }
     }
 
     pub fn handle_material(&mut self, material: TreeMaterial, context: &mut Context<'_>) {
         let fetch = self.fetches.get_mut(&material.tree_id);
-        if fetch.is_some_and(|fetch| fetch.retry_at.take().is_some()) {
+        if fetch.is_some_and(|fetch| !std::mem::replace(&mut fetch.is_checking, true)) {
             context.run(Job(Task::CheckTree(Box::new(material))), Priority::Demand);
         }
     }
@@ -134,7 +138,7 @@ impl Trees {
     /// Fetches the tree again, from the next replica.
     pub fn handle_invalid_material(&mut self, tree_id: TreeId) {
         if let Some(fetch) = self.fetches.get_mut(&tree_id) {
-            fetch.retry_at = Some(Duration::ZERO);
+            fetch.is_checking = false;
         }
     }
 
@@ -143,6 +147,25 @@ impl Trees {
         self.fetches.remove(&tree_id);
         self.trees.insert(tree_id, tree, byte_count);
         self.queue_prefetch(tree_id.key_id);
+    }
+
+    /// Fetches the leaf hashes of a subtree for a waiting request.
+    pub fn demand_leaves(
+        &mut self,
+        tree: &Arc<Tree>,
+        id: SubtreeId,
+        replicas: &Replicas,
+        context: &mut Context<'_>,
+    ) {
+        if !self.leaf_fetches.contains(id) {
+            self.demand_count += 1;
+            self.leaf_fetches.fetch_subtrees(
+                tree,
+                id.subtree_index..id.subtree_index + 1,
+                replicas,
+                context,
+            );
+        }
     }
 
     /// Computes a subtree for a waiting request. A prefetch of it does not count: that runs at
@@ -196,13 +219,15 @@ impl Trees {
         self.disputes.contains_key(&id)
     }
 
-    pub fn dispute_subtree(
+    /// Reports `leaf_index`. No request uses its subtree `id` until the verdict.
+    pub fn dispute_leaf(
         &mut self,
         id: SubtreeId,
+        leaf_index: u32,
         replicas: &Replicas,
         context: &mut Context<'_>,
     ) {
-        self.disputes.entry(id).or_insert(Duration::ZERO);
+        self.disputes.entry(id).or_insert((leaf_index, Duration::ZERO));
         self.send_due_reports(replicas, context);
     }
 
@@ -266,8 +291,8 @@ impl Trees {
         }
     }
 
-    /// Returns the first subtree that the key's demand will soon reach and that nothing supplies.
-    /// Fetches the missing trees that it passes.
+    /// Returns the first subtree that the key's demand will soon reach and that must be computed.
+    /// Fetches the missing trees and leaf hashes that it passes.
     fn find_missing_subtree(
         &mut self,
         key_id: KeyId,
@@ -290,14 +315,23 @@ impl Trees {
             };
             let first_index = tree.locate_leaf(leaves.start).subtree_index;
             let last_index = tree.locate_leaf(leaves.start + leaf_count - 1).subtree_index;
-            let missing_id = (first_index..=last_index)
-                .map(|subtree_index| SubtreeId { tree_id, subtree_index })
-                .find(|id| {
-                    !self.has_subtree(*id)
-                        && !self.prefetching.contains(id)
-                        && !self.demanded.contains(id)
-                        && !self.is_disputed(*id)
-                });
+            let to_id = |subtree_index| SubtreeId { tree_id, subtree_index };
+            if tree.has_stored_leaves() {
+                let end_index = tree.locate_leaf(leaves.end - 1).subtree_index + 1;
+                for index in first_index..=last_index {
+                    if self.is_missing(to_id(index)) {
+                        let count = self.leaf_fetches.fetch_subtrees(
+                            &tree,
+                            index..end_index,
+                            replicas,
+                            context,
+                        );
+                        self.prefetch_count += u64::from(count);
+                    }
+                }
+                continue;
+            }
+            let missing_id = (first_index..=last_index).map(to_id).find(|id| self.is_missing(*id));
             if let Some(id) = missing_id {
                 return Some((tree, id));
             }
@@ -309,10 +343,9 @@ impl Trees {
         let now = context.time.monotonic;
         self.fetches.retain(|_, fetch| now < fetch.deadline);
         for (&tree_id, fetch) in &mut self.fetches {
-            if fetch.retry_at.is_some_and(|retry_at| now >= retry_at) {
-                fetch.send_request(tree_id, replicas, context);
-            }
+            fetch.send_if_due(tree_id, replicas, context);
         }
+        self.leaf_fetches.check_timeouts(replicas, context);
         self.forecasts.retain(|_, forecast| {
             forecast.is_queued || now < forecast.decayed_at + FORECAST_LIFETIME
         });
@@ -322,12 +355,20 @@ impl Trees {
     fn send_due_reports(&mut self, replicas: &Replicas, context: &mut Context<'_>) {
         let now = context.time.monotonic;
         let Some(home) = replicas.get_home() else { return };
-        for (&SubtreeId { tree_id, subtree_index }, report_at) in &mut self.disputes {
+        for (&SubtreeId { tree_id, .. }, (leaf_index, report_at)) in &mut self.disputes {
             if now >= *report_at {
                 *report_at = now + REPORT_INTERVAL;
-                context.send(home, SignerMessage::ReportSubtree { tree_id, subtree_index });
+                context.send(home, SignerMessage::ReportLeaf { tree_id, leaf_index: *leaf_index });
             }
         }
+    }
+
+    fn is_missing(&self, id: SubtreeId) -> bool {
+        !self.has_subtree(id)
+            && !self.leaf_fetches.contains(id)
+            && !self.prefetching.contains(&id)
+            && !self.demanded.contains(&id)
+            && !self.is_disputed(id)
     }
 
     fn has_subtree(&self, id: SubtreeId) -> bool {
@@ -355,11 +396,10 @@ impl Trees {
 }
 
 impl Fetch {
-    fn send_request(&mut self, tree_id: TreeId, replicas: &Replicas, context: &mut Context<'_>) {
-        let Some(slot) = replicas.choose_for_attempt(self.attempt_count) else { return };
-        self.attempt_count += 1;
-        let timeout = replicas.get_round_trip(slot) + HEARTBEAT_INTERVAL / 2;
-        self.retry_at = Some(context.time.monotonic + timeout * self.attempt_count as u32);
-        context.send(slot, SignerMessage::FetchTree { tree_id, claim: self.claim.clone() });
+    fn send_if_due(&mut self, tree_id: TreeId, replicas: &Replicas, context: &mut Context<'_>) {
+        if !self.is_checking {
+            let message = SignerMessage::FetchTree { tree_id, claim: self.claim.clone() };
+            self.retry.send_if_due(message, replicas, context);
+        }
     }
 }

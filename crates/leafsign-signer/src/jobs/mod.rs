@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
 use leafsign_protocol::TreeId;
-use leafsign_protocol::signer::{TreeJobId, TreeMaterial};
+use leafsign_protocol::signer::{TreeJobId, TreeMaterial, has_stored_leaves};
 
 pub use sign::{SignJob, SignJobError, SignReceipt, Signature, sign_messages, sign_stream};
 pub(crate) use tree::{MaterialError, Tree};
@@ -41,10 +41,16 @@ impl Job {
                 Output::Subtree { tree, subtree, is_prefetch }
             }
             Task::BuildSlice { secret, slice } => {
-                let compute_subtree =
-                    |index| Arc::new(Subtree::compute(&secret, index, Checkpoints::None));
-                let subtrees = slice.subtrees.clone().map(compute_subtree).collect();
-                Output::Slice(SliceOutput { slice, subtrees })
+                let mut nodes = Vec::new();
+                for index in slice.subtrees.clone() {
+                    let subtree = Subtree::compute(&secret, index, Checkpoints::None);
+                    nodes.extend_from_slice(if has_stored_leaves(secret.params()) {
+                        subtree.leaf_hashes()
+                    } else {
+                        subtree.root()
+                    });
+                }
+                Output::Slice(SliceOutput { slice, nodes })
             }
         })
     }
@@ -93,7 +99,8 @@ pub(crate) struct Slice {
 #[derive(Clone)]
 pub(crate) struct SliceOutput {
     pub slice: Slice,
-    pub subtrees: Vec<Arc<Subtree>>,
+    /// Leaf hashes if the ledger stores them, else subtree roots.
+    pub nodes: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]

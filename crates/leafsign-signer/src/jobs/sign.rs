@@ -94,7 +94,7 @@ pub struct Signature {
     pub is_replayed: bool,
 }
 
-/// Why a job gave no signature. The leaf stays bound to its request, so a retry can succeed.
+/// Why a job gave no signature. A retry of the request can succeed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SignJobError {
     #[error("the message differs from the binding's message_digest")]
@@ -110,6 +110,7 @@ pub enum SignJobError {
 pub struct SignReceipt {
     pub(crate) call: Call,
     pub(crate) subtree_id: SubtreeId,
+    pub(crate) leaf_index: u32,
     pub(crate) dispatched_at: Duration,
     pub(crate) error: Option<SignJobError>,
 }
@@ -125,8 +126,15 @@ impl SignJob {
 
     /// Ends the job. One whose caller is gone may end without having run.
     pub fn into_receipt(self, error: Option<SignJobError>) -> SignReceipt {
-        let subtree_id = self.tree.locate_leaf(self.binding.get_leaf().leaf_index);
-        SignReceipt { call: self.call, subtree_id, dispatched_at: self.dispatched_at, error }
+        let leaf_index = self.binding.get_leaf().leaf_index;
+        let subtree_id = self.tree.locate_leaf(leaf_index);
+        SignReceipt {
+            call: self.call,
+            subtree_id,
+            leaf_index,
+            dispatched_at: self.dispatched_at,
+            error,
+        }
     }
 
     fn to_lms_job<'a>(&'a self, message: Message<'a>) -> leafsign_lms::SignJob<'a> {

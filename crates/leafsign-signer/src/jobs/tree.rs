@@ -5,7 +5,7 @@ use leafsign_lms::{
     encode_hss_prefix, verify_lms,
 };
 use leafsign_protocol::TreeId;
-use leafsign_protocol::signer::TreeMaterial;
+use leafsign_protocol::signer::{TreeMaterial, has_stored_leaves};
 
 use super::SubtreeId;
 
@@ -62,6 +62,10 @@ impl Tree {
     pub fn locate_leaf(&self, leaf_index: u32) -> SubtreeId {
         let subtree_index = leaf_index >> self.secret.params().subtree_height();
         SubtreeId { tree_id: self.id, subtree_index }
+    }
+
+    pub fn has_stored_leaves(&self) -> bool {
+        has_stored_leaves(self.secret.params())
     }
 
     pub fn get_memory_len(&self) -> usize {

@@ -45,6 +45,8 @@ struct Foreground<T> {
     is_stopped: bool,
 }
 
+type ThreadBody<T> = Box<dyn FnOnce(&Shared<T>) + Send>;
+
 enum Work<T> {
     Sign(Vec<T>),
     Job(Job),
@@ -68,7 +70,7 @@ impl<T: Send + 'static> Pool<T> {
     }
 
     pub fn start_threads(&self, worker: &Arc<impl Worker<T>>) -> io::Result<()> {
-        let spawn = |name: &str, run: Box<dyn FnOnce(&Shared<T>) + Send>| {
+        let spawn = |name: &str, run: ThreadBody<T>| {
             let shared = self.0.clone();
             std::thread::Builder::new().name(name.into()).spawn(move || run(&shared)).map(drop)
         };

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use leafsign_lms::{
-    HashFamily, KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, sign_message, verify_hss,
+    Checkpoints, HashFamily, KeyParams, Subtree, TreeSecret, TreeSummary, encode_hss_public_key,
+    sign_message, verify_hss,
 };
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::*;
@@ -25,6 +26,7 @@ pub struct Harness {
     /// The mark of the next reply.
     pub mark: Mark,
     pub material: TreeMaterial,
+    pub leaf_hashes: Vec<u8>,
     pub are_bindings_replayed: bool,
     /// Everything but heartbeats, in order of sending.
     pub sent: Vec<(Slot, SignerMessage)>,
@@ -75,30 +77,48 @@ pub fn create_request(team: u8, call_id: u64) -> SignRequest {
     }
 }
 
-/// Returns the material of an `h5w4/h10w2` key's tree, after `edit_nodes` changed its summary.
-pub fn create_material(edit_nodes: impl FnOnce(&mut [u8])) -> TreeMaterial {
-    let key_params = KeyParams::parse("h5w4/h10w2", HashFamily::Sha256).unwrap();
+/// Returns the material and the first leaf hashes of a tree of `height`. Only the first 1,024
+/// leaves are real, and the builder got `faulty_leaf` wrong.
+pub fn create_tree(height: u8, faulty_leaf: Option<usize>) -> (TreeMaterial, Vec<u8>) {
+    let key_params = KeyParams::parse(&format!("h5w4/h{height}w2"), HashFamily::Sha256).unwrap();
     let top = TreeSecret::new(key_params.top(), [1; 16], &[2; 32]);
     let top_summary = TreeSummary::build(&top);
     let lower = top.derive_child(TREE_ID.tree_index, key_params.bottom());
-    let mut nodes = TreeSummary::build(&lower).nodes().to_vec();
-    edit_nodes(&mut nodes);
+    let compute_leaves =
+        |index| Subtree::compute(&lower, index, Checkpoints::None).leaf_hashes().to_vec();
+    let mut leaf_hashes = (0..32).flat_map(compute_leaves).collect::<Vec<_>>();
+    faulty_leaf.inspect(|leaf_index| leaf_hashes[leaf_index * 32] ^= 1);
+    let compute_root = |(index, hashes)| {
+        Subtree::from_leaf_hashes(lower.params(), lower.identifier(), index, hashes)
+            .unwrap()
+            .root()
+            .to_vec()
+    };
+    let mut nodes = (0..).zip(leaf_hashes.chunks(1024)).flat_map(compute_root).collect::<Vec<_>>();
+    nodes.resize(lower.params().subtree_count() as usize * 32, 0);
     let lower_key =
         TreeSummary::from_nodes(lower.params(), lower.identifier(), &nodes).unwrap().public_key();
     let certificate = sign_message(&top, &top_summary, TREE_ID.tree_index, &lower_key).unwrap();
-    TreeMaterial {
+    let material = TreeMaterial {
         tree_id: TREE_ID,
         key_params,
         public_key: encode_hss_public_key(2, &top_summary.public_key()).into(),
         seed: (&lower).into(),
         summary_nodes: nodes.into(),
         certificate: Some(certificate.into()),
-    }
+    };
+    (material, leaf_hashes)
 }
 
 impl Harness {
     /// Starts a one-thread signer with an active session; replica 0 is the nearest.
     pub fn start() -> Self {
+        Self::start_with_tree(10, None)
+    }
+
+    /// The ledger stores the leaf hashes at height 10, but not at height 20.
+    pub fn start_with_tree(height: u8, faulty_leaf: Option<usize>) -> Self {
+        let (material, leaf_hashes) = create_tree(height, faulty_leaf);
         let time = Time { wall_ms: 1_000_000_000, monotonic: Duration::from_secs(100) };
         let config = CoreConfig { queue_capacity: 1000, ..CoreConfig::new("signer", 3, 1) };
         let mut harness = Self {
@@ -111,7 +131,8 @@ impl Harness {
                 is_session_open: true,
             }),
             mark: create_mark(1, 1),
-            material: create_material(|_| {}),
+            material,
+            leaf_hashes,
             are_bindings_replayed: false,
             sent: Vec::new(),
             last_heartbeat: None,
@@ -278,7 +299,19 @@ impl Harness {
             for slot in self.take_sent(|slot, message| is_fetch(message).then_some(slot)) {
                 self.deliver(slot, ReplicaMessage::Tree(self.material.clone()));
             }
-            if self.jobs.is_empty() {
+            let leaf_fetches = self.take_sent(|slot, message| match message {
+                SignerMessage::FetchLeaves { subtrees, .. } => Some((slot, subtrees.clone())),
+                _ => None,
+            });
+            for (slot, Range { start, end }) in leaf_fetches.iter().cloned() {
+                let leaf_hashes =
+                    self.leaf_hashes[start as usize * 1024..end as usize * 1024].to_vec().into();
+                self.deliver(
+                    slot,
+                    ReplicaMessage::Leaves { tree_id: TREE_ID, first_subtree: start, leaf_hashes },
+                );
+            }
+            if self.jobs.is_empty() && leaf_fetches.is_empty() {
                 return;
             }
             for (job, _) in std::mem::take(&mut self.jobs) {

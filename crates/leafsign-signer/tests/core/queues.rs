@@ -24,7 +24,7 @@ fn sends_requests_at_once_up_to_a_bounded_message_rate() {
 
 #[test]
 fn a_flooding_team_neither_locks_out_nor_precedes_another() {
-    let mut harness = Harness::start();
+    let mut harness = Harness::start_with_tree(20, None);
     harness.sign_once(1, 0);
     harness.sign_once(2, 1);
     harness.request(1, 2..1000);
@@ -43,7 +43,7 @@ fn a_flooding_team_neither_locks_out_nor_precedes_another() {
 
 #[test]
 fn sheds_single_requests_of_a_team_whose_backlog_lasts() {
-    let mut harness = Harness::start();
+    let mut harness = Harness::start_with_tree(20, None);
     harness.sign_once(1, 0);
     harness.sign_once(2, 1);
     harness.request(1, 2..299);
@@ -119,7 +119,7 @@ fn sheds_single_requests_behind_a_slow_ledger_but_not_behind_a_stalled_one() {
 
 #[test]
 fn drops_abandoned_requests_that_are_held_or_queued() {
-    let mut harness = Harness::start();
+    let mut harness = Harness::start_with_tree(20, None);
     harness.sign_once(1, 0);
     harness.request(1, 1..401);
     let batch = harness.take_batch();
@@ -135,7 +135,7 @@ fn drops_abandoned_requests_that_are_held_or_queued() {
 
 #[test]
 fn replays_neither_delay_new_requests_nor_cost_anything_once_cancelled() {
-    let mut harness = Harness::start();
+    let mut harness = Harness::start_with_tree(20, None);
     harness.sign_once(1, 0);
     let hedge_ids = (1..32).map(|subtree_index| subtree_index * 32);
     let calls = hedge_ids.clone().map(|id| (CallId(id), create_request(1, id))).collect();

@@ -1,9 +1,9 @@
 //! Tree material, prefetching, disputes and tree jobs.
 
-use leafsign_lms::TreeSecret;
 use leafsign_protocol::signer::*;
 use leafsign_protocol::*;
 use leafsign_signer::core::{Input, Priority};
+use leafsign_signer::jobs::sign_messages;
 
 use crate::harness::*;
 
@@ -24,44 +24,93 @@ fn rejects_uncertified_material_and_asks_another_replica() {
         assert!(harness.sign_all().is_empty());
 
         harness.material = valid_material;
-        harness.advance_ms(100);
+        harness.advance_ms(150);
         assert!(matches!(harness.sent[..], [(Slot(1), SignerMessage::FetchTree { .. })]));
         assert_eq!(harness.sign_all().len(), 1);
     }
 }
 
 #[test]
-fn a_prefetched_subtree_serves_the_next_request_without_a_job() {
-    let mut harness = Harness::start();
-    harness.request(1, 31..32);
-    let batch = harness.take_batch();
-    harness.bind_with_hints(&batch, vec![LeaseHint { tree_id: TREE_ID, leaves: 32..1024 }]);
-    harness.sign_all();
-    assert!((1..=2).contains(&harness.core.get_metrics().prefetched_subtree_count));
+fn a_prefetched_subtree_serves_the_next_request_at_once() {
+    for (height, expected_counts) in [(10, 15..=15), (20, 1..=2)] {
+        let mut harness = Harness::start_with_tree(height, None);
+        harness.request(1, 31..32);
+        let batch = harness.take_batch();
+        harness.bind_with_hints(&batch, vec![LeaseHint { tree_id: TREE_ID, leaves: 32..1024 }]);
+        harness.sign_all();
+        assert!(expected_counts.contains(&harness.core.get_metrics().prefetched_subtree_count));
 
-    harness.request(1, 32..33);
-    let batch = harness.take_batch();
-    harness.bind(&batch);
-    assert_eq!((harness.jobs.len(), harness.sign_jobs.len()), (0, 1));
+        harness.request(1, 32..33);
+        let batch = harness.take_batch();
+        harness.bind(&batch);
+        assert_eq!((harness.jobs.len(), harness.sign_jobs.len()), (0, 1));
+    }
 }
 
-/// Returns a signer that has reported subtree 1, for which call 40 waits.
-fn start_dispute() -> Harness {
+#[test]
+fn fetches_stored_leaves_from_another_replica_and_computes_nothing() {
     let mut harness = Harness::start();
-    harness.material = create_material(|nodes| nodes[32] ^= 1);
+    harness.sign_once(1, 0);
+    harness.request(1, 500..501);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert!(matches!(harness.sent.pop(), Some((Slot(0), SignerMessage::FetchLeaves { .. }))));
+    harness.advance_ms(150);
+    assert!(matches!(harness.sent[..], [(Slot(1), SignerMessage::FetchLeaves { .. })]));
+    assert!(harness.jobs.is_empty());
+    assert_eq!(harness.sign_all().len(), 1);
+}
+
+#[test]
+fn reports_a_wrong_stored_leaf_whose_neighbors_sign() {
+    let mut harness = Harness::start_with_tree(10, Some(40));
+    harness.sign_once(1, 39);
+    harness.request(1, 40..41);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    let job = harness.sign_jobs.remove(0);
+    let error = sign_messages(&[(&job, &40u64.to_be_bytes())]).remove(0).unwrap_err();
+    harness.handle_input(Input::SignJobsFinished(vec![job.into_receipt(Some(error))]));
+    assert!(matches!(
+        harness.sent.pop(),
+        Some((_, SignerMessage::ReportLeaf { leaf_index: 40, .. }))
+    ));
+    deliver_verdict(&mut harness, false);
+    harness.sign_once(1, 41);
+}
+
+#[test]
+fn reports_fetched_leaves_that_contradict_the_summary() {
+    let mut harness = Harness::start();
+    harness.leaf_hashes[1024] ^= 1;
+    harness.request(1, 40..41);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert!(harness.sign_all().is_empty());
+    assert!(matches!(
+        harness.sent.pop(),
+        Some((_, SignerMessage::ReportLeaf { leaf_index: 32, .. }))
+    ));
+}
+
+/// Returns a signer that has reported the computed subtree 1, for which call 40 waits.
+fn start_dispute() -> Harness {
+    let mut harness = Harness::start_with_tree(20, Some(33));
     harness.sign_once(1, 0);
     harness.request(1, 40..41);
     let batch = harness.take_batch();
     harness.bind(&batch);
     assert!(harness.sign_all().is_empty());
-    let report = harness.sent.pop();
-    assert!(matches!(report, Some((_, SignerMessage::ReportSubtree { subtree_index: 1, .. }))));
+    assert!(matches!(
+        harness.sent.pop(),
+        Some((_, SignerMessage::ReportLeaf { leaf_index: 32, .. }))
+    ));
     harness
 }
 
-fn deliver_verdict(harness: &mut Harness, is_summary_correct: bool) {
+fn deliver_verdict(harness: &mut Harness, is_ledger_correct: bool) {
     let verdict =
-        ReplicaMessage::SubtreeVerdict { tree_id: TREE_ID, subtree_index: 1, is_summary_correct };
+        ReplicaMessage::SubtreeVerdict { tree_id: TREE_ID, subtree_index: 1, is_ledger_correct };
     harness.deliver(Slot(0), verdict);
 }
 
@@ -88,7 +137,6 @@ fn finishes_a_tree_job_although_its_idle_slices_never_run() {
     let mut harness = Harness::start();
     let job_id = TreeJobId { tree_id: TREE_ID, first_subtree: 4 };
     let seed = harness.material.seed.clone();
-    let expected_roots = TreeSecret::from(&seed).compute_subtree_roots(4..32);
     harness.new_jobs.push(TreeJob { job_id, subtree_count: 28, seed, is_urgent: false });
     harness.advance_ms(200);
     assert_eq!(harness.last_heartbeat.as_ref().unwrap().jobs, [job_id]);
@@ -100,8 +148,8 @@ fn finishes_a_tree_job_although_its_idle_slices_never_run() {
     starved_jobs
         .into_iter()
         .for_each(|(job, _)| harness.handle_input(Input::JobFinished(job.run())));
-    let [(_, SignerMessage::SubmitJob { subtree_roots, .. })] = &harness.sent[..] else {
+    let [(_, SignerMessage::SubmitJob { nodes, .. })] = &harness.sent[..] else {
         panic!("expected one SubmitJob");
     };
-    assert_eq!(subtree_roots[..], expected_roots);
+    assert_eq!(nodes[..], harness.leaf_hashes[4 * 1024..]);
 }

@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use leafsign_ledger::simulation::EpochCause;
+use leafsign_lms::SignError;
 use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::operator::{Receipt, ReceiptLine};
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{Mark, MessageDigest, SessionId, TreeId};
+use leafsign_signer::jobs::SignJobError;
 use leafsign_signer::jobs::Signature;
 
 use super::history::{Entry, History};
@@ -140,6 +142,13 @@ impl Checker {
                 self.check_signature(now_ms, call, request, signature)?;
                 self.check_token(call, request, *mark)?;
                 self.check_retry(request, signature, *mark)
+            }
+            // A leaf that a faulty builder got wrong is found by the signature's verification.
+            (_, Answer::SigningError(SignJobError::Sign(SignError::SelfVerification(_))))
+                if self.has_faulty_builder =>
+            {
+                self.count_event("signatures_withheld");
+                Ok(())
             }
             (_, Answer::SigningError(error)) => {
                 ensure(false, Property::Stability, || format!("{call:?} failed: {error}"))

@@ -362,15 +362,14 @@ impl World {
     }
 
     fn corrupt_job_result(&mut self, message: &mut SignerMessage) {
-        if let SignerMessage::SubmitJob { subtree_roots, .. } = message
+        if let SignerMessage::SubmitJob { nodes, .. } = message
             && self.rng.u8(..100) < self.faulty_job_percent
         {
-            // The first subtrees are the ones that a short run reaches.
-            let mut roots = subtree_roots.to_vec();
-            let index = self.rng.usize(..roots.len().min(64));
-            roots[index] ^= self.rng.u8(1..);
-            *subtree_roots = roots.into();
-            self.checker.has_faulty_builder = true;
+            // The first leaves are the ones that a short run reaches.
+            let mut leaf_hashes = nodes.to_vec();
+            let index = self.rng.usize(..leaf_hashes.len().min(1024));
+            leaf_hashes[index] ^= self.rng.u8(1..);
+            *nodes = leaf_hashes.into();
             self.checker.count_event("wrong_summaries");
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use leafsign_lms::TreeSecret;
 use leafsign_protocol::signer::{
     HeartbeatReply, Outcome, Readiness, ReplicaFrame, ReplicaMessage, SignerCommand,
-    SignerEvidence, SignerHeartbeat, SignerMessage, Submission,
+    SignerEvidence, SignerHeartbeat, SignerMessage, Submission, has_stored_leaves,
 };
 use leafsign_protocol::{Epoch, Mark, SessionId, Slot, decode, encode};
 use leafsign_signer::core::HEARTBEAT_INTERVAL;
@@ -153,10 +153,12 @@ impl Connection {
         self.ready_at[slot] = (reply.readiness == Readiness::Ready).then(Instant::now);
         reply.mark.into_iter().for_each(|mark| self.raise_mark(mark));
         for job in reply.new_jobs {
-            let node_len = TreeSecret::from(&job.seed).params().hash().output_len();
-            let subtree_roots = vec![0x5a; job.subtree_count as usize * node_len].into();
-            self.links[slot]
-                .send(encode(&SignerMessage::SubmitJob { job_id: job.job_id, subtree_roots }));
+            let params = TreeSecret::from(&job.seed).params();
+            let nodes_per_subtree =
+                if has_stored_leaves(params) { params.subtree_leaf_count() } else { 1 };
+            let node_count = (job.subtree_count * nodes_per_subtree) as usize;
+            let nodes = vec![0x5a; node_count * params.hash().output_len()].into();
+            self.links[slot].send(encode(&SignerMessage::SubmitJob { job_id: job.job_id, nodes }));
         }
     }
 

@@ -133,6 +133,36 @@ fn manages_keys() {
 }
 
 #[test]
+fn builds_and_signs_with_trees_with_and_without_stored_leaves() {
+    let (_cluster, api) = start_cluster("");
+    for (name, params, tree_len) in
+        [("stored", "h5w4/h15w2", 1 << 15), ("tall", "h5w4/h20w2", 1 << 20)]
+    {
+        api.create_key(
+            json!({"name": name, "params": params, "hash": "sha256-192", "max_rate": 1_000_000}),
+        );
+        verify_hss(&api.get_public_key(name), b"m", &expect_bytes(api.sign(name, "m"))).unwrap();
+        wait_until("the signer has built the second tree", || {
+            let key = expect_json(api.get(&format!("/v1/keys/{name}")), 200);
+            (key["built_leaves"].as_u64() > Some(tree_len)).then_some(())
+        });
+    }
+
+    // This reaches every slice of the first tree, and the first two of the second.
+    let public_key = api.get_public_key("stored");
+    for batch_index in 0..38 {
+        let messages = (0..1000).map(|index| format!("{batch_index} {index}")).collect::<Vec<_>>();
+        let requests = messages.iter().map(|message| json!({"message": BASE64.encode(message)}));
+        let body = json!({"requests": requests.collect::<Vec<_>>()});
+        let reply = expect_json(api.post("/v1/keys/stored/sign-batch").json(&body), 200);
+        let results = reply["results"].as_array().unwrap();
+        assert!(results.iter().all(|result| result["error"].is_null()));
+        let signature = BASE64.decode(results[999]["signature"].as_str().unwrap()).unwrap();
+        verify_hss(&public_key, messages[999].as_bytes(), &signature).unwrap();
+    }
+}
+
+#[test]
 fn manages_teams_and_tokens() {
     let (_cluster, admin) = start_cluster("");
     let team = admin.create_team(json!({"name": "t", "keys": []}));

@@ -53,7 +53,7 @@ impl Fixture {
             public_key: Bytes::from_static(b"public key"),
             wrapped_seed: Bytes::new(),
             top_summary_nodes: Bytes::new(),
-            first_summary_nodes: None,
+            first_slices: Vec::new(),
         })));
         fixture.build_trees();
         fixture
@@ -189,14 +189,13 @@ impl Fixture {
     pub fn build_trees(&mut self) {
         let to_tree_id = |tree_index| TreeId { key_id: KEY_ID, tree_index };
         for (tree_index, _) in self.get_key().list_unbuilt_trees().collect::<Vec<_>>() {
-            self.apply_command(Command::StoreSummary {
-                tree_id: to_tree_id(tree_index),
-                nodes: Bytes::new(),
-            });
+            for slice_index in 0..self.get_key().get_layout().get_slice_count() {
+                let (tree_id, slice) = (to_tree_id(tree_index), Default::default());
+                self.apply_command(Command::StoreSlice { tree_id, slice_index, slice });
+            }
         }
-        for (tree_index, _) in
-            self.get_key().list_certifiable_trees(self.state.now.elapsed_us).collect::<Vec<_>>()
-        {
+        let trees = self.get_key().list_certifiable_trees(self.state.now.elapsed_us);
+        for tree_index in trees.map(|(tree_index, _)| tree_index).collect::<Vec<_>>() {
             self.apply_command(Command::StoreCertificate {
                 tree_id: to_tree_id(tree_index),
                 certificate: Bytes::new(),

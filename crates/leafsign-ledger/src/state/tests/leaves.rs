@@ -55,14 +55,38 @@ fn certifies_no_tree_at_or_above_the_ceiling() {
 }
 
 #[test]
-fn keeps_the_first_summary_of_a_tree() {
-    let mut fixture = Fixture::new("h5w8/h10w8", None);
-    let first_offset = fixture.get_key().get_tree(1).unwrap().summary_offset;
-    fixture.apply_command(Command::StoreSummary {
-        tree_id: TreeId { key_id: KEY_ID, tree_index: 1 },
-        nodes: Bytes::new(),
-    });
-    assert_eq!(fixture.get_key().get_tree(1).unwrap().summary_offset, first_offset);
+fn keeps_the_first_copy_of_each_slice_and_finishes_a_tree_with_the_last() {
+    let mut fixture = Fixture::new("h5w8/h15w8", None);
+    let tree_id = TreeId { key_id: KEY_ID, tree_index: 9 };
+    let mut store_slice = |slice_index| {
+        fixture.apply_command(Command::StoreSlice {
+            tree_id,
+            slice_index,
+            slice: Default::default(),
+        });
+        fixture.get_key().get_tree(9).map(|tree| tree.slice_offsets.clone())
+    };
+    for slice_index in [7, 6, 5, 4, 3, 2, 1, 7, 8] {
+        assert_eq!(store_slice(slice_index), None);
+    }
+    let offsets = store_slice(0).unwrap();
+    assert!(offsets.len() == 8 && offsets.iter().rev().is_sorted());
+    assert_eq!(store_slice(3), Some(offsets));
+}
+
+#[test]
+fn rebinds_only_the_request_of_a_faulty_leaf() {
+    let mut fixture = Fixture::new("h10w8", None);
+    let signer = fixture.open_active_session(1);
+    let bind_all = |fixture: &mut Fixture| {
+        ["a", "b", "c"].map(|id| fixture.bind(signer, create_request(id)).unwrap())
+    };
+    assert_eq!(bind_all(&mut fixture), [0, 1, 2]);
+    let tree_id = TreeId { key_id: KEY_ID, tree_index: 0 };
+    fixture.apply_command(Command::SkipLeaves { tree_id, leaves: 1..2 });
+    assert_eq!(bind_all(&mut fixture), [0, 3, 2]);
+    let status = fixture.get_status();
+    assert_eq!((status.spent, status.skipped_by_faulty_tree), (3, 1));
 }
 
 #[test]
@@ -82,9 +106,9 @@ fn rebinds_the_requests_of_a_faulty_subtree() {
     let mut fixture = Fixture::new("h10w8", None);
     let signer = fixture.open_active_session(1);
     assert_eq!(fixture.bind(signer, create_request("a")), Ok(0));
-    fixture.apply_command(Command::SkipSubtree {
+    fixture.apply_command(Command::SkipLeaves {
         tree_id: TreeId { key_id: KEY_ID, tree_index: 0 },
-        subtree_index: 0,
+        leaves: 0..32,
     });
     assert_eq!(fixture.bind(signer, create_request("a")), Ok(32));
     assert_eq!(fixture.bind(signer, create_request("a")), Ok(32));

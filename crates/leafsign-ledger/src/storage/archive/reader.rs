@@ -1,5 +1,6 @@
 //! Concurrent reads of the flushed part of the archive.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,6 +12,8 @@ use crate::storage::{File, Result, StorageError};
 
 /// Archive offsets do not count the file's header.
 pub const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64;
+/// The frame's header and the blob's kind.
+const BLOB_OVERHEAD_LEN: usize = HEADER_LEN + 1;
 
 /// Reads flushed records, and shares no lock with appends. An `offset` must be the start of a
 /// record and an `end` the end of one; any other position inside the archive reads as `Corrupt`.
@@ -53,6 +56,28 @@ impl ArchiveReader {
     /// Returns the bytes of the blob that `append_blob` put at `offset`.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
         extract_blob(&self.read_raw(offset, self.get_flushed_len(), 0)?, offset)
+    }
+
+    /// Returns the concatenated bytes of blobs `indices` of a run of `blob_len` bytes each, which
+    /// directly follows the blob of `first_len` bytes at `offset`.
+    pub fn read_blob_run(
+        &self,
+        (offset, first_len): (u64, usize),
+        blob_len: usize,
+        indices: Range<u32>,
+    ) -> Result<Vec<u8>> {
+        let locate_blob = |index| {
+            offset
+                + (BLOB_OVERHEAD_LEN + first_len) as u64
+                + u64::from(index) * (BLOB_OVERHEAD_LEN + blob_len) as u64
+        };
+        let (start, end) = (locate_blob(indices.start), locate_blob(indices.end));
+        let records = self.read_raw(start, end, (end - start) as usize)?;
+        let mut bytes = Vec::with_capacity(indices.len() * blob_len);
+        for record in records.chunks(BLOB_OVERHEAD_LEN + blob_len) {
+            bytes.extend(extract_blob(record, start)?);
+        }
+        Ok(bytes)
     }
 
     fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {

@@ -107,7 +107,7 @@ impl Overload {
     }
 }
 
-/// Replays whose subtree is not cached. Each costs as much as 30 new signatures, and most of them
+/// Replays whose subtree must be computed. Each costs as much as 30 new signatures, and most of them
 /// are hedges: copies of a slow request, which the signer that holds the lease is about to answer.
 /// Served as they come, the hedges after one election keep all signers saturated, and cause more.
 #[derive(Clone, Default)]
