@@ -30,6 +30,8 @@ pub enum Mutant {
     CountsEmptiedDisk,
     /// R6: a lower tree is certified whatever the ceiling.
     CertifiesAboveCeiling,
+    /// P3: a wrong stored leaf takes its whole subtree with it.
+    SkipsNeighborsOfFaultyLeaf,
     /// A follower counts acknowledgements of a later term toward entries of an earlier one.
     CommitsEarlierTermOnFollower,
 }

@@ -96,8 +96,8 @@ impl Collector for StateCollector {
         let counters = [
             ("signer_batches", "Batches submitted to the ledger", core.submitted_batch_count),
             ("signer_resent_submissions", "Submissions sent again after a timeout or a failover", core.resent_submission_count),
-            ("signer_demanded_subtrees", "Subtrees computed while a request waited", core.demanded_subtree_count),
-            ("signer_prefetched_subtrees", "Subtrees computed ahead of demand", core.prefetched_subtree_count),
+            ("signer_demanded_subtrees", "Subtrees fetched or computed while a request waited", core.demanded_subtree_count),
+            ("signer_prefetched_subtrees", "Subtrees fetched or computed ahead of demand", core.prefetched_subtree_count),
             ("signer_built_leaves", "Leaves computed for new trees", core.built_leaf_count),
         ];
         for (name, help, value) in gauges {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
 use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
-use leafsign_protocol::{ConnectionId, ReplicaId, TreeId};
+use leafsign_protocol::{ConnectionId, ReplicaId, TreeId, is_mutant};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -280,7 +280,9 @@ impl StoredTree {
         let stored_hashes = self.read_leaf_hashes(subtree_index..subtree_index + 1)?;
         let stored =
             Subtree::from_leaf_hashes(params, secret.identifier(), subtree_index, &stored_hashes);
-        if stored.is_ok_and(|stored| Some(stored.root()) == root) {
+        if stored.is_ok_and(|stored| Some(stored.root()) == root)
+            && !is_mutant!(SkipsNeighborsOfFaultyLeaf)
+        {
             let start = (leaf_index - first_leaf) as usize * node_len;
             let is_wrong =
                 stored_hashes[start..][..node_len] != computed.leaf_hashes()[start..][..node_len];

@@ -7,14 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use leafsign_ledger::simulation::EpochCause;
-use leafsign_lms::SignError;
-use leafsign_lms::{HssPublicKey, HssSignature, verify_hss};
+use leafsign_lms::{HssPublicKey, HssSignature, SignError, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::operator::{Receipt, ReceiptLine};
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{Mark, MessageDigest, SessionId, TreeId};
-use leafsign_signer::jobs::SignJobError;
-use leafsign_signer::jobs::Signature;
+use leafsign_signer::jobs::{SignJobError, Signature};
 
 use super::history::{Entry, History};
 use super::report::{Counters, Limit, Property, Violation, ensure, increment_counter};

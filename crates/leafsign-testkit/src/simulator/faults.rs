@@ -93,7 +93,7 @@ pub enum Fault {
         index: usize,
         shares_connection: bool,
     },
-    /// Makes builders submit a wrong root in this percentage of tree jobs.
+    /// Makes builders submit a few wrong leaf hashes in this percentage of tree jobs.
     CorruptTreeJobs {
         percent: u8,
     },

@@ -367,9 +367,12 @@ impl World {
         {
             // The first leaves are the ones that a short run reaches.
             let mut leaf_hashes = nodes.to_vec();
-            let index = self.rng.usize(..leaf_hashes.len().min(1024));
-            leaf_hashes[index] ^= self.rng.u8(1..);
+            for _ in 0..8 {
+                let index = self.rng.usize(..leaf_hashes.len().min(1024));
+                leaf_hashes[index] ^= self.rng.u8(1..);
+            }
             *nodes = leaf_hashes.into();
+            self.checker.has_faulty_builder = true;
             self.checker.count_event("wrong_summaries");
         }
     }

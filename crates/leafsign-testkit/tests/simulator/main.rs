@@ -24,6 +24,7 @@ fn keeps_the_promises_under_random_faults() {
         "replica_stopped_by_disk_fault",
         "restores_with_stop_time",
         "revocations",
+        "signatures_withheld",
         "stale_fencing_tokens",
         "status_reads_with_faulty_tree",
     ] {

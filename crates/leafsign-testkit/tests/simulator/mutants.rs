@@ -2,7 +2,7 @@
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{
-    Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, create_key_request,
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, create_key_request,
 };
 
 use crate::script::*;
@@ -201,6 +201,32 @@ fn catches_a_certificate_above_the_ceiling() {
         world.end_faults();
         restore_backup(world, 0)?;
         world.run_for(1000)
+    });
+}
+
+#[test]
+fn catches_skipped_neighbors_of_a_faulty_leaf() {
+    let mutant = Mutant::SkipsNeighborsOfFaultyLeaf;
+    assert_caught(mutant, Property::Idempotence, create_settings(), |world| {
+        // The ledger builds the first tree of 32 leaves, and a faulty signer builds the others.
+        world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+        world.call_signer(
+            0,
+            Request::Admin(create_key_request("faulty", "h5w2/h5w2", 40)),
+            5000,
+        )?;
+        let requests: Vec<_> = (0..80).map(|_| world.create_sign_request("faulty")).collect();
+        for request in requests.iter().chain(&requests) {
+            let mut attempt_count = 0;
+            while !matches!(
+                world.call_signer(0, request.clone(), 5000)?,
+                Some(Answer::Signature(..))
+            ) {
+                attempt_count += 1;
+                assert!(attempt_count < 20, "a request found no correct leaf");
+            }
+        }
+        Ok(())
     });
 }
 
