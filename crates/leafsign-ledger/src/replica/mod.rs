@@ -13,6 +13,7 @@ mod elections;
 mod identity;
 mod leader;
 mod lifecycle;
+mod maintenance;
 mod membership;
 mod messages;
 mod node;

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_protocol::{ConnectionId, ReplicaId, encode};
 
-use super::Node;
+use super::{Node, PeerMessage};
+use crate::raft::{Group, Leadership};
 use crate::state::{Command, Proposal};
 
 /// Bytes of unapplied commands, past which submissions are declined.
@@ -40,6 +41,17 @@ struct Pending {
     command: Bytes,
     waiter: Option<Waiter>,
     created_at: Duration,
+}
+
+/// Sends the outbox to `leader` for as long as this replica follows it.
+pub async fn forward_to_leader(node: &Node, group: &Group, leader: Leadership) {
+    loop {
+        node.outbox.wait_for_batch(&*node.host).await;
+        let mut batch = node.outbox.take_batch(node.host.get_monotonic_time());
+        // Proposals of other replicas arrive only while they mistake this one for the leader.
+        batch.retain(|proposal| proposal.origin == group.id);
+        node.send_to_peer(group.id, leader.id.slot, PeerMessage::Forward(batch));
+    }
 }
 
 impl Node {
