@@ -17,6 +17,8 @@ use crate::{Client, Error};
 const IMMEDIATE_ATTEMPT_COUNT: usize = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(100);
+const MAX_POSTPONEMENT_COUNT: u32 = 3;
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
 
 /// One transmission of a request to one endpoint.
@@ -90,6 +92,7 @@ impl Client {
         let deadline = call.started_at + self.timeout + 2 * extra_time;
         let mut running = FuturesUnordered::new();
         let mut next_attempt_at = call.started_at;
+        let mut postponement_count = 0;
         let result = loop {
             let now = Instant::now();
             if now >= deadline || (running.is_empty() && !call.can_retry(now, extra_time)) {
@@ -123,7 +126,20 @@ impl Client {
                         next_attempt_at = call.paused_until.max(Instant::now() + call.get_backoff());
                     }
                 }
-                () = tokio::time::sleep_until(next_attempt_at.min(deadline).into()) => call.time_out_last_attempt(),
+                () = tokio::time::sleep_until(next_attempt_at.min(deadline).into()) => {
+                    // A late timer shows that this process is overloaded, and may not have read a
+                    // reply yet. More attempts would only add to its load.
+                    let lateness = next_attempt_at.elapsed();
+                    if lateness > MAX_TIMER_LATENESS
+                        && !running.is_empty()
+                        && postponement_count < MAX_POSTPONEMENT_COUNT
+                    {
+                        postponement_count += 1;
+                        next_attempt_at = Instant::now() + 4 * lateness;
+                    } else {
+                        call.time_out_last_attempt();
+                    }
+                }
             }
         };
         let now = Instant::now();

@@ -1,0 +1,33 @@
+# Tail latency and failover across regions
+
+All runs: separate machines, round trips of 65, 80 and 140 ms, 3 or 5 replicas, 9 or 15 two-core signers. None of these
+problems appeared on loopback behind a delaying proxy, because a proxy hides TCP's windows. Each row is one run before
+and one after, so small differences mean nothing.
+
+| symptom | cause | change | effect |
+|---|---|---|---|
+| p99 outside the leader's region had one extra round trip | The hosts default to BBR, which drops to 4 packets in flight for 200 ms every 10 s. A stream of 1,000 small frames a second stalls. | Links select Reno. | At 12,000/s, p99 in europe 197 to 125 ms, west 117 to 106 ms |
+| After a leader's power loss, leadership changed four times | The Raft library's quorum-loss suppression measures its lease from a heartbeat's send time. At 140 ms a healthy leader exceeded it and fell silent. | The leader stops its heartbeats itself, only when it is stalled and hears no quorum. | One election; gap 1.4 to 1.7 s |
+| A 1 s election became a 60 s collapse at 35% CPU | Clients hedge after 500 ms. On another signer the hedge is a replay whose subtree is not cached: 30 times the work. That caused more timeouts. Every timeout also marked its signer failed, so all load went to the first to answer a probe. | Replays yield to fresh work and are dropped when cancelled (journal/signer*.md). A client avoids only silent signers. | No failed request |
+| Two avoidable round trips per failover | A pre-vote, and a first append that conflicts because the follower is a few entries behind | Heartbeats stand in for the first pre-vote. The first append starts at the follower's reported end of log. | Not measured alone; with the row above, the slowest request after a leader's loss took 0.9 to 1.3 s with 5 replicas |
+| Requests waited 600 ms more after an election | The library silently refuses writes until a quorum has answered the new leader, so forwarded proposals waited for their origin's timeout, which then forwarded all of them again. | The leader keeps refused proposals. The timeout forwards only the last one. | Region loss still had a gap of 2.6 to 3.3 s |
+| Region loss: gap of 2.6 to 4.6 s, with repeated elections | The west-europe link is idle until then. Its receive window stayed at 88 kB, or 630 kB/s, about the offered load. | A 4 MiB receive buffer from the start, where `rmem_max` allows. A 2 MB burst on an idle link took 1.43 s before and 0.70 s after. | Gap 0.5 to 1.1 s |
+
+Wrong guess: the last problem looked like the append timeout, since 0.6 s + 1.5 s matched the gap. `ss -ti` showed the window.
+
+Forwarded proposals are batched per millisecond, and appends that only announce a commit are dropped when followers
+count for themselves. Both were meant to cut packets (a replica handled 12,000 to 17,000 segments a second each way at
+12,000 requests/s); their gain was not measured alone.
+
+## Other faults on separate machines
+5 replicas, 15 signers, 4,500 requests/s for 160 s, histories checked together: no violation, no failed request, no leaf skipped.
+
+| fault | p99 ms | p99.9 ms | max ms | longest gap ms |
+|---|---|---|---|---|
+| none | 111 | 118 | 124 | 97 |
+| a follower's disk at 20 operations/s | 151 | 269 | 416 | 20 |
+| the leader's disk at 20 operations/s | 386 | 523 | 570 | 410 |
+| the leader's clock 60 s ahead, then back | 579 | 775 | 831 | 672 |
+| a signer's clock 60 s ahead, then back | 103 | 108 | 589 | 11 |
+| a replica's disk full | 165 | 532 | 642 | 460 |
+| a replica's machine destroyed and replaced | 106 | 208 | 545 | 67 |
