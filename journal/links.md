@@ -13,9 +13,13 @@ its next retransmission, whose interval has doubled all along. That wait adds to
    close lost the replies in flight, which caused resends and more load. The wrong guess was that a
    needless reconnection is harmless because the protocol tolerates loss.
 3. **Dial a second connection after 0.6 s of silence, and switch only if the first is still silent
-   when the handshake ends.** Chosen. A slow peer answers on the old connection first, since that
-   takes one message and a handshake takes several. Mistakes became free, so the threshold could
-   drop to three keepalives. The test `keeps_the_connection_to_a_peer_that_stalls` covers it.
+   once the second works.** Chosen. A slow peer answers on the old connection first. Mistakes
+   became cheap, so the threshold could drop to three keepalives.
+
+The first form of option 3 switched at the end of the TLS handshake, on the guess that a handshake
+takes more messages than a keepalive. It does not: the ClientHello is already queued when a stalled
+peer wakes, and one reply ends the client's side. `keeps_the_connection_to_a_peer_that_stalls` lost
+that race once. A connection now counts only after the server's first keepalive, a round trip later.
 
 Attempts overlap every 350 ms, because TCP waits 1 s before it resends a SYN. A refused connection
 is retried after 40 ms, and a TLS rejection after 500 ms.
@@ -36,4 +40,5 @@ load average of about 60:
 
 The 1,455 ms is the same for both, so it is probably a stall of the machine; that was not confirmed.
 A restarted server got its first frame 15 to 29 ms after it opened its port (5 runs, loopback).
-Between regions a new connection adds two round trips; that was not measured here.
+Between regions a new connection adds three round trips; that was not measured here. All these
+figures are from before the wait for the first keepalive.

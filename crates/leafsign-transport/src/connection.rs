@@ -1,7 +1,7 @@
 //! Framing, queueing and liveness of one established connection.
 //!
 //! A frame is a big-endian `u32` length and that many bytes. The length `u32::MAX` alone is a
-//! keepalive.
+//! keepalive, and each side starts with one.
 
 use std::convert::Infallible;
 use std::io;
@@ -23,7 +23,7 @@ pub const MAX_REPLICA_FRAME_LEN: usize = 64 << 20;
 /// Most bytes in a frame from a signer or an operator.
 pub const MAX_CLIENT_FRAME_LEN: usize = 4 << 20;
 
-/// Time allowed for the TCP and TLS handshakes together.
+/// Time allowed for the TCP and TLS handshakes and the greeting together.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 /// A connection that delivers no byte for this long is reported as silent.
@@ -130,6 +130,15 @@ pub(crate) async fn run_connection(
     }
 }
 
+/// Waits for the peer's first keepalive. A TLS 1.3 client ends its handshake before the server has
+/// accepted it, so only this shows that the connection works.
+pub(crate) async fn receive_greeting(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    match reader.read_u32().await? {
+        KEEPALIVE => Ok(()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the peer sent no first keepalive")),
+    }
+}
+
 fn get_max_frame_len(sender: Role) -> usize {
     match sender {
         Role::Replica(_) => MAX_REPLICA_FRAME_LEN,
@@ -203,6 +212,8 @@ async fn write_frames(
 ) -> io::Result<Infallible> {
     let mut writer = BufWriter::with_capacity(BUFFER_LEN, writer);
     let mut batch = Vec::new();
+    writer.write_u32(KEEPALIVE).await?;
+    writer.flush().await?;
     loop {
         if timeout(KEEPALIVE_INTERVAL, queue.has_frames.notified()).await.is_err() {
             writer.write_u32(KEEPALIVE).await?;

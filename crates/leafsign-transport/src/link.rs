@@ -16,7 +16,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
-use crate::connection::{HANDSHAKE_TIMEOUT, SendQueue, run_connection};
+use crate::connection::{HANDSHAKE_TIMEOUT, SendQueue, receive_greeting, run_connection};
 use crate::{Credentials, Role};
 
 /// Delay after a refused or closed connection; it bounds the time to reach a restarted peer.
@@ -188,7 +188,9 @@ impl Shared {
         let server_name = ServerName::try_from(Role::Replica(self.slot).to_dns_name())
             .expect("a role's name is a valid DNS name");
         let connector = TlsConnector::from(self.credentials.get_snapshot().client_config.clone());
-        Ok(connector.connect(server_name, socket).await?.into())
+        let mut stream = connector.connect(server_name, socket).await?;
+        receive_greeting(&mut stream).await?;
+        Ok(stream.into())
     }
 
     async fn resolve_address(&self) -> io::Result<Vec<SocketAddr>> {

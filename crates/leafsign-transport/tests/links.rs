@@ -166,7 +166,7 @@ async fn disconnects_a_revoked_peer() {
     let (server, _) = start_server(authority.load_credentials(REPLICA_0));
     let (link, _) =
         start_link(server.get_local_address(), authority.load_credentials(Role::Signer));
-    wait_until(|| server.get_connection_count() == 1).await;
+    wait_until(|| link.is_connected()).await;
     authority.revoke_certificates(&[Role::Signer]);
     wait_for_error(&link, "CertificateRevoked").await;
     assert_eq!(server.get_connection_count(), 0);
@@ -210,7 +210,7 @@ async fn replaces_a_connection_that_goes_silent() {
         }
     });
     let (link, _) = start_link(proxy_address, authority.load_credentials(Role::Signer));
-    wait_until(|| server.get_connection_count() == 1).await;
+    wait_until(|| link.is_connected()).await;
     partition.send(()).unwrap();
     wait_until(|| link.get_connection_number() > Some(1)).await;
     wait_until(|| {
@@ -231,7 +231,7 @@ async fn keeps_the_connection_to_a_peer_that_stalls() {
     let (server, mut frames) = started.await.unwrap();
     let (link, _) =
         start_link(server.get_local_address(), authority.load_credentials(Role::Signer));
-    wait_until(|| server.get_connection_count() == 1).await;
+    wait_until(|| link.is_connected()).await;
     let stall = server_runtime.spawn(async { std::thread::sleep(Duration::from_secs(2)) });
     let mut sent_count = 0;
     while !stall.is_finished() {
