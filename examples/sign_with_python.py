@@ -17,7 +17,7 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-import pyhsslms  # type: ignore[import-untyped]
+import pyhsslms
 
 ATTEMPT_TIMEOUT_SECONDS = 2
 ROUND_COUNT = 5

@@ -38,15 +38,6 @@ impl Backup {
             ));
         }
         let checkpoint = read_checkpoint(&*file_system)?;
-        // An unfinished first backup is overwritten, so nothing else may be mistaken for one.
-        let is_foreign = |name: &String| !name.contains("archive") && !name.contains("checkpoint");
-        if checkpoint.is_none()
-            && let Some(name) = file_system.list_files()?.into_iter().find(is_foreign)
-        {
-            return Err(ReplicaError::InvalidConfig(format!(
-                "it holds {name} but no backup; use an empty directory"
-            )));
-        }
         let archive_len = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.archive_len);
         let archive =
             UnindexedArchive::open(file_system.clone(), &StorageOptions::default(), archive_len)?;
