@@ -18,6 +18,8 @@ wraps it is just one more step.
 Chains of unequal length are sorted longest first; a lane that finishes takes the next chain; the last few move to narrower kernels.
 So a single verification also fills the lanes, and no request waits for a batch.
 
+The sections from here to "Around the kernels" describe the first tuning. "Second tuning" replaces its vector SHA-256 kernels.
+
 ## Roofline
 
 The compiler moves rounds 0 to 4 out of the step loop by itself, since the identifier and the leaf index are loop invariants; no hand-written
@@ -65,20 +67,77 @@ Wrong guesses:
 - Page faults: in a fresh process, glibc trims the heap after each W4 batch, and the rate is 31,000/s. After one freed 4 MiB block has raised its
   thresholds, it is 48,000/s. The benchmark does not show this (2.9x with default and with raised thresholds). The fix belongs to the process's allocator.
 
+## Second tuning
+
+The first tuning left W4 below its goals: tree building 4.1x (goal 4.5x), build + sign + verify 2.9x (3x), one verification 2.2x (2.5x).
+The profile put 95% of tree building in the kernels, so seed copies, zeroization and allocation could not close the gap.
+
+**Method.** Old and new copies of the crate were linked into one binary, and run alternately while it moved over all vCPUs. Each sample is divided by the time of an
+adjacent chain of multiplications, which gives cycles whatever the clock (about 2.8 GHz that day). Figures are the fastest percentile or half percentile.
+Microbenchmarks give the floors: 4 vector operations per cycle, so 738 cycles for the 2,950 of a 32-lane step; one `sha256rnds2` per 2 cycles, so 60 per step and stream.
+
+**The speed depended on the code address.** Two copies of *identical* source differed by 15% in one W4 verification. The unrolled 32-lane kernel (24 KB in its loop) took
+884 cycles per step in most links and 1,300 to 1,500 in others; a one-step call took about 1,900. Linking one object file at six offsets confirmed it:
+an 18 KB kernel took 840 cycles at five offsets and 2,444 at the sixth. Our explanation, unverified for lack of counters: after a miss in the micro-op cache, the CPU stays on its slower decoders until
+the next taken branch. A jump to the next instruction after every second round removed the dependence at all six offsets. This may have been part of the bimodal rate above.
+
+| 32-lane kernel | Cycles per step | One-step call | Note |
+|---|---|---|---|
+| First tuning | 884 | 1,900 | |
+| Schedule 8 rounds ahead, unrolled | 893 | 2,000 | |
+| the same, with ordered barriers after each round | 857 | 1,900 | +4%; the compiler had undone the lead |
+| the same, middle rounds in a loop | 872 | 1,900 | |
+| the same, with a critical path of 3 in rounds that compute no schedule word | 858 | 1,800 | +1.6% |
+| the same, with a lead of 16 / 12 / 4 | 880 / 851 / 836 to 851 | 1,170 to 1,900 | by address |
+| Lead 4, first 16 extending rounds outside the loop | 840 | 1,170 to 1,850 | 875 without the barriers |
+| the same, all extending rounds in the loop (less code, no constant folding) | 857 | 1,180 | stable without jumps, but slower |
+| Schedule in a 64-word array, loop of 8 rounds | 879 to 896 | 1,240 to 1,630 | dropped |
+| **Lead 4, first 16 outside the loop, jumps** | **826** | **1,165** | 89% of the floor |
+| the same, fully unrolled | 823 | 1,190 to 1,690 | dropped |
+
+The same code takes the 16-lane kernel from 542 to 513 cycles, and gains 5% on AVX2. Only Zen 5 was measured.
+
+| Failed attempt | Result |
+|---|---|
+| SHA-NI: streams skewed by 4, 8 or 16 rounds, with ordered barriers | 287 to 282-288 cycles for 4 streams; no gain in tree building |
+| SHA-NI: hand-ordered assembly, schedule in memory, 2 / 3 / 4 streams | 89 / 77 / 71 cycles per block; the compiled kernel takes 72 |
+| SHA-NI: a store and a load instead of `pshufd` | **-7%** |
+| No bounds check per lane in `hash_inputs` | 0% |
+
+Wrong guesses:
+- That constant schedule words were left to exploit. The disassembly has 88 of the 96 sigma functions: the compiler had removed all 8 constant ones.
+- That SHA-NI lost to spills or stream order. With the schedule instructions deleted, the assembly still takes 67 cycles; with only the rounds, 61.
+- That purecrypto uses SHA-NI. Its profile shows a 16-lane AVX-512 kernel, so the `sha-ni` ratios are against a peer with AVX-512.
+
+Not tried: SHA-NI streams inside a vector kernel. They have only the legacy SSE encoding, and Intel CPUs penalize mixing it with wide registers.
+Heap trimming did not recur in these benchmarks (at most 632 page faults per process), so allocation is unchanged.
+
 ## Against the goals
 
-Ratios to purecrypto in undisturbed invocations; docs/library.md has the rates and the worst invocations.
+Thousands of cycles per leaf or signature, and ratios to purecrypto, with an idle sibling hyperthread. Building and signing are timed on 32 leaves.
+docs/library.md has the benchmark's medians and its worst invocations; its tables of subtree options and hash families predate the second tuning.
 
-| | Goal | W8 | W4 |
-|---|---|---|---|
-| Tree building, AVX-512 | 4.5x | 5.2x | **4.1x** |
-| Tree building, SHA-NI | 2x | 2.0x | **1.7x** |
-| Build + sign + verify | 4x, 3x | 4.6x | **2.9x** |
-| One verification | 2.5x | 4.0x | **2.2x** |
+| | Goal | W8 before | W8 | W4 before | W4 |
+|---|---|---|---|---|---|
+| Tree building, AVX-512 | 4.5x | 238 | 225 (5.5x) | 32.6 | 29.9 (4.6x) |
+| Tree building, SHA-NI | 2x | 625 | 629 (**1.97x** to 2.02x) | 80.7 | 80.6 (**1.7x**) |
+| Build + sign + verify | 4x, 3x | 388 | 365 (5.1x) | 61.7 | 57.7 (3.7x) |
+| One verification | 2.5x | 171 | 165 (4.2x) | 30.2 | 28.3 (2.7x) |
 
-Per compression, purecrypto is 14% faster on W4 than on W8, and we are 9% slower. In W4 tree building 96% of the time is in the kernels,
-so 4.5x needs a kernel at about 95% of the roofline; hand-scheduled assembly was not tried. In one W4 verification, 58 blocks are
-inherently serial (the digest, the one-time public key and the path), and the chains average 7.5 steps, so the 63 ns per kernel call counts.
+The earlier kernel had a favorable address in this binary. With a busy sibling, W4 falls to about 3.3x in tree building and 2.2x in one verification.
+
+W4 on SHA-NI misses its goal: 2x means 62 cycles per block, and `sha256rnds2` alone takes 60. Against a copy of purecrypto with its AVX-512 path disabled,
+which is what a CPU without AVX-512 runs, the ratios are 3.1x (W4) and 3.4x (W8).
+
+**Signing from leaf hashes, then verifying** (H10 W8) takes about 8,750 compressions, or 202,000 cycles at the floor.
+
+| Batch length | 1 | 2 | 4 | 8 | 32 |
+|---|---|---|---|---|---|
+| Thousands of cycles per signature, before | 336 | 270 | 259 | 253 | 245 |
+| after | 323 | 254 | 245 | 239 | 232 |
+| Floor / after | 63% | 80% | 82% | 85% | 87% |
+
+A batch of 1 is bound by latency: signing and verification each have a chain of about 250 serial steps, which at 513 cycles makes 257,000.
 
 ## Constant time
 

@@ -1,12 +1,14 @@
 //! Single-core rates of each back end, beside those of purecrypto.
 //!
 //! `cargo bench -p leafsign-lms` runs the sections `peer` and `families`. An argument after `--`
-//! selects one section; `work` compares the ways to obtain a subtree for signing.
+//! selects one section; `work` compares the ways to obtain a subtree for signing, and `batches` the
+//! batch lengths.
 
 mod timing;
 mod work;
 
 use std::hint::black_box;
+use std::ops::Range;
 
 use leafsign_lms::*;
 use purecrypto::lms::{self as peer, LmotsType, LmsType};
@@ -25,7 +27,10 @@ fn main() {
         Some("peer") => compare_with_peer(),
         Some("families") => compare_families(),
         Some("work") => work::compare_options(),
-        Some(other) => panic!("section {other:?} is unknown: expected peer, families or work"),
+        Some("batches") => work::compare_batch_lengths(),
+        Some(other) => {
+            panic!("section {other:?} is unknown: expected peer, families, work or batches")
+        }
     }
 }
 
@@ -126,18 +131,18 @@ impl Tree {
     fn build_and_sign(&self, backend: Backend, subtree_index: u32) -> Vec<Vec<u8>> {
         let checkpoints = Checkpoints::recommend_for(self.secret.params());
         let subtree = backend.compute_subtree(&self.secret, subtree_index, checkpoints);
-        self.sign_and_verify(backend, &subtree, SUBTREE_LEAF_COUNT)
+        self.sign_and_verify(backend, &subtree, 0..SUBTREE_LEAF_COUNT)
     }
 
-    /// Signs one batch with the first `leaf_count` leaves of `subtree`, and verifies it.
+    /// Signs one batch with the leaves at `offsets` in `subtree`, and verifies it.
     fn sign_and_verify(
         &self,
         backend: Backend,
         subtree: &Subtree,
-        leaf_count: u32,
+        offsets: Range<u32>,
     ) -> Vec<Vec<u8>> {
         let (secret, summary) = (&self.secret, &self.summary);
-        let leaves = (subtree.index() * SUBTREE_LEAF_COUNT..).take(leaf_count as usize);
+        let leaves = offsets.map(|offset| subtree.index() * SUBTREE_LEAF_COUNT + offset);
         let messages: Vec<_> = leaves.clone().map(make_message).collect();
         let jobs: Vec<_> = (leaves.zip(&messages))
             .map(|(leaf_index, message)| SignJob {

@@ -19,11 +19,33 @@ pub fn compare_options() {
     }
 }
 
+/// Each batch restores its subtree from leaf hashes, signs and verifies.
+pub fn compare_batch_lengths() {
+    let tree = &Tree::new(HashFamily::Sha256, 15, 8);
+    let (params, identifier) = (tree.secret.params(), tree.secret.identifier());
+    let original = &Subtree::compute(&tree.secret, 7, Checkpoints::None);
+    let make_case = |batch_len: u32| {
+        Case::new(format!("batches of {batch_len}"), SUBTREE_LEAF_COUNT, move || {
+            for start in (0..SUBTREE_LEAF_COUNT).step_by(batch_len as usize) {
+                let subtree =
+                    Subtree::from_leaf_hashes(params, identifier, 7, original.leaf_hashes());
+                tree.sign_and_verify(
+                    Backend::detect(),
+                    &subtree.unwrap(),
+                    start..start + batch_len,
+                );
+            }
+        })
+    };
+    println!("H15 W8, from leaf hashes: microseconds per signature");
+    print_times([1, 2, 4, 8, 16, 32].map(make_case).into());
+}
+
 /// Each option ends with signing and verification; none includes the first build of the tree.
 fn list_signing_options(tree: &Tree, batch_len: u32) -> Vec<Case<'_>> {
     let (backend, params) = (Backend::detect(), tree.secret.params());
     let spacings = [2, 4, 8, 16, 32, 64].into_iter().filter(|&spacing| spacing < 1 << params.w());
-    let sign = move |subtree: &Subtree| drop(tree.sign_and_verify(backend, subtree, batch_len));
+    let sign = move |subtree: &Subtree| drop(tree.sign_and_verify(backend, subtree, 0..batch_len));
     let mut cases = Vec::new();
     for checkpoints in spacings.map(Checkpoints::Every).chain([Checkpoints::None]) {
         let compute_subtree = move || Subtree::compute(&tree.secret, 7, checkpoints);
