@@ -63,8 +63,11 @@ in production as well. A test compares a hash of every frame between two runs.
 | 5 | 2797 | **A leaf signed two messages.** See below. | A restore voids unwitnessed bindings. |
 | 6 | 107 | A reverted signer repeated a `CreateToken`, and so revived a revoked token. | The ledger remembers revoked tokens. |
 | 7 | 11705 | A deposed leader forwarded its session expiries, and the new leader committed them, against R3. | An expiry applies only in its proposer's own entries. |
+| 8 | 20982 | A majority that was reverted twice wrote different entries at the same positions. Raft compares only positions, so after a restore the replicas' states differed. Some sealed and some did not, and no recovery could start. | Each tick carries the leader's history hash. A replica that disagrees stops, and replaces its data. |
 
-Each regression scenario was checked to fail with its fix removed. Bug 5 is kept as a mutant.
+The scenarios of bugs 1-4, 6 and 7 were checked to fail with the fix removed. That of bug 8 asserts that the new check fires, and bug 5 is kept as a mutant.
+The fix of bug 8 detects a divergence at the first tick that the leader writes after applying the differing entry; it does not prevent one. Comparing the hashes of the
+whole unapplied tail before a join would, at the cost of hashing that tail on both sides.
 
 **Bug 5 was a hole in the design that the models had not shown.** A restore skips the unspent leaves, but it kept the chosen log's bindings for retries. Such a binding need not
 belong to the history that served. In the seed, a majority reverted with old clocks bound a batch that was in flight. The signers ignored the reply, as designed. The true history had

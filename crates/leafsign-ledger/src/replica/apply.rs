@@ -11,7 +11,7 @@ use super::Node;
 use super::proposals::Waiter;
 use crate::ReplicaError;
 use crate::disk::Machine;
-use crate::state::{DecodedEntry, Effect, Members, Payload};
+use crate::state::{DecodedEntry, Effect, History, Members, Payload};
 
 /// From this many bytes of commands, decoding an entry and encoding its replies are worth a hand-off
 /// to another thread: applying is serial, and limits the ledger's rate.
@@ -44,6 +44,7 @@ impl Node {
         mut entry: DecodedEntry,
     ) -> Result<(), ReplicaError> {
         let Machine { state, archive } = &mut *machine;
+        check_leader_history(&state.history, &entry.payload)?;
         let mut effects = Vec::new();
         let mark = state.apply_entry(&mut entry, archive, |proposal, effect| {
             if proposal.origin.slot == self.config.slot {
@@ -126,5 +127,25 @@ impl Node {
                 });
             }
         }
+    }
+}
+
+/// Fails if the leader applied other entries than this replica, whose data must then be replaced.
+///
+/// Raft compares logs only by position. A majority that resumed from a memory snapshot writes other
+/// entries at positions that were used before, and a disk of either branch can rejoin later.
+fn check_leader_history(history: &History, payload: &Payload) -> Result<(), ReplicaError> {
+    let leader_mark = payload.tick.as_ref().and_then(|tick| {
+        Some(Mark {
+            position: history.get_position(tick.committed_index)?,
+            hash: tick.committed_hash?,
+        })
+    });
+    match leader_mark.filter(|mark| !history.contains(mark)) {
+        Some(mark) => Err(ReplicaError::Inconsistent(format!(
+            "its history up to {} differs from the leader's",
+            mark.position
+        ))),
+        None => Ok(()),
     }
 }

@@ -55,15 +55,15 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
         let _ = timeout(MAX_ENTRY_INTERVAL, node.outbox.wait_for_batch(&*node.host)).await;
 
         let next_index = node.disk.log.lock().get_next_index();
-        let (applied_index, progress_at, is_sealed) = {
+        let (applied_mark, progress_at, is_sealed) = {
             let applied = node.applied.lock();
-            let applied_index = applied.mark.map_or(0, |mark| mark.position.index);
             (
-                applied_index,
+                applied.mark,
                 applied.applied_at.unwrap_or_default().max(elected_at),
                 applied.missing_mark.is_some(),
             )
         };
+        let applied_index = applied_mark.map_or(0, |mark| mark.position.index);
         // Without a majority, or once sealed, the log stops growing, so that a cold start can compare logs.
         let is_stalled = next_index > applied_index + 1
             && node.host.get_monotonic_time().saturating_sub(progress_at)
@@ -86,6 +86,7 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             wall_time_ms,
             elapsed_us,
             committed_index: applied_index,
+            committed_hash: applied_mark.map(|mark| mark.hash),
             proposals: proposals.clone(),
         };
         if group.propose_tick(leadership, tick).await {

@@ -42,6 +42,8 @@ pub struct Tick {
     pub elapsed_us: u64,
     /// An index that the leader knew to be committed.
     pub committed_index: u64,
+    /// The hash of the leader's history up to `committed_index`.
+    pub committed_hash: Option<[u8; 16]>,
     pub proposals: Vec<Proposal>,
 }
 

@@ -319,7 +319,12 @@ impl World {
         result: Result<(), ReplicaError>,
     ) -> Result<(), Violation> {
         let truth = self.get_replica(slot).truth;
-        if let Err(error) = result {
+        let has_diverged = matches!(&result, Err(ReplicaError::Inconsistent(cause)) if cause.contains("differs from the leader's"));
+        if has_diverged && self.checker.history.may_repeat_terms {
+            // The replica replaces its data, like one that found a damaged file.
+            self.get_replica(slot).truth.is_corrupted = true;
+            self.checker.count_event("replica_stopped_by_divergence");
+        } else if let Err(error) = result {
             ensure(truth.is_disk_failing || truth.is_corrupted, Property::Stability, || {
                 format!("{slot} stopped without a disk fault: {error}")
             })?;

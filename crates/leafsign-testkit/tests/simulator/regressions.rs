@@ -106,3 +106,29 @@ fn ignores_the_expiries_of_a_deposed_leader() {
         assert_eq!((report.violation, report.counters["closed_sessions"]), (None, 0));
     }
 }
+
+#[test]
+fn replaces_a_disk_with_other_entries_at_the_same_positions() {
+    // Random delays give the branches' entries different times.
+    let settings = Settings { max_job_delay_ms: 20, ..create_settings() };
+    let reports = run_on_seeds(&settings, |world| {
+        // Each time that the replicas resume, they elect a leader for the same term.
+        world.inject_fault(Fault::TakeSnapshot);
+        isolate(world, vec![NodeId::Signer(0)], 6000);
+        world.run_for(2000)?;
+        for duration_ms in [1000, 1500] {
+            world.inject_fault(Fault::TakeSnapshot);
+            let nodes = list_replicas(world);
+            world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 3000 });
+            world.run_for(duration_ms)?;
+        }
+        let nodes = vec![NodeId::Replica(rank_slots(world)[1])];
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 2 });
+        Ok(())
+    });
+    let reports: Vec<_> = reports.collect();
+    assert!(reports.iter().all(|report| report.violation.is_none()), "{reports:#?}");
+    assert!(
+        reports.iter().any(|report| report.counters.contains_key("replica_stopped_by_divergence"))
+    );
+}

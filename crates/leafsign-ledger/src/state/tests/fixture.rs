@@ -102,8 +102,13 @@ impl Fixture {
     }
 
     pub fn apply_tick(&mut self, elapsed_us: u64, proposals: Vec<Proposal>) -> Vec<Effect> {
-        let tick =
-            Tick { wall_time_ms: self.wall_time_ms, elapsed_us, committed_index: 0, proposals };
+        let tick = Tick {
+            wall_time_ms: self.wall_time_ms,
+            elapsed_us,
+            committed_index: 0,
+            committed_hash: None,
+            proposals,
+        };
         self.apply_payload(Payload { tick: Some(tick), ..Payload::default() })
     }
 
