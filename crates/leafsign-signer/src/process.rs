@@ -30,6 +30,8 @@ pub enum SignerError {
     ValueTooLow { field: &'static str, value: u64, minimum: u64 },
     #[error("field `{field}`: {cause}")]
     Listen { field: &'static str, cause: io::Error },
+    #[error("field `data_dir`: cannot create it: {0}; use a writable path")]
+    DataDir(io::Error),
     #[error(transparent)]
     Credentials(#[from] CredentialsError),
     #[error("cannot start a thread: {0}")]
@@ -41,6 +43,7 @@ pub enum SignerError {
 pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> {
     config.check_values()?;
     let credentials = Credentials::load_for_role(&config.tls, Role::Signer)?;
+    std::fs::create_dir_all(&config.data_dir).map_err(SignerError::DataDir)?;
     // HTTP and TLS take a fraction of the time that hashing takes.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.get_thread_count().div_ceil(2))

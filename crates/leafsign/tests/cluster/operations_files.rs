@@ -101,6 +101,7 @@ fn names_the_field_and_the_fix_of_a_mistake_in_a_node_s_file() {
             "ledgers = [\"a:1\", ",
             "`ledgers`: it has 4 addresses; list 3 or 5",
         ),
+        ("signer", "\"../data/", "\"ca.pem/", "`data_dir`: cannot create"),
         ("signer", "[tls]", "threads = 0\n[tls]", "field `threads`"),
     ] {
         let node_directory = cluster.directory().join(format!("{role}-0"));
