@@ -75,6 +75,9 @@ returned the same leaf for another message. After the restore a retry got the ke
 and the next leader binds Y to it. Two fixes were possible. Voiding every binding at a restore gives up P3 for all of them. The chosen one keeps a binding once an active session has shown a
 mark at or past it, because that signer would then not vouch for any history without it. It costs the last 0.2 s or so of bindings, and one command after each burst of traffic.
 
+After the fix of bug 8, seeds 20,000 to 22,999 passed in the dev profile: 367,973 signatures, and 688 automatic, 462 `--nothing-lost` and 1,439 `--restored` cold starts.
+Ten of those runs ended under a stated limit (7 short reverts, 2 cut-off vouchers, 1 joint revert).
+
 ## Checks that were wrong
 These failures were errors of the simulator. Each change follows the design's text, except the last two, which loosen a check.
 - "A cold start needs a majority of lost IDs." One lost ID and a partition among the other voters are enough, by design.
