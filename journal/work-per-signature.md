@@ -55,4 +55,4 @@ Rebuilding the upper nodes from an H15 summary takes 47 µs. An H25 tree has sub
 - Keeping checkpoints from the first build saves another 17%, but a signer with 512 MB could hold only three such trees, and a key's traffic would have to follow its builder.
 - Batching matters little: a W8 signature alone costs 107 µs, against 87 µs in a batch of 32. A signer should never wait to fill a batch.
 
-The library supports all three options.
+The library supports all three options. The service stores leaf hashes in the ledger; see signer-throughput.md.

@@ -79,15 +79,8 @@ impl SigningQueue {
         removed.into_iter().map(|bound| bound.pending.call).collect()
     }
 
-    /// Returns when the next replay may start. Replays get every thread, or a quarter of them while
-    /// other requests queue.
     pub fn get_replay_deadline(&self, thread_count: usize) -> Option<Duration> {
-        let thread_count = thread_count - self.starved_thread_count;
-        self.replays.get_deadline(if self.queues.is_empty() {
-            thread_count
-        } else {
-            thread_count.div_ceil(4)
-        })
+        self.replays.get_deadline(thread_count - self.starved_thread_count, !self.queues.is_empty())
     }
 
     fn has_room_in_window(&self, thread_count: usize) -> bool {
@@ -152,6 +145,9 @@ impl Core {
         let now = context.time.monotonic;
         bound.waiting_since = now;
         if subtree.is_none() && tree.has_stored_leaves() {
+            if leaf.is_replayed && !is_due_replay && !self.signing.queues.is_empty() {
+                return self.signing.replays.queues.push_request(bound);
+            }
             self.trees.demand_leaves(&tree, subtree_id, &self.replicas, context);
             return self.signing.awaiting_leaves.entry(subtree_id).or_default().push(bound);
         }

@@ -88,7 +88,6 @@ pub struct SignJob {
 pub struct Signature {
     /// The RFC 8554 HSS signature.
     pub bytes: Vec<u8>,
-    pub level_count: u32,
     /// Index of the leaf within the whole key.
     pub leaf_index: u64,
     pub is_replayed: bool,
@@ -158,7 +157,6 @@ impl SignJob {
         let first_leaf = u64::from(leaf.tree_id.tree_index) << self.tree.secret.params().height();
         Signature {
             bytes: [&self.tree.hss_prefix, lms_signature].concat(),
-            level_count: self.tree.key_params.level_count(),
             leaf_index: first_leaf + u64::from(leaf.leaf_index),
             is_replayed: leaf.is_replayed,
         }

@@ -1,8 +1,8 @@
 //! A tree whose root the key's public key certifies.
 
 use leafsign_lms::{
-    HssPublicKey, KeyParams, LmsSignature, TreeError, TreeSecret, TreeSummary, VerifyError,
-    encode_hss_prefix, verify_lms,
+    HssPublicKey, LmsSignature, TreeError, TreeSecret, TreeSummary, VerifyError, encode_hss_prefix,
+    verify_lms,
 };
 use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{TreeMaterial, has_stored_leaves};
@@ -13,7 +13,6 @@ use super::SubtreeId;
 /// valid HSS signature of the key.
 pub(crate) struct Tree {
     pub id: TreeId,
-    pub key_params: KeyParams,
     pub secret: TreeSecret,
     pub summary: TreeSummary,
     /// The bare LMS public key of this tree.
@@ -56,7 +55,7 @@ impl Tree {
         }
         let upper_level = material.certificate.as_deref().map(|bytes| (bytes, &public_key[..]));
         let hss_prefix = encode_hss_prefix(upper_level);
-        Ok(Self { id: material.tree_id, key_params, secret, summary, public_key, hss_prefix })
+        Ok(Self { id: material.tree_id, secret, summary, public_key, hss_prefix })
     }
 
     pub fn locate_leaf(&self, leaf_index: u32) -> SubtreeId {

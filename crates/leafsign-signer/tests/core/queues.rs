@@ -158,3 +158,24 @@ fn replays_neither_delay_new_requests_nor_cost_anything_once_cancelled() {
     assert_eq!(harness.sign_all().len(), 3);
     assert_eq!(harness.core.get_metrics().demanded_subtree_count as usize, 1 + prompt_count + 3);
 }
+
+#[test]
+fn replays_of_stored_leaves_yield_to_a_backlog_for_a_bounded_time() {
+    let mut harness = Harness::start();
+    (0..10).for_each(|subtree_index| harness.sign_once(1, subtree_index * 32));
+    harness.request(1, 1..320);
+    let backlog = harness.take_batch();
+    harness.request(2, 900..901);
+    harness.advance_ms(5);
+    let hedge = harness.take_batch();
+    harness.bind(&backlog);
+    harness.are_bindings_replayed = true;
+    harness.bind(&hedge);
+    let job = harness.sign_jobs.remove(0);
+    harness.handle_input(Input::SignJobsFinished(vec![job.into_receipt(None)]));
+
+    harness.advance_ms(490);
+    assert!(harness.sent.is_empty());
+    harness.advance_ms(20);
+    assert!(matches!(harness.sent[..], [(_, signer::SignerMessage::FetchLeaves { .. })]));
+}

@@ -20,6 +20,8 @@ const PROMPT_REPLAY_INTERVAL: Duration = Duration::from_millis(12);
 const PROMPT_REPLAY_BURST: Duration = Duration::from_millis(100);
 /// Beyond that rate a replay first waits this long for its caller to cancel it.
 const REPLAY_HOLD: Duration = Duration::from_millis(60);
+/// While other requests queue, a replay yields to them for this long.
+const BACKLOG_REPLAY_HOLD: Duration = Duration::from_millis(500);
 
 /// One queue per team; the teams take turns.
 #[derive(Clone, Default)]
@@ -107,9 +109,10 @@ impl Overload {
     }
 }
 
-/// Replays whose subtree must be computed. Each costs as much as 30 new signatures, and most of them
-/// are hedges: copies of a slow request, which the signer that holds the lease is about to answer.
-/// Served as they come, the hedges after one election keep all signers saturated, and cause more.
+/// Replays whose subtree is not cached. Most are hedges: copies of a slow request, which the signer
+/// that holds the lease is about to answer. Each costs one signature, or 30 if its subtree must be
+/// computed. Served as they come, the hedges after one election keep all signers saturated, and
+/// cause more.
 #[derive(Clone, Default)]
 pub(super) struct Replays {
     pub queues: TeamQueues,
@@ -120,11 +123,16 @@ pub(super) struct Replays {
 }
 
 impl Replays {
-    /// Returns when the next replay may start, unless `max_subtree_count` are being computed.
-    pub fn get_deadline(&self, max_subtree_count: usize) -> Option<Duration> {
-        let bound =
-            self.queues.peek_request().filter(|_| self.computing.len() < max_subtree_count)?;
-        Some(self.next_prompt_at.min(bound.waiting_since + REPLAY_HOLD))
+    /// Returns when the next replay may start. Replays get every thread or, while other requests
+    /// queue, a quarter of the threads after a longer wait.
+    pub fn get_deadline(&self, thread_count: usize, has_backlog: bool) -> Option<Duration> {
+        let waiting_since = self.queues.peek_request()?.waiting_since;
+        let (max_subtree_count, deadline) = if has_backlog {
+            (thread_count.div_ceil(4), waiting_since + BACKLOG_REPLAY_HOLD)
+        } else {
+            (thread_count, self.next_prompt_at.min(waiting_since + REPLAY_HOLD))
+        };
+        (self.computing.len() < max_subtree_count).then_some(deadline)
     }
 
     pub fn start_subtree(&mut self, now: Duration, subtree_id: SubtreeId, thread_count: usize) {
