@@ -147,7 +147,7 @@ impl World {
         Ok(())
     }
 
-    /// Tries the allowed ways out of a seal once each, the cheapest first.
+    /// Tries each allowed recovery of a sealed ledger once, the cheapest first.
     pub(super) fn recover_ledger(
         &mut self,
         tries_nothing_lost: bool,

@@ -1,0 +1,70 @@
+# Review of the code's design
+
+A model-made review, by a model that did not write the code. It read the production code of every crate except the hash
+back ends, and the test kit's cluster, fault runner and stand-ins. The back ends, the models, the simulator and the tests
+were only searched: for repeated lines, unused items and names.
+
+## One request
+
+The path is linear: [the architecture](../docs/architecture.md#one-request) now lists its functions in order. Three things
+made a reader go back and forth:
+
+- The table named only `core` for three steps, and omitted `engine.rs` and `jobs`, where the signature is made.
+- The follower's forwarding was in `replica/leader.rs`, while the table and the module's comment pointed to `proposals.rs`.
+- Half of `leader.rs` was session expiry and mark checks. They are now `replica/maintenance.rs`.
+
+No source file had more than 500 lines.
+
+## Logic that was written more than once
+
+| logic | copies | now |
+|---|---|---|
+| The cursor loop over audit pages | 4 | `Client::list_audit_pages` |
+| The majority rule of a cold start | 4 | `recovery::is_majority` |
+| Pairing an error code with its HTTP status | 3 | `Problem::new` |
+| A table with a header row | 4 | `format_table_with_header` |
+| A wrapper around a command group's subcommands | 4 | clap's nested subcommands; the completion script is byte-identical |
+| Loading a signer's configuration, and its certificate | 2 each | `SignerConfig::load`, `Credentials::load_for_role` |
+| Reading the kernel's randomness | 2 | `leafsign_transport::fill_random` |
+| Editing a test node's configuration | 2 | `Node::edit_config` |
+| The versions of eight dependencies | 2 to 5 | the workspace manifest |
+
+A search for runs of six equal or same-shaped lines found 57 pairs. Six were the command wrappers. The others are field
+lists, imports, trait signatures, test set-up, and the vector operations of two instruction sets; none repeats a decision.
+
+Kept on purpose:
+
+- The history checker parses signatures itself, so that it shares no defect with `leafsign-lms`.
+- The client has its own TOML errors and TLS set-up, so that it does not depend on the nodes' transport.
+- Files are replaced atomically in five places. They differ in durability, file mode, symbolic links and the simulated disk.
+- The signer's HTTPS port and the replica's port have separate accept loops: only the first drains and ranks connections.
+
+## Code that a library could replace
+
+Nothing was replaced.
+
+| code | why it stays |
+|---|---|
+| Raft log, request ID index | See [raft-log.md](raft-log.md) and [request-index.md](request-index.md). |
+| Token buckets and range queues of the state machine | They are replicated state: integer arithmetic on the ledger's clock, in a versioned format. |
+| The DER of a public key | It is one fixed structure, and decoding is a comparison with the encoding. |
+| The framing of links | A codec would cover the length prefix, but not keepalives or the detection of silence within a frame. |
+| The watch channel in `raft/runtime.rs` | Tokio's wakes its receivers in an order that a simulation cannot seed. |
+
+## Dead code, names and comments
+
+- No dependency is unused. `Client::get_openapi_document` had no caller, and is removed.
+- The storage's and the test cluster's computed accessors have verbs. Plain field getters and builder methods keep Rust's
+  convention, as does the public API of `leafsign-lms`.
+- `bystanders`, `obstacle`, `sponsor` and `victim` became `non_participants`, `seal_cause`, `confirmer` and `target`.
+- Eleven comments held only a rule's number, and one stated an outdated batch interval.
+- The test kit did not forbid unsafe code.
+
+`leafsign-lms` and `leafsign-protocol` each have a `MessageDigest`, and *checkpoint* names both a saved ledger state and a
+saved chain value. Each is the usual term in its field, so both stay.
+
+## Faults found by running the tests
+
+- A backup test expected advice that the error message lacked. The message now gives it.
+- The test of a frozen signer failed once in four runs. `Process::pause` returned before SIGSTOP had stopped every thread,
+  which is the probable cause; it now waits.
