@@ -13,7 +13,7 @@ use leafsign_protocol::signer::has_stored_leaves;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::state::{Key, KeyOrder, NewKey, SliceLayout, TreeSlice};
+use crate::state::{Key, KeyRequest, NewKey, SliceLayout, TreeSlice};
 use crate::{Host, ReplicaError};
 
 const IDENTIFIER_LEN: usize = 16;
@@ -49,11 +49,11 @@ impl KeyEncryptionKey {
     /// Draws a master seed, and builds the top tree and the first signing tree.
     pub(crate) fn generate_key(
         &self,
-        order: KeyOrder,
+        request: KeyRequest,
         host: &dyn Host,
         is_parallel: bool,
     ) -> NewKey {
-        let params = order.spec.params;
+        let params = request.spec.params;
         let mut secret = Zeroizing::new(Vec::with_capacity(
             IDENTIFIER_LEN + SEED_LEN + AES_256_GCM_SIV.tag_len(),
         ));
@@ -81,7 +81,7 @@ impl KeyEncryptionKey {
             )
             .expect("48 bytes are within the cipher's limit");
         NewKey {
-            order,
+            request,
             key_id: KeyId(host.get_random_u64()),
             public_key,
             wrapped_seed: [&nonce[..], &secret].concat().into(),

@@ -165,7 +165,7 @@ pub struct HeartbeatReply {
     pub readiness: Readiness,
     /// The leader that this replica follows. When it changes, unanswered submissions may be lost.
     pub leader: Option<(Term, Slot)>,
-    /// The replica's committed mark, only if its history contains or forgives the heartbeat's mark.
+    /// The replica's committed mark, only if its history contains or supersedes the heartbeat's mark.
     pub mark: Option<Mark>,
     pub last_restore: Option<Epoch>,
     /// A hint, since the replica may lag: whether the heartbeat's session is open.

@@ -154,7 +154,7 @@ impl Survey {
                 self.describe_missing_replicas()
             ));
         }
-        // A seal ends only with a restore, so a non-participant's old seal is void if a restore forgave its mark.
+        // A seal ends only with a restore, so a non-participant's old seal is void if a restore superseded its mark.
         let other_seals = self.list_reports().filter_map(|report| report.missing_mark);
         let mut other_seals =
             other_seals.filter(|mark| Some(mark.epoch()) >= review.state.get_last_restore());

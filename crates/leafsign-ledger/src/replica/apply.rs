@@ -118,7 +118,7 @@ impl Node {
         match effect {
             Effect::None => {}
             Effect::Reply(outcome) => self.send_outcome(id, waiter, mark, outcome),
-            Effect::BuildKey(order) => self.build_key(order, waiter),
+            Effect::BuildKey(request) => self.build_key(request, waiter),
             Effect::SearchAudit { operation_id, team_id, query } => {
                 let node = self.clone();
                 self.runtime.spawn(async move {

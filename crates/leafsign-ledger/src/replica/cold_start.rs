@@ -454,7 +454,7 @@ fn replay_log_tail(disk: &Disk) -> Result<Option<Review>, ReplicaError> {
         if machine.state.history.get_mark() != applied {
             return Ok(None);
         }
-        reviewer.apply_entry(entry, &mut overlay.cover(&machine.archive))?;
+        reviewer.apply_entry(entry, &mut overlay.wrap_records(&machine.archive))?;
     }
     Ok(Some(reviewer.finish()))
 }

@@ -16,8 +16,6 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_UNAPPLIED_COUNT: u64 = 1024;
 /// Period at which a leader that may not append checks again.
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A duty whose command has not taken effect after this long proposes it again.
-pub const DUTY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Follows leader changes, and does the leader's work whenever this replica leads.
 pub async fn follow_leadership(node: Arc<Node>, group: Arc<Group>) {

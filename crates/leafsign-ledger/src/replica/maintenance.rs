@@ -8,10 +8,11 @@ use leafsign_protocol::{FencingToken, Mark, SessionId};
 use tokio::time::sleep;
 
 use super::Node;
-use super::leader::DUTY_RETRY_INTERVAL;
 use crate::state::{Command, LedgerState};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A command that has not taken effect after this long is proposed again.
+pub const COMMAND_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A mark that is merely ahead of the leader's own applied state is in it after this long.
 const MARK_CHECK_DELAY: Duration = Duration::from_millis(300);
 
@@ -91,7 +92,7 @@ impl TermState {
         now: Duration,
     ) -> Vec<Command> {
         self.acknowledged_at
-            .retain(|_, proposed_at| now.saturating_sub(*proposed_at) < DUTY_RETRY_INTERVAL);
+            .retain(|_, proposed_at| now.saturating_sub(*proposed_at) < COMMAND_RETRY_INTERVAL);
         let acknowledgements = signer_marks.iter().filter(|(session_id, mark)| {
             state.sessions.awaits_acknowledgement(*session_id, mark.position.index)
                 && state.history.contains(mark)

@@ -12,18 +12,18 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::Node;
-use super::leader::DUTY_RETRY_INTERVAL;
+use super::maintenance::COMMAND_RETRY_INTERVAL;
 use super::proposals::Waiter;
 use crate::ReplicaError;
 use crate::disk::Machine;
-use crate::state::{Command, KeyOrder, LedgerState, SliceLayout, Tree};
+use crate::state::{Command, KeyRequest, LedgerState, SliceLayout, Tree};
 use crate::storage::{ArchiveReader, StorageError};
 use crate::vault::WrappedKey;
 
-/// Keys built at once, so that a tall tree does not hold up every other order.
+/// Keys built at once, so that a tall tree does not hold up every other request.
 const MAX_CONCURRENT_KEY_BUILD_COUNT: usize = 2;
 const MAX_CERTIFICATION_COUNT: usize = 256;
-/// A built key is proposed again for this long if the signer repeats its order.
+/// A built key is proposed again for this long if the signer repeats its request.
 const BUILT_KEY_RETENTION: Duration = Duration::from_secs(30);
 
 pub struct TreeWork {
@@ -34,7 +34,7 @@ pub struct TreeWork {
 }
 
 enum KeyBuild {
-    /// The latest submission of the order, which gets the reply.
+    /// The latest submission of the request, which gets the reply.
     Running(Waiter),
     Built(Command),
 }
@@ -59,9 +59,9 @@ impl Default for TreeWork {
 }
 
 impl Node {
-    /// Builds the key of an authorized order once, however often the signer submits it.
-    pub(super) fn build_key(self: &Arc<Self>, order: KeyOrder, waiter: Waiter) {
-        let operation_id = order.operation_id;
+    /// Builds the key of an authorized request once, however often the signer submits it.
+    pub(super) fn build_key(self: &Arc<Self>, request: KeyRequest, waiter: Waiter) {
+        let operation_id = request.operation_id;
         let mut builds = self.tree_work.key_builds.lock();
         if let Some(KeyBuild::Built(command)) = builds.get(&operation_id) {
             self.propose(command, Some(waiter));
@@ -78,7 +78,7 @@ impl Node {
                 (node.config.key_encryption_key.clone(), node.host.clone());
             let new_key = node
                 .host
-                .run_blocking(move || key_encryption_key.generate_key(order, &*host, is_parallel))
+                .run_blocking(move || key_encryption_key.generate_key(request, &*host, is_parallel))
                 .await;
             drop(permit);
             let command = Command::CreateKey(Box::new(new_key));
@@ -99,8 +99,9 @@ impl Node {
     pub(super) fn certify_trees(self: &Arc<Self>, state: &LedgerState, now: Duration) {
         let mut certifications = self.tree_work.certifications.lock();
         certifications.retain(|_, proposed_at| {
-            proposed_at
-                .is_none_or(|proposed_at| now.saturating_sub(proposed_at) < 2 * DUTY_RETRY_INTERVAL)
+            proposed_at.is_none_or(|proposed_at| {
+                now.saturating_sub(proposed_at) < 2 * COMMAND_RETRY_INTERVAL
+            })
         });
         let mut running_count =
             certifications.values().filter(|proposed_at| proposed_at.is_none()).count();

@@ -10,7 +10,7 @@ use leafsign_protocol::limits::{MAX_PAGE_LEN, MAX_RATE, check_name};
 use leafsign_protocol::signer::Outcome;
 use leafsign_protocol::{KeyId, Refusal, TeamId, TokenHash};
 
-use super::entry::{KeyOrder, NewKey};
+use super::entry::{KeyRequest, NewKey};
 use super::key::Key;
 use super::rate::TokenBucket;
 use super::records::{BlobKind, Records};
@@ -43,7 +43,7 @@ impl LedgerState {
         records: &mut dyn Records,
     ) -> Result<Effect, StorageError> {
         let result = split_refusal(self.create_key(new_key, records))?;
-        Ok(create_reply(new_key.order.operation_id, result))
+        Ok(create_reply(new_key.request.operation_id, result))
     }
 
     pub(super) fn find_granted_key(&self, team_id: TeamId, name: &str) -> Result<KeyId, Refusal> {
@@ -86,10 +86,10 @@ impl LedgerState {
                 return Err(Refusal::Forbidden("this request needs an admin token".into()).into());
             }
             AdminRequest::CreateKey(spec) => {
-                let order = KeyOrder { operation_id, token_hash, spec };
-                return match self.check_key_order(&order)? {
+                let request = KeyRequest { operation_id, token_hash, spec };
+                return match self.check_key_request(&request)? {
                     Some(reply) => answer(reply),
-                    None => Ok(Effect::BuildKey(order)),
+                    None => Ok(Effect::BuildKey(request)),
                 };
             }
             AdminRequest::GetTeam { name } => {
@@ -125,15 +125,15 @@ impl LedgerState {
         answer(reply)
     }
 
-    /// Returns the reply if this order has already created its key.
-    fn check_key_order(&self, order: &KeyOrder) -> Result<Option<AdminReply>, Refusal> {
-        check_name("key", &order.spec.name)?;
-        check_rate("max_rate", order.spec.max_rate)?;
-        match self.find_key(&order.spec.name) {
-            Ok(key_id) if self.keys[&key_id].operation_id == order.operation_id => {
+    /// Returns the reply if this request has already created its key.
+    fn check_key_request(&self, request: &KeyRequest) -> Result<Option<AdminReply>, Refusal> {
+        check_name("key", &request.spec.name)?;
+        check_rate("max_rate", request.spec.max_rate)?;
+        match self.find_key(&request.spec.name) {
+            Ok(key_id) if self.keys[&key_id].operation_id == request.operation_id => {
                 Ok(Some(self.describe_key(key_id)))
             }
-            Ok(_) => Err(Refusal::AlreadyExists(format!("key {:?}", order.spec.name))),
+            Ok(_) => Err(Refusal::AlreadyExists(format!("key {:?}", request.spec.name))),
             Err(_) => Ok(None),
         }
     }
@@ -143,10 +143,10 @@ impl LedgerState {
         new_key: &NewKey,
         records: &mut dyn Records,
     ) -> Result<AdminReply, ApplyError> {
-        let order = &new_key.order;
+        let request = &new_key.request;
         // The token may have been revoked, and the name taken, while the trees were being built.
-        self.teams.authenticate(&order.token_hash, self.now.wall_time_ms)?;
-        if let Some(reply) = self.check_key_order(order)? {
+        self.teams.authenticate(&request.token_hash, self.now.wall_time_ms)?;
+        if let Some(reply) = self.check_key_request(request)? {
             return Ok(reply);
         }
         if self.keys.contains_key(&new_key.key_id) {
@@ -168,7 +168,7 @@ impl LedgerState {
             key.params,
             hex::encode(&key.public_key)
         );
-        self.record_action(order.token_hash.to_token_id(), action, records)?;
+        self.record_action(request.token_hash.to_token_id(), action, records)?;
         self.key_ids_by_name.insert(key.name.clone(), key.id);
         self.keys.insert(key.id, key);
         Ok(self.describe_key(new_key.key_id))

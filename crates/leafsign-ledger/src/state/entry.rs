@@ -91,7 +91,7 @@ pub enum Command {
 
 /// An authorized request to create a key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeyOrder {
+pub struct KeyRequest {
     pub operation_id: u128,
     pub token_hash: TokenHash,
     pub spec: KeySpec,
@@ -100,7 +100,7 @@ pub struct KeyOrder {
 /// A key whose first trees a replica has built.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewKey {
-    pub order: KeyOrder,
+    pub request: KeyRequest,
     pub key_id: KeyId,
     pub public_key: Bytes,
     pub wrapped_seed: Bytes,

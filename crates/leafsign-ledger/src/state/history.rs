@@ -16,7 +16,7 @@ pub struct History {
     /// Hashes of the latest entries, oldest first.
     recent_hashes: VecDeque<[u8; 16]>,
     /// The epoch of the bootstrap or of the latest restore.
-    forgiven_below: Epoch,
+    superseded_below: Epoch,
 }
 
 impl History {
@@ -41,7 +41,7 @@ impl History {
 
     /// Returns whether `mark` is in this history, or in one that a restore has skipped past.
     pub fn accepts(&self, mark: &Mark) -> bool {
-        mark.epoch() < self.forgiven_below || self.contains(mark)
+        mark.epoch() < self.superseded_below || self.contains(mark)
     }
 
     pub fn get_next_index(&self) -> u64 {
@@ -70,7 +70,7 @@ impl History {
         Mark { position, hash }
     }
 
-    pub(super) fn forgive_below(&mut self, epoch: Epoch) {
-        self.forgiven_below = epoch;
+    pub(super) fn supersede_below(&mut self, epoch: Epoch) {
+        self.superseded_below = epoch;
     }
 }

@@ -76,7 +76,7 @@ pub struct Now {
 
 impl Key {
     pub(super) fn new(new_key: &NewKey, top_summary_offset: u64, now: Now) -> Self {
-        let spec = &new_key.order.spec;
+        let spec = &new_key.request.spec;
         let capacity = spec.params.capacity();
         let max_rate = spec.max_rate.unwrap_or(
             (capacity / DEFAULT_LIFETIME_SECONDS).clamp(1, leafsign_protocol::limits::MAX_RATE),
@@ -94,7 +94,7 @@ impl Key {
             rate: RateEstimate::default(),
             tree_wait_count: 0,
             is_frozen: false,
-            operation_id: new_key.order.operation_id,
+            operation_id: new_key.request.operation_id,
             created_at_ms: now.wall_time_ms,
             created_index: now.index,
             trees: BTreeMap::new(),

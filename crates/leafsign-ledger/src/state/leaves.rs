@@ -226,7 +226,7 @@ impl Leaves {
         }
     }
 
-    /// I6.
+    /// Asserts that the counters add up to the capacity (I6).
     fn check_counters(&self) {
         assert_eq!(
             self.spent + self.get_skipped() + self.leased + self.get_remaining(),

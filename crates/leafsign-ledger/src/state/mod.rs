@@ -32,7 +32,7 @@ use leafsign_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub use self::entry::{
-    Command, DecodedEntry, EpochCause, EpochStart, KeyOrder, Members, NewKey, Payload, Proposal,
+    Command, DecodedEntry, EpochCause, EpochStart, KeyRequest, Members, NewKey, Payload, Proposal,
     Tick,
 };
 pub use self::history::History;
@@ -82,7 +82,7 @@ pub enum Effect {
     None,
     Reply(Outcome),
     /// Build the key's first trees, then propose [`Command::CreateKey`].
-    BuildKey(KeyOrder),
+    BuildKey(KeyRequest),
     /// Scan the archive; `team_id` restricts the search to that team's bindings.
     SearchAudit {
         operation_id: u128,
@@ -296,7 +296,7 @@ impl LedgerState {
             EpochCause::Bootstrap { admin_token_hash, key_fingerprint } => {
                 self.key_fingerprint = Some(*key_fingerprint);
                 self.origin = Some(epoch);
-                self.history.forgive_below(epoch);
+                self.history.supersede_below(epoch);
                 self.now.wall_time_ms = start.wall_time_ms;
                 self.teams.replace_admin_tokens(*admin_token_hash, start.wall_time_ms);
                 ("operator", "bootstrap")
@@ -336,7 +336,7 @@ impl LedgerState {
         for team_id in self.teams.list_user_teams() {
             self.teams.get_mut(team_id).is_suspended = true;
         }
-        self.history.forgive_below(receipt.epoch);
+        self.history.supersede_below(receipt.epoch);
         self.missing_mark = None;
         self.receipt = Some(receipt.clone());
     }

@@ -63,19 +63,19 @@ pub struct RecordsOverlay {
     bindings: BTreeMap<(u32, u64, CompactString), BindingRecord>,
 }
 
-struct CoveredRecords<'a> {
+struct OverlaidRecords<'a> {
     overlay: &'a mut RecordsOverlay,
     base: &'a dyn Records,
 }
 
 impl RecordsOverlay {
     /// Returns records that read from `base` and write to this overlay.
-    pub fn cover<'a>(&'a mut self, base: &'a dyn Records) -> impl Records + 'a {
-        CoveredRecords { overlay: self, base }
+    pub fn wrap_records<'a>(&'a mut self, base: &'a dyn Records) -> impl Records + 'a {
+        OverlaidRecords { overlay: self, base }
     }
 }
 
-impl Records for CoveredRecords<'_> {
+impl Records for OverlaidRecords<'_> {
     fn find_binding(
         &self,
         team_id: u32,

@@ -13,7 +13,7 @@ use leafsign_protocol::{
 
 use crate::disk::LogEntry;
 use crate::state::{
-    Command, DecodedEntry, Effect, EpochCause, EpochStart, Key, KeyOrder, LedgerState, NewKey,
+    Command, DecodedEntry, Effect, EpochCause, EpochStart, Key, KeyRequest, LedgerState, NewKey,
     Payload, Proposal, Tick,
 };
 use crate::storage::{Archive, MemoryFileSystem, StorageOptions};
@@ -48,7 +48,7 @@ impl Fixture {
         let params = KeyParams::parse(params, HashFamily::Sha256).unwrap();
         let spec = KeySpec { name: KEY_NAME.into(), params, max_rate };
         fixture.apply_command(Command::CreateKey(Box::new(NewKey {
-            order: KeyOrder { operation_id: 0, token_hash: ADMIN_TOKEN, spec },
+            request: KeyRequest { operation_id: 0, token_hash: ADMIN_TOKEN, spec },
             key_id: KEY_ID,
             public_key: Bytes::from_static(b"public key"),
             wrapped_seed: Bytes::new(),
