@@ -18,7 +18,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::SignerConfig;
-use crate::core::{Action, CallId, Context, Core, Input, SavedState, Time, report_unavailable};
+use crate::core::{
+    Action, CallId, Context, Core, Input, SavedState, Time, create_unavailable_problem,
+};
 use crate::http::{MessageContent, ReceivedMessage};
 use crate::jobs::{
     JobOutput, SignJob, SignJobError, SignReceipt, Signature, sign_messages, sign_stream,
@@ -299,7 +301,8 @@ impl SignTask {
 
     fn finish(self, result: Result<Signature, SignJobError>) -> SignReceipt {
         let error = result.as_ref().err().cloned();
-        let reply = result.map_err(|error| report_unavailable(format!("signing failed: {error}")));
+        let reply =
+            result.map_err(|error| create_unavailable_problem(format!("signing failed: {error}")));
         drop(self.caller.reply.send(reply));
         self.job.into_receipt(error)
     }

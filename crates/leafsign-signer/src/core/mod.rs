@@ -315,10 +315,12 @@ impl Core {
     pub fn check_ready(&self) -> Result<(), Problem> {
         self.check_accepting()?;
         if self.replicas.get_home().is_none() {
-            return Err(report_unavailable("no ledger replica is ready"));
+            return Err(create_unavailable_problem("no ledger replica is ready"));
         }
         if self.session.get_fencing_token().is_none() {
-            return Err(report_unavailable("the signer's session with the ledger is not active"));
+            return Err(create_unavailable_problem(
+                "the signer's session with the ledger is not active",
+            ));
         }
         Ok(())
     }
@@ -327,8 +329,10 @@ impl Core {
     pub fn check_accepting(&self) -> Result<(), Problem> {
         match &self.service {
             Service::Serving => self.check_ledger(),
-            Service::ShuttingDown => Err(report_unavailable("this signer is shutting down")),
-            Service::Faulty(reason) => Err(report_unavailable(reason)),
+            Service::ShuttingDown => {
+                Err(create_unavailable_problem("this signer is shutting down"))
+            }
+            Service::Faulty(reason) => Err(create_unavailable_problem(reason)),
         }
     }
 
@@ -351,11 +355,11 @@ impl Core {
 
     fn check_ledger(&self) -> Result<(), Problem> {
         if let Some(reason) = self.replicas.get_seal_reason() {
-            return Err(create_problem(ErrorCode::LedgerSealed, reason));
+            return Err(Problem::new(ErrorCode::LedgerSealed, reason));
         }
         let outage = self.previous_time.monotonic.saturating_sub(self.last_home_at);
         if self.replicas.get_home().is_none() && outage >= LEDGER_TIMEOUT {
-            return Err(report_unavailable(format!(
+            return Err(create_unavailable_problem(format!(
                 "this signer has had no contact with a ledger majority for {} s",
                 outage.as_secs()
             )));
@@ -396,7 +400,7 @@ impl Core {
     fn abandon_calls(&mut self, call_ids: &BTreeSet<CallId>, context: &mut Context<'_>) {
         let unbound_calls = self.submissions.remove_calls(call_ids);
         for call in unbound_calls.into_iter().chain(self.signing.remove_calls(call_ids)) {
-            self.refuse(call, report_unavailable("the caller has gone"), context);
+            self.refuse(call, create_unavailable_problem("the caller has gone"), context);
         }
     }
 
@@ -485,12 +489,7 @@ impl Context<'_> {
     }
 }
 
-/// Returns the HTTP problem with `code` and `detail`.
-pub(crate) fn create_problem(code: ErrorCode, detail: impl Into<String>) -> Problem {
-    Problem { status: code.get_http_status(), code, detail: detail.into() }
-}
-
-pub(crate) fn report_unavailable(cause: impl AsRef<str>) -> Problem {
+pub(crate) fn create_unavailable_problem(cause: impl AsRef<str>) -> Problem {
     let detail = format!("{}; retry the same request, on any signer", cause.as_ref());
-    create_problem(ErrorCode::Unavailable, detail)
+    Problem::new(ErrorCode::Unavailable, detail)
 }

@@ -13,7 +13,7 @@ use leafsign_protocol::signer::TreeClaim;
 use super::submissions::PendingRequest;
 use super::{
     Action, Binding, Call, CallId, Client, Context, Core, LEDGER_TIMEOUT, Service,
-    report_unavailable,
+    create_unavailable_problem,
 };
 use crate::jobs::{JobOutput, Output, SignJob, SignJobError, SignReceipt, SubtreeId, Tree};
 use queues::{Overload, Replays, TeamQueues};
@@ -284,7 +284,7 @@ impl Core {
              suspect and must be checked before a restart"
         );
         for bound in waiters {
-            self.refuse(bound.pending.call, report_unavailable(&reason), context);
+            self.refuse(bound.pending.call, create_unavailable_problem(&reason), context);
         }
         context.actions.push(Action::Warn(reason.clone()));
         self.leave_service(Service::Faulty(reason));
@@ -304,7 +304,7 @@ impl Core {
         self.signing.awaiting_verdict.retain(|_, waiters| retain_current(waiters));
         for bound in expired {
             let problem =
-                report_unavailable("the signer did not obtain the leaf's subtree in time");
+                create_unavailable_problem("the signer did not obtain the leaf's subtree in time");
             self.refuse(bound.pending.call, problem, context);
         }
     }

@@ -11,7 +11,9 @@ use leafsign_protocol::signer::{SignRequest, SignerCommand, SignerMessage, Submi
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::session::SessionCommand;
-use super::{Action, Call, CallId, Client, Context, Core, LEDGER_TIMEOUT, report_unavailable};
+use super::{
+    Action, Call, CallId, Client, Context, Core, LEDGER_TIMEOUT, create_unavailable_problem,
+};
 
 mod outcomes;
 
@@ -276,13 +278,13 @@ impl Core {
         self.check_accepting()?;
         let client = self.find_client(token_hash).unwrap_or(Client::Connection(connection_id));
         if shed_at.is_some_and(|now| self.signing.is_congested(now, client)) {
-            return Err(report_unavailable("this signer's cores are saturated"));
+            return Err(create_unavailable_problem("this signer's cores are saturated"));
         }
         if shed_at.is_some_and(|now| self.submissions.is_ledger_congested(now)) {
-            return Err(report_unavailable("the ledger is overloaded"));
+            return Err(create_unavailable_problem("the ledger is overloaded"));
         }
         if !self.admission.try_admit(client) {
-            return Err(report_unavailable(format!(
+            return Err(create_unavailable_problem(format!(
                 "this client's requests fill its share of the signer's queue_capacity of {}",
                 self.config.queue_capacity
             )));
@@ -411,7 +413,8 @@ impl Core {
             (held_calls, "the key's next tree is still being built"),
         ] {
             for call in calls {
-                let problem = ledger_problem.clone().unwrap_or_else(|| report_unavailable(cause));
+                let problem =
+                    ledger_problem.clone().unwrap_or_else(|| create_unavailable_problem(cause));
                 self.refuse(call, problem, context);
             }
         }

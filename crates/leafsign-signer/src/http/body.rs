@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use super::extract::Caller;
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::SignerConfig;
-use crate::core::{Client, FairBudget, report_unavailable};
+use crate::core::{Client, FairBudget, create_unavailable_problem};
 
 /// More of a body is read only once the ledger has accepted the token.
 const MAX_UNCHECKED_LEN: u64 = 16 << 10;
@@ -177,7 +177,7 @@ impl BodyReader {
     async fn read_chunk(&mut self) -> ApiResult<Option<Bytes>> {
         let started_at = Instant::now();
         let frame = timeout_at(started_at + self.time_left, self.body.frame()).await.map_err(|_| {
-            report_unavailable(format!(
+            create_unavailable_problem(format!(
                 "the body stalled after {} bytes; it must arrive at {MIN_BYTES_PER_SECOND} bytes per second",
                 self.received_len
             ))
@@ -281,7 +281,7 @@ async fn run_spool_io<T: Send + 'static>(
 ) -> ApiResult<T> {
     let result = tokio::task::spawn_blocking(operation).await.map_err(io::Error::other).flatten();
     Ok(result.map_err(|error| {
-        report_unavailable(format!("cannot spool the message to disk: {error}"))
+        create_unavailable_problem(format!("cannot spool the message to disk: {error}"))
     })?)
 }
 
@@ -295,7 +295,7 @@ impl Reservation {
         if increase > 0 && !self.budget.lock().try_acquire(self.client, increase) {
             let cause =
                 "this client's request bodies fill its share of the signer's memory or disk";
-            return Err(report_unavailable(cause).into());
+            return Err(create_unavailable_problem(cause).into());
         }
         self.byte_count += increase;
         Ok(())

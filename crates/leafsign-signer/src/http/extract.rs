@@ -24,7 +24,7 @@ macro_rules! call_ledger {
             leafsign_protocol::admin::AdminReply::$variant(reply) => reply,
             _ => {
                 let cause = concat!("the ledger's reply is not of the kind ", stringify!($variant));
-                return Err(crate::core::report_unavailable(cause).into());
+                return Err(crate::core::create_unavailable_problem(cause).into());
             }
         }
     };

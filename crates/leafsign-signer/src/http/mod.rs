@@ -31,7 +31,7 @@ pub(crate) use body::{MessageContent, ReceivedMessage};
 pub(crate) use connections::serve_connections;
 
 use crate::SignerConfig;
-use crate::core::{Core, report_unavailable};
+use crate::core::{Core, create_unavailable_problem};
 use crate::engine::Engine;
 use crate::metrics::Metrics;
 use body::BodyLimits;
@@ -99,7 +99,7 @@ async fn check_health() -> &'static str {
 )]
 async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
     if api.is_draining.load(Ordering::Relaxed) {
-        return Err(report_unavailable("this signer is shutting down").into());
+        return Err(create_unavailable_problem("this signer is shutting down").into());
     }
     api.engine.read_core(Core::check_ready)?;
     Ok("ready\n")

@@ -27,7 +27,7 @@ use super::Api;
 use super::body::{ReceivedMessage, check_len, parse_json, receive_bytes, receive_message};
 use super::extract::{Caller, Path, Query, call_ledger};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
-use crate::core::report_unavailable;
+use crate::core::create_unavailable_problem;
 use crate::engine::PendingSignature;
 use crate::jobs::Signature;
 
@@ -243,7 +243,9 @@ async fn wait_for_signature(
     if format == SignatureFormat::Lms {
         let Ok(bytes) = convert_signature_to_lms(&signature.bytes) else {
             caller.api.one_level_keys.lock().remove(key_name);
-            return Err(report_unavailable("the key was replaced by one with two levels").into());
+            return Err(
+                create_unavailable_problem("the key was replaced by one with two levels").into()
+            );
         };
         signature.bytes = bytes.to_vec();
     }

@@ -1,14 +1,13 @@
 //! The ledger's answers to submissions.
 
 use leafsign_protocol::admin::AdminReply;
+use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::{Outcome, Readiness, SignResult};
 use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash, is_mutant};
 
 use super::{InFlight, Payload, PendingRequest};
 use crate::core::evidence::MarkRaised;
-use crate::core::{
-    Action, Binding, Call, Context, Core, Service, create_problem, report_unavailable,
-};
+use crate::core::{Action, Binding, Call, Context, Core, Service, create_unavailable_problem};
 
 impl Core {
     pub(in crate::core) fn handle_applied(
@@ -23,7 +22,7 @@ impl Core {
         let Some(entry) = self.submissions.in_flight.remove(&sequence) else { return };
         if let Outcome::Sealed(reason) = outcome {
             for call in entry.payload.list_calls() {
-                self.refuse(call, create_problem(ErrorCode::LedgerSealed, &reason), context);
+                self.refuse(call, Problem::new(ErrorCode::LedgerSealed, &reason), context);
             }
             return self.set_readiness(now, slot, Readiness::Sealed(reason));
         }
@@ -132,12 +131,12 @@ impl Core {
             Refusal::InvalidRequest(_) | Refusal::RequestIdConflict | Refusal::KeyExhausted
         );
         let problem = if pending.may_be_bound && !is_permanent {
-            report_unavailable(format!(
+            create_unavailable_problem(format!(
                 "the outcome is unknown: the request was resent during a ledger failover, and one \
                  copy was refused ({refusal})"
             ))
         } else {
-            create_problem(refusal.get_code(), refusal.to_string())
+            Problem::from(refusal.clone())
         };
         self.refuse(pending.call, problem, context);
     }
@@ -156,7 +155,7 @@ impl Core {
                 context.actions.push(Action::Reply { call_id: call.id, reply });
             }
             Err(refusal) => {
-                self.refuse(call, create_problem(refusal.get_code(), refusal.to_string()), context);
+                self.refuse(call, refusal.into(), context);
             }
         }
     }
