@@ -11,8 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    Epoch, FencingToken, Mark, MessageDigest, Refusal, SessionId, Slot, TeamId, Term, TokenHash,
-    TreeId,
+    Epoch, FencingToken, Mark, MessageDigest, Refusal, SessionId, TeamId, TokenHash, TreeId,
 };
 
 /// Whether the ledger stores the leaf hashes of a signing tree, so that no signer recomputes a
@@ -163,8 +162,6 @@ pub struct HeartbeatReply {
     /// The heartbeat's `counter`.
     pub counter: u64,
     pub readiness: Readiness,
-    /// The leader that this replica follows. When it changes, unanswered submissions may be lost.
-    pub leader: Option<(Term, Slot)>,
     /// The replica's committed mark, only if its history contains or supersedes the heartbeat's mark.
     pub mark: Option<Mark>,
     pub last_restore: Option<Epoch>,

@@ -127,7 +127,6 @@ impl Node {
     ) {
         let SignerHeartbeat { counter, evidence, jobs, job_capacity } = heartbeat;
         let readiness = self.get_readiness(id);
-        let leader = self.get_group().and_then(|group| group.get_view().leader);
         let reply = {
             let state = &self.disk.machine.lock().state;
             let is_ready = readiness == Readiness::Ready;
@@ -137,7 +136,6 @@ impl Node {
             HeartbeatReply {
                 counter,
                 readiness,
-                leader: leader.map(|leader| (leader.term, leader.id.slot)),
                 mark: state.history.get_mark().filter(|_| is_confirmed),
                 last_restore: state.get_last_restore(),
                 is_session_open: state.sessions.get(evidence.session_id).is_some(),

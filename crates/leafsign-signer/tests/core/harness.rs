@@ -190,7 +190,6 @@ impl Harness {
                     counter,
                     mark: (readiness == Readiness::Ready).then_some(self.mark),
                     readiness,
-                    leader: None,
                     last_restore: None,
                     is_session_open: replica.is_session_open,
                     new_jobs: std::mem::take(&mut self.new_jobs),
