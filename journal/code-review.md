@@ -53,11 +53,14 @@ Nothing was replaced.
 
 ## Dead code, names and comments
 
-- No dependency is unused. `Client::get_openapi_document` had no caller, and is removed.
+- No dependency is unused. `Client::get_openapi_document` had no caller, and no signer read `HeartbeatReply::leader`;
+  both are removed.
 - The storage's and the test cluster's computed accessors have verbs. Plain field getters and builder methods keep Rust's
   convention, as does the public API of `leafsign-lms`.
 - `bystanders`, `obstacle`, `sponsor` and `victim` became `non_participants`, `seal_cause`, `confirmer` and `target`.
-- Eleven comments held only a rule's number, and one stated an outdated batch interval.
+  A key *order* is a request, a *duty* a command, and a *forgiven* mark a superseded one.
+- `report_invalid` and `report_unavailable` reported nothing, and are named for the values that they create.
+- Twelve comments held only a rule's number, and one stated an outdated batch interval.
 - The test kit did not forbid unsafe code.
 
 `leafsign-lms` and `leafsign-protocol` each have a `MessageDigest`, and *checkpoint* names both a saved ledger state and a
