@@ -4,11 +4,13 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from math import inf
 from pathlib import Path
 
 from client import Client
-from cluster import Cluster, Node, copy_directory, empty_directory, send_signal
+from cluster import Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
 from faults import pause_nodes, record_restriction, record_step
 from history import Request, Restore, Restriction
 from workload import Workload
@@ -99,6 +101,9 @@ class Restores:
             ("a copy of another age on each replica", lambda: self.restore_mixed_copies([old, newer, branch])),
             ("recent copy; signers restart on their own disks", self.restore_recent_copy),
             ("recent copy of a majority; one replica stays up", self.restore_majority),
+            ("recent copy of a majority; one disk is intact", self.restore_beside_intact_disk),
+            ("recent copy while the signers are paused", self.restore_during_signer_pause),
+            ("replicas are killed during `recover`", lambda: self.interrupt_recovery(old, newer)),
         ]
         self.generator.shuffle(steps)
         for name, step in steps:
@@ -168,7 +173,44 @@ class Restores:
         restore_disks(majority, copy)
         self.cluster.start_nodes(majority)
         send_signal([survivor], signal.SIGCONT)
-        # The survivor may still read the lost entries from its sockets. Then nothing may be missing.
+        # The survivor may still read the lost entries from its sockets.
+        self.recover_unless_ready(copy)
+
+    def restore_beside_intact_disk(self) -> None:
+        copy = take_copy(self.cluster, "recent")
+        time.sleep(1.5)
+        self.cluster.kill_nodes(self.cluster.ledgers)
+        restore_disks(self.generator.sample(self.cluster.ledgers, 2), copy)
+        self.cluster.start_nodes(self.cluster.ledgers)
+        self.recover_unless_ready(copy)
+
+    def restore_during_signer_pause(self) -> None:
+        """The pause is below `max_pause_ms`, so the signers may vouch when they resume."""
+        copy = take_copy(self.cluster, "recent")
+        time.sleep(1.5)
+        pause_nodes(self.cluster.signers)
+        self.roll_back(self.cluster.ledgers, copy)
+        time.sleep(2)
+        send_signal(self.cluster.signers, signal.SIGCONT)
+        self.refuse_recovery("--nothing-lost")
+        self.recover_ledger()
+
+    def interrupt_recovery(self, first: Copy, second: Copy) -> None:
+        """The runbook says that a failed `recover` that wrote a receipt makes it the latest."""
+        self.roll_back(self.cluster.ledgers, first)
+        self.cluster.wait_until_sealed()
+        time.sleep(1.5)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(self.run_recover, None, "--timeout", 4)
+            wait_until("receipt", lambda: self.sealed.end < inf and self.receipts[-1].exists())
+            time.sleep(self.generator.choice((0, 0.05, 0.3)))
+            self.stop_history(self.cluster.ledgers, second)
+        restore_disks(self.cluster.ledgers, second)
+        self.cluster.start_nodes(self.cluster.ledgers)
+        self.recover_ledger()
+
+    def recover_unless_ready(self, copy: Copy) -> None:
+        """If the ledger resumes by itself, no restore is recorded, so the checker accepts no loss."""
         if not self.cluster.is_ready(6):
             self.stop_history([], copy)
             self.recover_ledger()
@@ -178,8 +220,7 @@ class Restores:
         now = time.monotonic()
         self.history.restores.append(Restore(now, copy.time))
         self.sealed = Restriction("sealed", "", now, now)
-        self.suspension = Restriction("suspended", "", now, now)
-        self.history.restrictions += [self.sealed, self.suspension]
+        self.history.restrictions += [self.sealed, Restriction("suspended", "", now, now)]
 
     def roll_back(self, nodes: list[Node], copy: Copy) -> None:
         self.stop_history(nodes, copy)
@@ -196,16 +237,22 @@ class Restores:
         cluster = self.cluster
         cluster.wait_until_sealed()
         time.sleep(1.5)
-        earlier = ("--receipt", self.receipts[-1]) if self.receipts else ("--no-earlier-restore",)
-        self.receipts.append(cluster.directory / f"receipt-{len(self.receipts)}.json")
-        self.sealed.end = time.monotonic()
-        cluster.run_operator_command(
-            0, "recover", "--restored", *earlier, "--receipt-output", self.receipts[-1], "--yes", *options
-        )
+        self.run_recover(0, *options)
         cluster.wait_until_ready()
         self.workload.wait_until_signing()
         self.workload.client.call_admin("DELETE", f"/v1/teams/large/tokens/{self.revoked_token.id}")
-        self.suspension.end = time.monotonic()
+        suspensions = [r for r in self.history.restrictions if r.kind == "suspended" and r.end == inf]
+        for suspension in suspensions:
+            suspension.end = time.monotonic()
         cluster.run_command(0, "team", "resume", "--all")
-        self.suspension.latest = time.monotonic()
+        for suspension in suspensions:
+            suspension.latest = time.monotonic()
         time.sleep(self.generator.uniform(2, 5))
+
+    def run_recover(self, expected_status: int | None, *options: object) -> None:
+        earlier = ("--receipt", self.receipts[-1]) if self.receipts else ("--no-earlier-restore",)
+        self.receipts.append(self.cluster.directory / f"receipt-{len(self.receipts)}.json")
+        self.sealed.end = time.monotonic()
+        self.cluster.run_operator_command(
+            expected_status, "recover", "--restored", *earlier, "--receipt-output", self.receipts[-1], "--yes", *options
+        )
