@@ -67,13 +67,15 @@ def empty_directory(directory: Path) -> None:
         path.unlink()
 
 
-def find_free_ports() -> int:
+def reserve_ports() -> tuple[int, socket.socket]:
+    """Returns the first port of a free range, and a socket on its last port that keeps other scenarios out."""
     while True:
         base_port = random.SystemRandom().randrange(10_000, 29_000, PORT_COUNT)
-        with suppress(OSError), ExitStack() as sockets:
-            for port in range(base_port, base_port + PORT_COUNT):
-                sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return base_port
+        with suppress(OSError), ExitStack() as stack:
+            sockets = [stack.enter_context(socket.socket()) for _ in range(PORT_COUNT)]
+            for offset, probe in enumerate(sockets):
+                probe.bind(("127.0.0.1", base_port + offset))
+            return base_port, sockets[-1].dup()
 
 
 class Cluster:
@@ -82,7 +84,7 @@ class Cluster:
         self.directory = directory
         self.history = history
         self.root = directory / "cluster"
-        self.base_port = find_free_ports()
+        self.base_port, self._port_reservation = reserve_ports()
         self.max_pause_s = 10.0
         self.ledgers: list[Node] = []
         self.signers: list[Node] = []

@@ -2,6 +2,7 @@
 
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -185,14 +186,16 @@ class Restores:
         self.recover_unless_ready(copy)
 
     def restore_during_signer_pause(self) -> None:
-        """The pause is below `max_pause_ms`, so the signers may vouch when they resume."""
+        """The signers hold the only evidence of the rollback, and reconnect only after `recover` has started."""
         copy = take_copy(self.cluster, "recent")
         time.sleep(1.5)
         pause_nodes(self.cluster.signers)
         self.roll_back(self.cluster.ledgers, copy)
-        time.sleep(2)
-        send_signal(self.cluster.signers, signal.SIGCONT)
+        self.cluster.wait_until_sealed()
+        timer = threading.Timer(0.5, send_signal, (self.cluster.signers, signal.SIGCONT))
+        timer.start()
         self.refuse_recovery("--nothing-lost")
+        timer.join()
         self.recover_ledger()
 
     def interrupt_recovery(self, first: Copy, second: Copy) -> None:
