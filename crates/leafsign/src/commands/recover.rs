@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
@@ -12,11 +13,15 @@ use leafsign_transport::SystemClock;
 use leafsign_transport::config::read_text;
 
 use crate::GlobalOptions;
+use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::{PUBLIC_MODE, create_file, get_parent_directory};
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
 use crate::secrets::generate_token;
 use crate::time::format_time;
+
+/// Long enough for a running node to reconnect.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("assertion").required(true)))]
@@ -59,6 +64,7 @@ pub struct Args {
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let operator = args.operator.connect().await?;
+        wait_for_known_nodes(&operator).await;
         if let Some(receipt_output) = &args.receipt_output {
             return recover_restored(&args, receipt_output, &operator, options).await;
         }
@@ -78,6 +84,20 @@ pub fn save_receipt(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
         return Ok(());
     }
     create_file(path, &(serde_json::to_string_pretty(receipt)? + "\n"), PUBLIC_MODE)
+}
+
+/// A node that is running but has not reconnected yet may hold the only evidence against the assertion.
+async fn wait_for_known_nodes(operator: &Operator) {
+    let is_complete = |status: &ClusterStatus| {
+        status.missing_nodes.is_empty() && status.state != State::Unavailable
+    };
+    let status = ClusterStatus::wait_until(operator, RECONNECT_TIMEOUT, is_complete).await;
+    if !status.missing_nodes.is_empty() {
+        eprintln!(
+            "warning: the assertion is not checked against nodes that do not answer: {}",
+            status.missing_nodes.join(", ")
+        );
+    }
 }
 
 async fn recover_restored(

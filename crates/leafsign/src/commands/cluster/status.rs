@@ -34,7 +34,7 @@ pub struct ClusterStatus {
     /// Why the state is not `ready`, and what to do.
     pub advice: Option<String>,
     /// Replicas that do not answer, and signers that have a session but no connection.
-    missing_nodes: Vec<String>,
+    pub missing_nodes: Vec<String>,
     pub replicas: Vec<ReplicaRow>,
     pub signers: Vec<SignerStatus>,
     last_backup_time_ms: Option<u64>,
@@ -60,14 +60,10 @@ pub struct ReplicaRow {
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let operator = args.operator.connect().await?;
-    let start_time = Instant::now();
-    let mut status = ClusterStatus::collect(&operator).await;
-    while args.wait && status.state != State::Ready {
-        if start_time.elapsed() >= operator.timeout {
-            bail!("the cluster is not ready after {:?}\n{status}", operator.timeout);
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-        status = ClusterStatus::collect(&operator).await;
+    let is_expected = |status: &ClusterStatus| !args.wait || status.state == State::Ready;
+    let status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
+    if !is_expected(&status) {
+        bail!("the cluster is not ready after {:?}\n{status}", operator.timeout);
     }
     print_result(options, &status, |_| status.to_string())?;
     if status.replicas.iter().all(|row| row.status.is_none()) {
@@ -78,6 +74,22 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
 }
 
 impl ClusterStatus {
+    /// Returns the first status that `is_expected`, or the last one after `timeout`.
+    pub async fn wait_until(
+        operator: &Operator,
+        timeout: Duration,
+        is_expected: impl Fn(&Self) -> bool,
+    ) -> Self {
+        let start_time = Instant::now();
+        loop {
+            let status = Self::collect(operator).await;
+            if is_expected(&status) || start_time.elapsed() >= timeout {
+                return status;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub async fn collect(operator: &Operator) -> Self {
         let results = (0..).map(Slot).zip(&operator.addresses).zip(operator.get_statuses().await);
         let replicas: Vec<_> = results

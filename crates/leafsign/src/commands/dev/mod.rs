@@ -112,13 +112,14 @@ async fn start_service(
         sign_sample(&client).await?
     };
     // A replica that is still joining could not yet stand in for one that the user kills.
-    wait_for_status(&operator, |status| status.state == State::Ready).await;
+    ClusterStatus::wait_until(&operator, STRAGGLER_TIMEOUT, |status| status.state == State::Ready)
+        .await;
     print_instructions(layout, &summary, options)
 }
 
 async fn unseal_ledger(operator: &Operator, layout: &Layout, args: &Args, options: &GlobalOptions) {
     // The signers' marks are evidence of a rollback, so every node is heard first.
-    let status = wait_for_status(operator, |status| {
+    let status = ClusterStatus::wait_until(operator, STRAGGLER_TIMEOUT, |status| {
         let connected_count = status.signers.iter().filter(|signer| signer.is_connected).count();
         connected_count >= layout.spec.signers.len()
             && status.replicas.iter().all(|row| row.status.is_some())
@@ -144,21 +145,6 @@ async fn ask_nothing_lost() -> bool {
         copy or a snapshot? [yes/no]";
     let answer = tokio::task::spawn_blocking(|| read_answer(question)).await;
     matches!(answer, Ok(Ok(answer)) if answer == "no" || answer == "n")
-}
-
-/// Returns the first status that `is_expected`, or the last before `STRAGGLER_TIMEOUT`.
-async fn wait_for_status(
-    operator: &Operator,
-    is_expected: impl Fn(&ClusterStatus) -> bool,
-) -> ClusterStatus {
-    let start_time = Instant::now();
-    loop {
-        let status = ClusterStatus::collect(operator).await;
-        if is_expected(&status) || start_time.elapsed() > STRAGGLER_TIMEOUT {
-            return status;
-        }
-        sleep(POLL_INTERVAL).await;
-    }
 }
 
 async fn wait_for_signers(client: &Client, count: usize, timeout: Duration) -> anyhow::Result<()> {
