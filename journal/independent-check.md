@@ -1,0 +1,78 @@
+# Independent check of the promises
+
+This check and its conclusions are model-made, by a model that wrote none of the service. The program is
+[scripts/independent_check](../scripts/independent_check). It was written from the interface and the manual, has its own
+HTTPS client and checker, and verifies every signature with pyhsslms.
+
+## Promises, and the rule that checks each
+
+| promise | rule |
+|---|---|
+| P1: no leaf, at any level, signs two things, across restores too | `P1-reuse`, by (tree identifier, leaf) in the signatures; `audit-reuse` |
+| P2: a signature verifies, has the key's parameters, and is in the ledger after any crash | `P2-invalid`, `leaf-index`, `P2-unrecorded` |
+| P3: a retry gives the same bytes on any signer and spends nothing, also when frozen, exhausted or over a limit | `P3-different`, `P3-refused`, `P3-replayed-flag`, `P3-spent`, `P3-rebound`; each run ends by retrying every request that was not refused |
+| P4: the counters add up, are linearizable, and never overstate what remains | `P4-sum`, `P4-state`, `P4-stale`, `P4-overstated`, `P4-spent-lost`, `P4-final` |
+| Only a restore skips leaves | `P4-skipped` |
+| P5: no signature and no figure without a majority, or while sealed | `P5-signed`, `P4-unconfirmed` |
+| A refusal spends no leaf, and has its stated cause; a small key gives exactly its capacity | `refusal-spent`, `refusal-without-cause` |
+| Revocations, freezes, quotas and `max_rate` hold on every signer; a restore suspends all teams | `revoked`, `frozen`, `quota`, `pacing`, `suspended` |
+| A restore loses only the bindings after its copy, and the last "0.2 s or so" (taken as 1 s) | the exemption in `History.is_retained` |
+| Each runbook ends in `ready`, by itself where it says so; no node exits on its own | `aborted` (after 45 s), `crash` |
+| `recover` refuses what a running node contradicts | `interface` |
+| Names, status codes, `Retry-After`, exit statuses, `--json`, `dev` on an existing directory | `error-format`, and 442 expectations under `interface` |
+
+Seven clusters run at once. Twenty faults without data loss are applied to `dev` (3 replicas) and to `cluster init`
+(5 replicas, `max_pause_ms` 4,000). One cluster goes through twelve restore steps in a seeded order, while a key is held at its
+ceiling. Each loaded cluster gets 250 to 400 attempts a second.
+
+## The checker can fail
+
+- A throwaway cluster is rolled back and unsealed with a false `--nothing-lost`. The run fails unless the checker then reports reuse.
+  It reports 97 reused leaves.
+- 28 edits of a clean history must each be reported under their own rule. One was missed at first: the bound on `spent`
+  counted requests whose outcome was unknown, even after they had been settled as refused. The bound is now exact.
+
+## Findings
+
+No run showed a violation of P1 to P5.
+
+| finding | change |
+|---|---|
+| Rolled-back replicas accepted a false `--nothing-lost` while the signers, just resumed from a 2 s pause, were reconnecting. The ledger sealed itself again, and no leaf was reused. | `recover` waits up to 5 s for all replicas and all signers with a session, and warns about the rest. The step now resumes the signers after `recover` starts: it fails without the change, and passes with it. A signer that stays silent longer is still not consulted. |
+| With no replica answering, `cluster status` printed an error in place of `unavailable`, and `--json` had no `state`. | It prints the report, and exits with 1. |
+| After a restore, the audit log had one record more than `spent` for two keys: a voided binding keeps its record. | Intended, and now documented. The check demanded equality. It now allows a difference, or a second record of a request, only for bindings in the last second before a restore. |
+| `sign absent good` signed nothing, against the manual. | Intended; the manual is corrected. The check now tests a missing path and a later failure separately. |
+| After all signers crash, signing stops for 5 s even if they restart at once: new sessions wait for the old ones to expire (R3). | Documented, not shortened. |
+| A signer saves its mark once a second, which the manual left out. | Documented. |
+
+The two replaced checks have not had a second review.
+
+## Runs
+
+The machine had a load average of 35 to 110 on 32 cores. A run takes about 3.5 minutes.
+
+| seed | build | result |
+|---|---|---|
+| 1 | 9e06fad | Aborted by faults of the check. Three paused replicas also died when the shell that had started the run in the background ended, the one with a recorded status from SIGHUP. It did not recur in the foreground. |
+| 1, 2 | 9e06fad | All findings but the first. |
+| 3 | with the `cluster status` fix | The first finding. |
+| 3 | with stored leaf hashes and the `recover` fix | Passed. |
+| 4 | the same | One cluster did not start, because two runs chose the same ports; the range is now reserved. The other six passed. |
+| 4 | 41b0e51 and the `recover` fix | Passed: 181,880 attempts, 53,143 distinct signatures, 8,913 status reads. |
+
+Longest time without any signature in the last run:
+
+| fault | gap |
+|---|---|
+| Rolling restart; a corrupt disk | 0.1 s |
+| The leader killed or paused, or back on an old or empty disk; a signer paused | 0.4 to 0.6 s |
+| All signers killed and restarted | 5.1 s |
+| A majority or all replicas down for 0.5 to 3 s | 3.6 to 7.2 s |
+| Everything killed, with 2 s before `--nothing-lost` | 10.9 to 11.7 s |
+| A restore | 2.7 to 10.9 s |
+| 40 overlapping kills, pauses and starts, over about 11 s | 18 to 25 s; 36 and 40 s in one earlier run, whose logs were not kept |
+
+## Not covered
+
+Partitions, clock jumps, memory snapshots, lost unsynced writes (SIGKILL leaves the page cache intact), a full disk, peak load,
+and HTTP/2 under faults. The simulator and the fault runs cover some of these; see [testing](../docs/testing.md).
