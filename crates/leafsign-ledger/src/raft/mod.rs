@@ -16,6 +16,7 @@ use leafsign_protocol::operator::Role;
 use leafsign_protocol::{LogPosition, ReplicaId, Slot, Term};
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
+use openraft::raft::CommitProgress;
 use openraft::{Config, Precondition, Raft, ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -45,6 +46,7 @@ pub struct Group {
     raft: Raft<Types, StateMachine>,
     requests: mpsc::Sender<IncomingRequest>,
     flush_points: FlushPoints,
+    commit_progress: CommitProgress<Types>,
     is_stopped: Arc<AtomicBool>,
     tasks: Mutex<Vec<AbortHandle>>,
 }
@@ -87,6 +89,7 @@ impl Group {
         let (requests, request_queue) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         let group = Arc::new(Self {
             id,
+            commit_progress: raft.watch_commit_progress(),
             raft,
             requests,
             flush_points: FlushPoints::default(),

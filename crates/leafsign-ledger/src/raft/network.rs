@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::Group;
 use super::log_store::MAX_REQUEST_LEN;
-use super::types::{Types, to_log_id, to_position, to_raft_entry};
+use super::types::{Types, to_log_id, to_position, to_raft_entry, to_raft_vote};
 use crate::replica::{Node, Request, Response};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -95,6 +95,13 @@ pub async fn serve_requests(
 async fn handle_request(node: &Node, group: &Group, request: RaftRequest) -> Option<RaftResponse> {
     let raft = &group.raft;
     Some(match request {
+        RaftRequest::Append(request) if contradicts_committed_entry(node, group, &request) => {
+            // Under a new ID the disk needs the leader's confirmation, and its mark seals the ledger.
+            if node.get_current_id() == group.id {
+                node.replace_id("the leader's log lacks an entry that this replica has committed");
+            }
+            return None;
+        }
         RaftRequest::Append(request) => match raft.append_entries(request).await.ok()? {
             Ok(log_id) => RaftResponse::Appended(log_id),
             Err(AppendError::HigherVote(vote)) => RaftResponse::HigherVote(vote),
@@ -113,9 +120,31 @@ async fn handle_request(node: &Node, group: &Group, request: RaftRequest) -> Opt
                 node.request_catch_up(position);
                 return None;
             }
-            RaftResponse::CaughtUp(super::types::to_raft_vote(node.disk.get_metadata().vote?))
+            RaftResponse::CaughtUp(to_raft_vote(node.disk.get_metadata().vote?))
         }
     })
+}
+
+/// Returns whether `request` comes from a current leader whose log lacks this replica's last
+/// committed entry. Only replicas that resumed from memory snapshots elect such a leader.
+///
+/// The library takes any log ID at or below its commit index for a match, so it would acknowledge
+/// entries that it does not hold, and append after them.
+fn contradicts_committed_entry(
+    node: &Node,
+    group: &Group,
+    request: &AppendEntriesRequest<Types>,
+) -> bool {
+    let applied = node.applied.lock().mark.map(|mark| to_log_id(mark.position));
+    let Some(committed) = group.commit_progress.get().max(applied) else { return false };
+    // Within one log, the order of log IDs is the order of their indexes.
+    let is_misordered =
+        |log_id: &LogIdOf<Types>| log_id.cmp(&committed) != log_id.index.cmp(&committed.index);
+    let entry_ids = request.entries.iter().map(|entry| &entry.log_id);
+    let mut log_ids = request.prev_log_id.iter().chain(entry_ids).chain(&request.leader_commit);
+    // A deposed leader's log may differ; the library answers it with the higher vote.
+    let is_deposed = |vote| to_raft_vote(vote).leader_id > request.vote.leader_id;
+    log_ids.any(is_misordered) && !node.disk.get_metadata().vote.is_some_and(is_deposed)
 }
 
 impl Network {

@@ -100,11 +100,11 @@ impl Node {
     }
 
     /// Like [`Self::check_clocks`], without the wall time.
-    pub(super) fn get_current_id(&self) -> ReplicaId {
+    pub fn get_current_id(&self) -> ReplicaId {
         self.check_clocks().0
     }
 
-    pub(super) fn replace_id(&self, reason: &str) -> ReplicaId {
+    pub fn replace_id(&self, reason: &str) -> ReplicaId {
         self.identity.lock().replace_id(&*self.host, reason)
     }
 
