@@ -83,9 +83,7 @@ impl ColdStart {
         self.prepared
             .take_if(|(.., prepared_at)| now.saturating_sub(*prepared_at) > PREPARED_TIMEOUT);
         if !self.node.is_group_lost() {
-            (self.stalled_since, self.review) = (None, None);
-            let mut seal = self.node.seal.lock();
-            (seal.description, seal.is_founder) = (None, false);
+            self.clear_seal();
             return Ok(());
         }
         self.stalled_since.get_or_insert(now);
@@ -419,7 +417,15 @@ impl ColdStart {
         .await?;
         LogSyncer::sync_log(node).await?;
         node.start_group(attempt.id).await?;
+        self.clear_seal();
         Ok(attempt.epoch)
+    }
+
+    /// A later seal needs a whole hold time, and is then known to be a new one.
+    fn clear_seal(&mut self) {
+        (self.stalled_since, self.review) = (None, None);
+        let mut seal = self.node.seal.lock();
+        (seal.description, seal.is_founder) = (None, false);
     }
 
     async fn review_log(&mut self) -> Result<Arc<Review>, Abort> {

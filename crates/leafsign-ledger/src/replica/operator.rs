@@ -80,11 +80,21 @@ impl Node {
         );
     }
 
-    /// Answers once `epoch` is committed and this replica is ready.
+    /// Answers once `epoch` is committed and this replica is ready, or once its group is lost.
     pub(super) fn answer_when_serving(self: &Arc<Self>, call: OperatorCall, epoch: Epoch) {
         self.answer_when(call, move |node| {
             let applied_epoch = node.applied.lock().epoch;
-            applied_epoch == epoch && node.get_readiness(node.get_current_id()) == Readiness::Ready
+            if applied_epoch > epoch {
+                return Some(Err(format!(
+                    "a later cold start, of epoch {applied_epoch}, came before epoch {epoch} served; \
+                     check `leafsign cluster status`"
+                )));
+            }
+            if applied_epoch == epoch && node.get_readiness(node.get_current_id()) == Readiness::Ready {
+                return Some(Ok(()));
+            }
+            let cause = node.seal.lock().description.clone()?;
+            Some(Err(format!("the ledger is sealed again before epoch {epoch} served: {cause}")))
         });
     }
 
@@ -99,27 +109,30 @@ impl Node {
         let index = checkpoint.position.index;
         self.propose(&Command::RecordBackup { index, wall_time_ms }, None);
         self.answer_when(call, move |node| {
-            node.disk.machine.lock().state.last_backup >= Some((index, 0))
+            (node.disk.machine.lock().state.last_backup >= Some((index, 0))).then_some(Ok(()))
         });
     }
 
+    /// Answers with the first result of `find_result`; its error is the cause of a refusal.
     fn answer_when(
         self: &Arc<Self>,
         call: OperatorCall,
-        is_done: impl Fn(&Self) -> bool + Send + Sync + 'static,
+        find_result: impl Fn(&Self) -> Option<Result<(), String>> + Send + Sync + 'static,
     ) {
         let node = self.clone();
         self.runtime.spawn(async move {
             let wait = async {
-                while !is_done(&node) {
+                loop {
+                    if let Some(result) = find_result(&node) {
+                        return result;
+                    }
                     tokio::time::sleep(POLL_INTERVAL).await;
                 }
-                OperatorReply::Done
             };
-            let result = tokio::time::timeout(COMMIT_TIMEOUT, wait).await.map_err(|_| {
-                OperatorError::Refused(format!("the request was not committed within {COMMIT_TIMEOUT:?}; check `leafsign cluster status`"))
+            let result = tokio::time::timeout(COMMIT_TIMEOUT, wait).await.unwrap_or_else(|_| {
+                Err(format!("the request was not committed within {COMMIT_TIMEOUT:?}; check `leafsign cluster status`"))
             });
-            node.answer_operator(call, result);
+            node.answer_operator(call, result.map(|()| OperatorReply::Done).map_err(OperatorError::Refused));
         });
     }
 }

@@ -1,9 +1,11 @@
 //! One scenario for each bug that a random seed found; journal/simulator.md describes them.
 
-use leafsign_protocol::TokenHash;
+use std::cmp::Reverse;
+
 use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::{Slot, TokenHash};
 use leafsign_testkit::simulator::{
-    Answer, Fault, MAIN_KEY, NodeId, Noise, Request, Settings, Stop, TEAM,
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Noise, Request, Settings, Stop, TEAM,
 };
 
 use crate::script::*;
@@ -131,4 +133,60 @@ fn replaces_a_disk_with_other_entries_at_the_same_positions() {
     assert!(
         reports.iter().any(|report| report.counters.contains_key("replica_stopped_by_divergence"))
     );
+}
+
+#[test]
+fn leaves_a_leader_that_lacks_a_committed_entry() {
+    let mut settings = Settings { requests_per_second: 100, ..create_settings() };
+    // A resumed replica takes its commit index from its checkpoint.
+    settings.timing.checkpoint_interval_ms = 100;
+    assert_passes(&settings, |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        world.start_workload();
+        world.run_for(1700)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        // Without the signer, the new term has fewer entries and no evidence of the revert.
+        isolate(world, vec![NodeId::Signer(0)], 5000);
+        world.run_for(2000)?;
+        for node in list_replicas(world) {
+            isolate(world, vec![node], 20);
+        }
+        world.run_for(20)?;
+        let nodes = list_replicas(world);
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 3000 });
+        world.run_for(1500)?;
+        // The follower resumes with a higher commit index of the old term. Its heartbeats would
+        // make the others give up their IDs before the leader's next entry.
+        let nodes = vec![NodeId::Replica(rank_slots(world)[1])];
+        let (senders, receivers) = (nodes.clone(), list_replicas(world));
+        world.inject_fault(Fault::CutLinks {
+            senders,
+            receivers,
+            cut: Cut::Drop,
+            duration_ms: 500,
+        });
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 1, lag_duration_ms: 1500 });
+        world.run_for(1000)
+    });
+}
+
+#[test]
+fn refuses_a_recovery_as_soon_as_its_epoch_is_lost() {
+    assert_passes(&create_settings(), |world| {
+        kill(world, world.list_nodes(), 0);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(Slot(2))]));
+        world.run_for(3000)?;
+        let promiser = world
+            .list_statuses()
+            .take(2)
+            .min_by_key(|status| (status.last_log, Reverse(status.id.slot)));
+        let slot = promiser.expect("the replicas run").id.slot;
+        // The only other promiser saves its promise, and stops while it joins.
+        world.inject_fault(Fault::FailDiskOperation { slot, operation_count: 7 });
+        let started_at_ms = world.now_ms;
+        let reply = world.recover_nothing_lost()?;
+        assert!(world.now_ms - started_at_ms < 5000, "the operator waited for {reply:?}");
+        assert!(format!("{reply:?}").contains("sealed again"), "{reply:?}");
+        Ok(())
+    });
 }

@@ -41,7 +41,10 @@ pub fn run_on_seeds(settings: &Settings, scenario: Scenario) -> impl Iterator<It
 pub fn assert_passes(settings: &Settings, scenario: Scenario) {
     for (seed, report) in run_on_seeds(settings, scenario).enumerate() {
         assert_eq!(report.violation, None, "seed {seed}");
-        assert!(!report.counters.keys().any(|name| name.starts_with("limit.")), "{report:?}");
+        let is_limit = |name: &String| {
+            name.starts_with("limit.") || name == "exemption.RaftFailureInRevertedMajority"
+        };
+        assert!(!report.counters.keys().any(is_limit), "{report:?}");
     }
 }
 
