@@ -117,7 +117,13 @@ fn encode_value(tag: u8, parts: &[&[u8]]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::{Index, select};
+
     use super::*;
+
+    const FORMATS: &[PublicKeyFormat] =
+        &[PublicKeyFormat::Raw, PublicKeyFormat::Lms, PublicKeyFormat::Der, PublicKeyFormat::Pem];
 
     fn create_public_key(header: &str, len: usize) -> Vec<u8> {
         let mut public_key = hex::decode(header).unwrap();
@@ -145,12 +151,7 @@ mod tests {
                 Ok(add_prefix(prefix))
             );
             assert_eq!(decode_public_key(&add_prefix(wrapped_prefix)).as_ref(), Ok(&public_key));
-            for format in [
-                PublicKeyFormat::Raw,
-                PublicKeyFormat::Lms,
-                PublicKeyFormat::Der,
-                PublicKeyFormat::Pem,
-            ] {
+            for format in FORMATS.iter().copied() {
                 let encoded = encode_public_key(&public_key, format).unwrap();
                 assert_eq!(decode_public_key(&encoded).as_ref(), Ok(&public_key), "{format:?}");
                 assert!(decode_public_key(&encoded[..encoded.len() - 8]).is_err(), "{format:?}");
@@ -176,5 +177,29 @@ mod tests {
             Err(FormatError::MultipleLevels)
         );
         assert_eq!(convert_signature_to_lms(&[0, 0, 0, 1, 9]), Err(FormatError::MultipleLevels));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 20_000, failure_persistence: None, ..Default::default() })]
+
+        /// Each edit replaces up to 3 bytes with up to 3 others.
+        #[test]
+        fn decodes_an_edited_public_key_only_to_a_valid_one(
+            format in select(FORMATS),
+            edits in prop::collection::vec((any::<Index>(), 0..4usize, prop::collection::vec(any::<u8>(), 0..4)), 1..4),
+        ) {
+            let public_key = create_public_key("000000010000000600000004", 60);
+            let mut bytes = encode_public_key(&public_key, format).unwrap();
+            for (index, removed_len, inserted) in edits {
+                let start = index.index(bytes.len());
+                bytes.splice(start..bytes.len().min(start + removed_len), inserted);
+            }
+            if let Ok(decoded) = decode_public_key(&bytes) {
+                // Only PEM has several encodings of one key.
+                let is_encoding = |&format| encode_public_key(&decoded, format).is_ok_and(|encoded| encoded == bytes);
+                prop_assert!(HssPublicKey::parse(&decoded).is_ok());
+                prop_assert!(format == PublicKeyFormat::Pem || FORMATS.iter().any(is_encoding));
+            }
+        }
     }
 }

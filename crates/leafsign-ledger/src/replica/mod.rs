@@ -10,6 +10,8 @@ mod catch_up;
 mod checkpoints;
 mod cold_start;
 mod elections;
+#[cfg(test)]
+mod fuzz_tests;
 mod identity;
 mod leader;
 mod lifecycle;
