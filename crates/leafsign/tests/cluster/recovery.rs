@@ -111,6 +111,9 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
     let command =
         format!("leafsign recover --operator-config {} --nothing-lost", operator_path.display());
     assert!(status.contains(&command) && status.contains("missing: ledger-2"), "{status}");
+    // Only the killed processes have sessions, and a sealed ledger can confirm no figure.
+    assert!(!status.contains("session open") && !status.contains("leased"), "{status}");
+    assert!(status.contains("latest backup: unknown"), "{status}");
     recorded.assert_failure("leafsign cluster bootstrap", "already holds data");
 
     cluster.get_ledger(2).start();

@@ -115,14 +115,16 @@ impl ClusterStatus {
     }
 }
 
-/// Takes each signer's figures from the most advanced replica that lists it.
+/// Takes each signer's figures from the most advanced replica that hears it, or else that lists it.
 fn merge_signers(statuses: &[&ReplicaStatus]) -> Vec<SignerStatus> {
     let mut statuses = statuses.to_vec();
     statuses.sort_by_key(|status| std::cmp::Reverse((status.role == Role::Leader, status.applied)));
     let mut signers = BTreeMap::<&str, SignerStatus>::new();
-    for signer in statuses.iter().flat_map(|status| &status.signers) {
-        let merged = signers.entry(&signer.name).or_insert_with(|| signer.clone());
-        merged.is_connected |= signer.is_connected;
+    // A restarted signer is listed twice until its old session expires; the running process counts.
+    let mut entries: Vec<_> = statuses.iter().flat_map(|status| &status.signers).collect();
+    entries.sort_by_key(|signer| !signer.is_connected);
+    for signer in entries {
+        signers.entry(&signer.name).or_insert_with(|| signer.clone());
     }
     signers.into_values().collect()
 }
@@ -187,16 +189,21 @@ impl fmt::Display for ClusterStatus {
             let description = row.status.as_ref().map(describe_replica).or(row.error.clone());
             [row.name.clone(), row.address.clone(), description.unwrap_or_default()]
         });
+        // Otherwise the replicas withhold lease counts, and have not applied their whole logs.
+        let is_serving = matches!(self.state, State::Ready | State::Degraded);
         let signers = self.signers.iter().map(|signer| {
             [
                 signer.name.escape_debug().to_string(),
                 if signer.is_connected { "connected" } else { "not connected" }.into(),
                 if signer.has_session { "session open" } else { "no session" }.into(),
-                format!("{} leaves leased", signer.leased),
+                if is_serving { format!("{} leaves leased", signer.leased) } else { String::new() },
             ]
         });
         write!(formatter, "\n\n{}{}", format_table(replicas), format_table(signers))?;
         match self.last_backup_time_ms {
+            _ if !is_serving => {
+                write!(formatter, "\nlatest backup: unknown until the ledger serves")
+            }
             Some(time_ms) => write!(formatter, "\nlatest backup: {}", format_time(time_ms)),
             None => write!(formatter, "\nlatest backup: none recorded"),
         }
