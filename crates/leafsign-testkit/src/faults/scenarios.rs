@@ -6,6 +6,7 @@ use std::time::Duration;
 use leafsign_bench::report::Report;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
+use leafsign_protocol::signer::Readiness;
 use leafsign_transport::SystemClock;
 use rand::seq::IteratorRandom;
 
@@ -35,6 +36,8 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     run.start_load();
     let signer = run.cluster.get_signer(0);
     sleep(STEADY_TIME);
+    // Read before the freeze: a call through the signers can take longer than the lease lasts.
+    let spent_count = run.list_keys()[0].spent;
     wait_until("the signer holds its lease", || {
         (run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10).then_some(())
     });
@@ -42,11 +45,11 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     run.record_fault("frozen signer", &[], || {
         let wake_time = run.start.elapsed() + freeze_time;
         signer.pause();
-        let (held_count, key) = (run.count_leased_leaves(&signer.name), run.list_keys().remove(0));
+        let (held_count, others_count) = run.split_leased_leaves(&signer.name);
         assert!(held_count >= MIN_FROZEN_LEAVES, "the frozen signer holds only {held_count} leaves");
         wait_until("the lease has ended", || (run.count_leased_leaves(&signer.name) == 0).then_some(()));
-        // The others held only `key.leased - held_count` of the leaves below this frontier.
-        let (frontier, others_count) = (key.spent + key.leased, key.leased.saturating_sub(held_count));
+        // At most the frontier at the freeze; the others held only `others_count` leaves below it.
+        let frontier = spent_count + held_count + others_count;
         let since_ms = SystemClock.get_wall_time_ms();
         run.sleep_until(wake_time);
         let taken_count = wait_until("other signers spend the frozen signer's leaves", || {
@@ -129,8 +132,20 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
 
 impl FaultRun {
     fn count_leased_leaves(&self, signer_name: &str) -> u64 {
-        let signers = self.get_leader_status().signers.into_iter();
-        signers.filter(|signer| signer.name == signer_name).map(|signer| signer.leased).sum()
+        self.split_leased_leaves(signer_name).0
+    }
+
+    /// Returns the leaves leased to `signer_name` and to all others, at one log entry.
+    fn split_leased_leaves(&self, signer_name: &str) -> (u64, u64) {
+        // A replica that is not ready reports every lease as empty.
+        let signers = wait_until("the leader is ready", || {
+            let status = self.get_leader_status();
+            (status.readiness == Readiness::Ready).then_some(status.signers)
+        });
+        let total_count: u64 = signers.iter().map(|signer| signer.leased).sum();
+        let named_signers = signers.iter().filter(|signer| signer.name == signer_name);
+        let named_count = named_signers.map(|signer| signer.leased).sum();
+        (named_count, total_count - named_count)
     }
 
     fn count_bindings_below(&self, frontier: u64, since_ms: u64) -> u64 {
