@@ -51,7 +51,8 @@ in production as well. A test compares a hash of every frame between two runs.
 | `BindingLostInRestore`, `RevocationLostInRestore` | the two answers come from different branches, with a restore since their fork |
 | `BindingVoidedByRestore` | a restore came before any active session had shown a mark at or past the binding (bug 5) |
 | `ClocksAheadOfSkip` | an entry was stamped further ahead than `max_clock_error`, and that lead covers the skip's shortfall |
-| `RaftFailureInRevertedMajority` | the Raft library fails on a replica of a majority that was reverted to different moments with old clocks; the process restarts, and all other checks go on |
+| `RaftFailureInRevertedMajority` | a majority has resumed with old clocks, and the Raft library fails on a replica whose clock is still behind from its own revert; the process restarts, and all other checks go on |
+| `replica_stopped_by_divergence` | after a majority has resumed, a replica stops because its history differs from the leader's (bug 8) |
 
 ## Bugs found
 | | seed at the time | bug | fix |
@@ -64,8 +65,15 @@ in production as well. A test compares a hash of every frame between two runs.
 | 6 | 107 | A reverted signer repeated a `CreateToken`, and so revived a revoked token. | The ledger remembers revoked tokens. |
 | 7 | 11705 | A deposed leader forwarded its session expiries, and the new leader committed them, against R3. | An expiry applies only in its proposer's own entries. |
 | 8 | 20982 | A majority that was reverted twice wrote different entries at the same positions. Raft compares only positions, so after a restore the replicas' states differed. Some sealed and some did not, and no recovery could start. | Each tick carries the leader's history hash. A replica that disagrees stops, and replaces its data. |
+| 9 | 16870, 39468 | A follower resumed with a higher commit index than the whole log of a leader that a reverted majority had elected. The library takes any index at or below its commit index for a match. It acknowledged entries that it lacked, and the next append left a gap, which stopped the process. | A follower compares each request's log IDs with its last committed one, and gives up its Raft ID if they contradict it. |
+| 10 | 26467 | A promiser found its log damaged just after `recover --nothing-lost` had founded an epoch. The ledger was sealed again within 2 s, but the command waited its full 20 s. That left too little time for the two restores that further damage needed. | The command is refused as soon as the ledger is sealed again, with the new cause. |
 
-The scenarios of bugs 1-4, 6 and 7 were checked to fail with the fix removed. That of bug 8 asserts that the new check fires, and bug 5 is kept as a mutant.
+For bug 9, treating the follower's data as damaged, as in bug 8, was rejected: in seed 39468 the follower held the true history, and its mark is the evidence that
+seals the ledger. The check reads the commit index outside the library's task, so a commit that is still queued can escape it; the process then stops as before.
+Seed 26467 first looked like a deadlock, with the only full log `Detached`. That replica had just been given a backup, and was in its hold time.
+With both fixes applied to their commit (ef28429), all three seeds pass.
+
+The scenarios of bugs 1-4, 6, 7, 9 and 10 were checked to fail with the fix removed. That of bug 8 asserts that the new check fires, and bug 5 is kept as a mutant.
 The fix of bug 8 detects a divergence at the first tick that the leader writes after applying the differing entry; it does not prevent one. Comparing the hashes of the
 whole unapplied tail before a join would, at the cost of hashing that tail on both sides.
 
@@ -86,7 +94,24 @@ These failures were errors of the simulator. Each change follows the design's te
 - A signer that is shutting down may have closed its session, and so promises no automatic cold start.
 - A memory image without the proposal counter made a resumed replica's proposals look like duplicates. That hid what a reverted majority can bind.
 - If the log's tail expires every session, `--nothing-lost` is allowed. R3 ignores such expiries, but the sessions model showed that one session must be open at both ends of the tail.
-- `RaftFailureInRevertedMajority` is not a stated limit. It was needed in 3 of 5,000 dev-profile seeds, all for debug assertions.
+- `RaftFailureInRevertedMajority` was not a stated limit. It was needed in 3 of 5,000 dev-profile seeds, all for debug assertions.
+
+## Review of the exemptions
+A model that wrote neither the simulator nor the ledger compared each exemption with docs/safety.md. Neither of the two loosened checks was exactly a stated limit.
+
+| exemption | verdict | change |
+|---|---|---|
+| `--nothing-lost` when the tail expires every session | The ledger is right to refuse: if the expiry was committed, a new session bound without any voucher's acknowledgement. But the manual promised an automatic cold start. The check also accepted expiries that were applied without effect, and those in a deposed leader's tail. | The manual states the condition. Only an expiry above the last committed entry counts. |
+| `RaftFailureInRevertedMajority` | Not stated, and **it hid bug 9**: in the dev profile that bug is a panic in the library, and its scenario passed without the fix. It never tested for "different moments", and any later wrong clock enabled it again. | Bug 9 is fixed. The rest is a stated limit with a scenario. The clock must be behind from the replica's own revert, and a regression scenario fails if it needs this exemption. |
+| `replica_stopped_by_divergence` | An exemption from the stability check that neither this file nor the manual listed. | Stated, in the same limit. |
+| `ShortReplicaRevert` | Stated, but it also covers one replica alone, an age hidden by a wrong clock, and crashes or lack of progress. | The manual says so. |
+| `JointRevert` | Wider than stated: the signer need not be reverted, only its clock as far behind. | The manual says so. |
+| `CutOffVouchers` | Wider than stated: it covered every reverted signer, even one whose clock showed the gap. | Such a signer is no longer exempt. |
+| `ClocksAheadOfSkip` | Wider than stated: the manual needed all clocks ahead by the whole margin, the check one entry ahead by `max_clock_error`. | The manual has the check's condition and bound. |
+| `RevocationLostInRestore` | Only implied by the suspension of teams. | Stated. |
+| `BindingLostInRestore`, `BindingVoidedByRestore` | Exactly as stated. | None. |
+
+One looseness remains: the three rollback limits last to the end of their run, so an unrelated later violation in it is exempted too.
 
 ## Mutants
 `leafsign_protocol::is_mutant!` is constant false without the `mutants` feature. Each scripted scenario passes on the production code and fails with its mutant.

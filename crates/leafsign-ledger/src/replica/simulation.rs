@@ -124,10 +124,12 @@ impl Replica {
         }
     }
 
-    /// Returns the sessions that the log's entries from `first_index` on would expire.
-    pub fn list_logged_expiries(&self, first_index: u64) -> Vec<SessionId> {
+    /// Returns the sessions that the log's entries after `committed` would expire.
+    pub fn list_logged_expiries(&self, committed: LogPosition) -> Vec<SessionId> {
+        let first_index = committed.index + 1;
         let entries = self.node.disk.log.lock().read_entries(first_index..u64::MAX, usize::MAX);
-        let commands = entries.iter().flatten().flat_map(|entry| list_commands(&entry.payload));
+        let entries = entries.iter().flatten().filter(|entry| entry.position > committed);
+        let commands = entries.flat_map(|entry| list_commands(&entry.payload));
         let expiries = commands.filter_map(|command| match command {
             Command::ExpireSession { session_id, .. } => Some(session_id),
             _ => None,

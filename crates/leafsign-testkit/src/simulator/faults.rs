@@ -350,8 +350,10 @@ impl World {
         match node {
             NodeId::Replica(slot) => {
                 let (now_ms, max_pause_ms) = (self.now_ms, self.settings.timing.max_pause_ms);
+                let is_behind = offset_ms < -(self.settings.timing.max_clock_error_ms as i64);
                 let replica = self.get_replica(slot);
                 replica.clock.wall_offset_ms = offset_ms;
+                replica.truth.has_reverted_clock &= is_behind;
                 let gap_ms = replica.get_gap_ms(now_ms.max(replica.suspended_until_ms));
                 replica.truth.may_lack_vote |= gap_ms + CLOCK_READING_INTERVAL_MS > max_pause_ms;
             }
@@ -422,27 +424,38 @@ impl World {
         let lost_data_at_ms = Some(self.now_ms);
         let replica = self.get_replica(slot);
         replica.disk = disk;
-        replica.truth =
-            ReplicaTruth { may_lack_vote: true, resumed_id: None, lost_data_at_ms, ..truth };
+        let has_reverted_clock = replica.truth.has_reverted_clock;
+        replica.truth = ReplicaTruth {
+            may_lack_vote: true,
+            resumed_id: None,
+            has_reverted_clock,
+            lost_data_at_ms,
+            ..truth
+        };
     }
 
     fn revert_memory(&mut self, node: NodeId, snapshot: SnapshotIndex, lag_duration_ms: u64) {
         let (now_ms, age_ms) = (self.now_ms, self.get_snapshot_age_ms(snapshot));
         let resume_clock = |clock: Clock| clock.resume(age_ms, lag_duration_ms == 0);
+        let detectable_age_ms = self.get_detectable_age_ms();
+        // A clock that was wrong when the snapshot was taken can hide the snapshot's age.
+        let is_short = |clock: Clock| {
+            age_ms.min((age_ms as i64 - clock.wall_offset_ms).unsigned_abs()) <= detectable_age_ms
+        };
         match node {
             NodeId::Replica(slot) => {
                 let copy = &self.snapshots[snapshot].replicas[usize::from(slot.0)];
                 let Some((image, id)) = copy.memory.clone() else { return };
-                // A clock that was wrong when the snapshot was taken can hide the snapshot's age.
-                let apparent_age_ms = (age_ms as i64 - copy.clock.wall_offset_ms).unsigned_abs();
                 let clock = resume_clock(copy.clock);
-                if age_ms.min(apparent_age_ms) <= self.get_detectable_age_ms() {
+                if is_short(copy.clock) {
                     self.checker.enter_limit(Limit::ShortReplicaRevert);
                 }
                 self.stop_node(node, Stop::Kill, 0);
                 self.roll_disk_back(slot, snapshot);
                 let replica = &mut self.replicas[usize::from(slot.0)];
                 (replica.clock, replica.truth.resumed_id) = (clock, Some(id));
+                replica.truth.has_reverted_clock =
+                    clock.wall_offset_ms < -(self.settings.timing.max_clock_error_ms as i64);
                 replica.start_process(&self.settings, now_ms, self.rng.fork(), Some(image));
             }
             NodeId::Signer(index) => {
@@ -451,7 +464,10 @@ impl World {
                 else {
                     return;
                 };
-                self.checker.copied_sessions.insert(process.core.get_session_id());
+                // A signer whose clock shows the gap must end its session, and cannot vouch for it.
+                if lag_duration_ms > 0 || is_short(clock) {
+                    self.checker.copied_sessions.insert(process.core.get_session_id());
+                }
                 let signer = &mut self.signers[index];
                 (signer.clock, signer.saved) = (resume_clock(clock), saved);
                 (signer.process, signer.suspended_until_ms) = (Some(process), 0);

@@ -116,10 +116,10 @@ impl World {
         let live_sessions: BTreeSet<_> =
             self.signers.iter().filter_map(|signer| signer.get_lasting_session()).collect();
         // A session that a log's tail expires cannot be the only one: the expiry may be committed.
-        let next_index = tail.first().map_or(0, |entry| entry.mark.position.index + 1);
+        let committed = tail.first().expect("the bootstrap is applied").mark.position;
         let replicas = self.replicas.iter().filter_map(|replica| replica.get_replica());
         let expiries: Vec<_> =
-            replicas.flat_map(|replica| replica.list_logged_expiries(next_index)).collect();
+            replicas.flat_map(|replica| replica.list_logged_expiries(committed)).collect();
         let has_witness = live_sessions
             .iter()
             .any(|id| !expiries.contains(id) && tail.iter().all(|entry| entry.has_session(*id)));

@@ -48,6 +48,8 @@ pub struct ReplicaTruth {
     pub is_disk_failing: bool,
     /// The Raft ID of the memory snapshot that the process resumed.
     pub resumed_id: Option<ReplicaId>,
+    /// The wall clock went back with a memory snapshot, and is still behind.
+    pub has_reverted_clock: bool,
     /// When the disk last lost data that it had synced.
     pub lost_data_at_ms: Option<u64>,
 }

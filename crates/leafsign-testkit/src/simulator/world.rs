@@ -257,15 +257,16 @@ impl World {
         }
         let mut output = replica.run_step(now_ms, self.settings.step_ms);
         let panic = trace::check_for_panic();
-        // Replicas that were reverted together, but to different moments, break Raft's assumptions
-        // among themselves. No signer listens to them, so they may crash; all other checks go on.
-        let is_in_reverted_majority = self.checker.history.may_repeat_terms
-            && replica.clock.wall_offset_ms < -(self.settings.timing.max_clock_error_ms as i64);
+        // A stated limit: replicas that resumed with old clocks break Raft's assumptions among
+        // themselves. No signer listens to them, so they may crash; all other checks go on.
+        let is_in_reverted_majority =
+            self.checker.history.may_repeat_terms && replica.truth.has_reverted_clock;
         let has_raft_failed = match (&panic, &output.exit) {
             (Err(panic), _) => panic.description.contains("openraft"),
             (_, exit) => matches!(exit, Some(Err(ReplicaError::Raft(_)))),
         };
         if is_in_reverted_majority && has_raft_failed {
+            tracing::warn!(?panic, exit = ?output.exit, "Raft failed in a reverted majority");
             self.checker.count_event("exemption.RaftFailureInRevertedMajority");
             output.exit = Some(Ok(()));
         } else {

@@ -70,3 +70,23 @@ fn needs_no_exemption_while_the_signer_keeps_its_clock() {
         Ok(())
     });
 }
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "needs the Raft library's debug assertions")]
+fn exempts_a_raft_failure_in_a_reverted_majority() {
+    assert_exempted("RaftFailureInRevertedMajority", create_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(1200)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(2000)?;
+        let nodes = list_replicas(world);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 4000 });
+        world.run_for(1100)?;
+        // The follower forgets entries that it acknowledged, yet its clock agrees with the leader's.
+        let nodes = vec![NodeId::Replica(rank_slots(world)[1])];
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 1, lag_duration_ms: 3000 });
+        assert!(!try_sign(world, 0, MAIN_KEY, 2000)?, "a reverted ledger signed");
+        Ok(())
+    });
+}
