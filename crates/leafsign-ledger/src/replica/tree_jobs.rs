@@ -17,6 +17,9 @@ use crate::state::{Command, LedgerState, SliceLayout};
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A saturated signer gives urgent jobs half its time; two cores then need about 5 s for a tree.
 const URGENT_SECONDS: u64 = 10;
+/// Each loss of a slice doubles the signers that build it next, up to this many. A tree is useless
+/// without its last slice, and only a few losses in a row fit into the time before it is needed.
+const MAX_BUILDER_COUNT: u32 = 8;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
 /// Bytes of results that may be outstanding. They share the log with requests, so a fleet of idle
 /// signers must not flood it with trees that nobody needs yet.
@@ -26,6 +29,8 @@ const MAX_URGENT_CLAIMED_LEN: usize = 16 << 20;
 #[derive(Default)]
 pub struct TreeJobs {
     claims: BTreeMap<TreeJobId, Claim>,
+    /// The index and the next number of builders of each slice whose claim has timed out.
+    lost_slices: BTreeMap<TreeJobId, (u32, u32)>,
     /// The total length of the results of `claims`.
     claimed_len: usize,
     /// Unbuilt trees with the seconds until each is needed, most urgent first.
@@ -40,12 +45,14 @@ struct Claim {
     /// When the slice was handed out, proposed, or last listed in a heartbeat.
     renewed_at: Duration,
     is_proposed: bool,
+    /// Further signers that should build the slice at the same time.
+    missing_builder_count: u32,
 }
 
 impl Node {
     /// Updates the queue from the keys' demand, and ends the committed and the silent claims.
     pub(super) fn plan_tree_jobs(&self, state: &LedgerState, now: Duration) {
-        let TreeJobs { claims, claimed_len, queue } = &mut *self.tree_jobs.lock();
+        let TreeJobs { claims, lost_slices, claimed_len, queue } = &mut *self.tree_jobs.lock();
         queue.clear();
         for key in state.keys.values() {
             let trees = key.list_unbuilt_trees();
@@ -54,11 +61,21 @@ impl Node {
             );
         }
         queue.sort_unstable();
-        claims.retain(|TreeJobId { tree_id, .. }, claim| {
+        let is_needed = |TreeJobId { tree_id, .. }: &TreeJobId, slice_index: u32| {
             let key = state.keys.get(&tree_id.key_id);
-            now.saturating_sub(claim.renewed_at) < JOB_TIMEOUT
-                && key.is_some_and(|key| key.needs_slice(tree_id.tree_index, claim.slice_index))
+            key.is_some_and(|key| key.needs_slice(tree_id.tree_index, slice_index))
+        };
+        claims.retain(|job_id, claim| {
+            let is_lost = now.saturating_sub(claim.renewed_at) >= JOB_TIMEOUT;
+            // A proposed result that is slow to commit says nothing about its builder.
+            if is_lost && !claim.is_proposed {
+                let (_, builder_count) =
+                    lost_slices.entry(*job_id).or_insert((claim.slice_index, 1));
+                *builder_count = (2 * *builder_count).min(MAX_BUILDER_COUNT);
+            }
+            !is_lost && is_needed(job_id, claim.slice_index)
         });
+        lost_slices.retain(|job_id, (slice_index, _)| is_needed(job_id, *slice_index));
         *claimed_len = claims.values().map(|claim| claim.layout.get_nodes_len()).sum();
     }
 
@@ -70,7 +87,7 @@ impl Node {
         capacity: u32,
     ) -> Vec<TreeJob> {
         let now = self.host.get_monotonic_time();
-        let TreeJobs { claims, claimed_len, queue } = &mut *self.tree_jobs.lock();
+        let TreeJobs { claims, lost_slices, claimed_len, queue } = &mut *self.tree_jobs.lock();
         for job_id in held_jobs {
             claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
         }
@@ -89,8 +106,12 @@ impl Node {
                     return jobs;
                 }
                 let job_id = TreeJobId { tree_id, first_subtree: slice_index * subtree_count };
-                if claims.contains_key(&job_id) || !key.needs_slice(tree_id.tree_index, slice_index)
-                {
+                let has_enough_builders = claims.get(&job_id).is_some_and(|claim| {
+                    claim.missing_builder_count == 0
+                        || claim.is_proposed
+                        || held_jobs.contains(&job_id)
+                });
+                if has_enough_builders || !key.needs_slice(tree_id.tree_index, slice_index) {
                     continue;
                 }
                 let secret = self
@@ -98,12 +119,20 @@ impl Node {
                     .key_encryption_key
                     .derive_signing_tree(&key.into(), tree_id.tree_index);
                 let Some(secret) = self.unwrap_or_fail(secret) else { return Vec::new() };
-                let identifier = secret.identifier();
-                claims.insert(
-                    job_id,
-                    Claim { layout, identifier, slice_index, renewed_at: now, is_proposed: false },
-                );
-                *claimed_len += layout.get_nodes_len();
+                let claim = claims.entry(job_id).or_insert_with(|| {
+                    *claimed_len += layout.get_nodes_len();
+                    let lost_slice = lost_slices.get(&job_id).filter(|_| is_urgent);
+                    Claim {
+                        layout,
+                        identifier: secret.identifier(),
+                        slice_index,
+                        renewed_at: now,
+                        is_proposed: false,
+                        missing_builder_count: lost_slice
+                            .map_or(1, |(_, builder_count)| *builder_count),
+                    }
+                });
+                claim.missing_builder_count -= 1;
                 free_capacity =
                     free_capacity.saturating_sub(subtree_count * layout.0.subtree_leaf_count());
                 jobs.push(TreeJob { job_id, subtree_count, seed: (&secret).into(), is_urgent });
