@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Pid, Signal, kill_process};
 
-/// Exits with status 1 after a violation, a failed request or a skipped leaf.
+/// Exits with status 1 after a violation, a failed request, a skipped leaf or, under churn, a tree wait.
 #[derive(Parser)]
 struct Args {
     #[command(flatten)]
@@ -63,6 +63,7 @@ fn main() -> ExitCode {
     if cfg!(panic = "abort") {
         kill_children_on_panic();
     }
+    let mut tree_wait_count = 0;
     let report = match scenario {
         Scenario::Steady { seconds } => run_schedule(config, &[], Duration::from_secs(seconds)),
         Scenario::Schedule { time_scale } => run_schedule(
@@ -84,13 +85,14 @@ fn main() -> ExitCode {
             let (report, wait_count) =
                 scenarios::run_signer_churn(config, kills, Duration::from_millis(interval_ms));
             println!("{wait_count} requests waited for a tree");
+            tree_wait_count = wait_count;
             report
         }
     };
     println!("{report}");
     let defect_count =
         report.violations.count() + report.total.failed_count + report.total.skipped_leaves;
-    ExitCode::from(u8::from(defect_count > 0))
+    ExitCode::from(u8::from(defect_count + tree_wait_count > 0))
 }
 
 fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> Report {

@@ -1,0 +1,51 @@
+# Fault runs and the history checker
+
+## Problem
+The promises must be checked from what clients saw, at up to 120,000 requests/s from several machines, and under faults that a test can repeat on one machine.
+
+## The history
+| option | bytes per request | 36 million requests |
+|---|---|---|
+| whole signatures | 3,300 | 120 GB |
+| each tree's certificate once, and every bottom signature | 1,650 | 60 GB |
+| certificates once, a leaf and a 64-bit fingerprint per request, one whole signature in 1,000 (chosen) | 37 | 1.4 GB |
+
+The first two are computed; `--keep-every 1` gives the second, and the tests use it. The price of the third is that purecrypto sees only a sample, and `leafsign-lms` verifies the rest
+during the run. At 2,100 verifications/s per core, purecrypto could not keep up anyway.
+
+A leaf is identified by its tree's identifier, not by its index in the key, so one lower tree under two top leaves counts as reuse too. The checker spills records into files partitioned by leaf and by request ID.
+On 12 synthetic histories with 36 million requests and one planted reuse, it found the reuse in 54 s with 116 MB of RSS.
+
+Every run appends a random part to its ID prefix. A prefix that was given twice would turn a whole run into replays, and report their rate as signing.
+
+## The network
+A userspace proxy needs no privileges, so it runs in CI. It hides TCP's windows and congestion control, and [wan-latency.md](wan-latency.md) lists what only real machines showed. Two failures of the proxy itself:
+- It first shared one runtime with the load generators. A burst of retries starved it, every link between nodes timed out, and the reconnections used up 20,000 file descriptors. Links between nodes,
+  links from clients and each region's clients now have separate runtimes.
+- It kept each connection attempt until a cut healed. Links redial every 350 ms, so a 40 s cut of a region also ran out of descriptors. It now drops an attempt that the client abandons.
+
+Clients avoid a failed signer within a second, so they send almost nothing to an isolated one, and P5 would be checked on a handful of attempts. Hence the probes, and the count of attempts at isolated signers in the report.
+
+## Runs with 60 signers and 5 replicas
+One 32-vCPU machine, with a load average of 40 to 250 from other work, so the latencies say little. No run had a violation or skipped a leaf, the failed ones included.
+
+| version | scenario | rate | failed requests | tree waits | notes |
+|---|---|---|---|---|---|
+| before 9252543 | steady, 30 s | 12,000 | 298,143 of 364,453 | | collapsed in the first second |
+| before 9252543 | schedule | 1,500 | 190,810 of 558,009 | 0 | collapsed for 260 s, with a second run on the machine and a load average up to 250 |
+| with 9252543 | frozen signer; snapshots | 3,000 | 0; 0 | | |
+| with 9252543 | churn | 3,000 | 476,395 of 711,989 | 0 | collapsed at 20 s and never recovered |
+| 4e99813 | frozen signer; snapshots | 12,000 | 0; 0 | | |
+| 4e99813 | churn | 12,000 | 8,066 of 2,673,430 | 376,286 | an 18 s stall at 72 s; recovered by 180 s |
+| more builders after a loss | churn | 12,000 | 0 of 2,654,852 | 0 | p99 4.8 s |
+
+**The collapse was in the client.** Latencies reached 37 s with a timeout of 20 s, so calls were starting 10 to 17 s late. Of 3.7 million failed attempts only 6,000 were refusals. A client that is short of CPU
+times out on replies that it has not read yet, and sends 5.5 attempts per request. The first guess, that tree building had starved, was wrong: `tree_waits` was 0. The client now postpones a hedge when its own
+timers are late. The runner's separate runtimes and the stored leaf hashes arrived between the same two runs, so the three gains are not known apart.
+
+**Churn starved a hot key of trees.** Half of the requests stalled at once, for 18 s, before any election. A tree needs all 8 of its slices, and each has one builder. A lost builder costs 1.2 s plus the rebuild, out of 6 s of lookahead.
+The scenario kills a builder every 400 ms, so the last slice of a tree loses its builder again and again; and once the key stalls, no new jobs appear to draw the kills. A longer lookahead (not tried) would only make that rarer,
+and would cost every hot key work at each ramp. Instead an urgent slice now goes to 2, 4 and then 8 signers after each loss, which costs nothing without a loss. This explanation comes from the code and from one run on each side of the change.
+
+## A test that almost tested nothing
+The small churn test first hit a tree job in 1 of 69 kills, because a light load builds for milliseconds at a time. It now creates a key with `h15w8` lower trees during the churn, and asserts that a kill interrupted a job.

@@ -1,0 +1,49 @@
+# Measuring the ledger alone
+
+## Problem
+Real signers need about 100 cores for 500,000 signatures/s, so they cannot find the ledger's limit on one machine, nor show what 600 signers cost it.
+
+## Options
+- **The signer's core with a fake hash.** It checks summaries and verifies every signature, so it would need switches in the production code. Not built.
+- **Stand-ins that speak the protocol** (chosen; `ledger-load`). They heartbeat, open sessions, batch and resubmit, and answer tree jobs with constant bytes. The ledger does all its real work:
+  TLS, fsync, the index, summaries and certificates. What they leave out is fetching trees and leaf hashes.
+- For etcd, its JSON gateway would have been less code but slower than its gRPC API, so `etcd-load` sends gRPC. etcd runs without TLS, which favours it.
+
+## Results
+`scripts/ledger-throughput`, at a021767, before the ledger stored leaf hashes. One 32-vCPU machine whose load average was 54 to 126 from other work, so pinning reserved nothing
+and the latencies are mostly scheduling delay. [ledger-apply.md](ledger-apply.md) has rates on separate machines.
+
+Three members, alternating runs of 10 s, per second (etcd 3.4.16):
+
+| run | ledger, 30,000 outstanding | etcd, 64 transactions of 128 | etcd, 16 of 1,000 | ratio to the first, the better |
+|---|---|---|---|---|
+| 1 | 393,000 | 24,800 | 39,200 | 15.8, 10.0 |
+| 2 | 397,000 | 30,600 | 43,500 | 12.9, 9.1 |
+| 3 | 385,000 | 26,600 | 34,700 | 14.5, 11.1 |
+
+Consensus writes stay bounded as load grows (60 stand-ins, 4 s per step):
+
+| offered per second | batches/s | log entries/s | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 100 | 102 | 108 | 4.0 | 19 |
+| 1,000 | 983 | 561 | 5.8 | 16 |
+| 10,000 | 8,097 | 736 | 7.1 | 21 |
+| 100,000 | 18,099 | 507 | 23 | 83 |
+| 300,000 | 18,286 | 346 | 121 | 534 |
+| closed loop: 412,000 | 857 | 260 | 55 | 254 |
+
+60 against 600 stand-ins at 12,000/s, three alternating runs. CPU time is for the whole run: 13 s of load, and creating 4 keys on the leader.
+
+| signers | leader's CPU s | a follower's CPU s | leader's RSS, MB | log entries/s | p99 ms |
+|---|---|---|---|---|---|
+| 60 | 22, 25, 23 | 6 to 7 | 58, 61, 61 | 650, 573, 617 | 25, 27, 23 |
+| 600 | 29, 29, 29 | 8 to 12 | 76, 79, 70 | 595, 521, 747 | 77, 166, 168 |
+
+A signer costs the leader under 0.1% of a core and about 30 KB. The p99 with 600 is unexplained: the one generator process also has 1,800 TLS links then, and the two were not measured apart.
+
+At 60,000/s, in one run, each second's p99 drifted between 6 and 103 ms with the machine's load. That hides any effect of the checkpoints (every 10 s) and of a 45 MB backup (54 ms in its second).
+Killing a follower and refilling its empty disk did show: 63 and 122 ms in two seconds, against 26 to 43 ms around them. These need a quiet machine.
+
+## Wrong guess
+The first stall benchmark timed its backup from the script's start. On a busy machine, creating the keys took 27 s, because top trees are built at low priority, and the backup found almost no data.
+It now waits for the load's twentieth second.
