@@ -51,7 +51,7 @@ in production as well. A test compares a hash of every frame between two runs.
 | `BindingLostInRestore`, `RevocationLostInRestore` | the two answers come from different branches, with a restore since their fork |
 | `BindingVoidedByRestore` | a restore came before any active session had shown a mark at or past the binding (bug 5) |
 | `ClocksAheadOfSkip` | an entry was stamped further ahead than `max_clock_error`, and that lead covers the skip's shortfall |
-| `RaftFailureInRevertedMajority` | a majority has resumed with old clocks, and the Raft library fails on a replica whose clock is still behind from its own revert; the process restarts, and all other checks go on |
+| `RaftFailureInRevertedMajority` | a majority has resumed with old clocks, and an assertion of the Raft library fails on a replica whose clock is still behind from its own revert; the process restarts, and all other checks go on |
 | `replica_stopped_by_divergence` | after a majority has resumed, a replica stops because its history differs from the leader's (bug 8) |
 
 ## Bugs found
@@ -102,7 +102,7 @@ A model that wrote neither the simulator nor the ledger compared each exemption 
 | exemption | verdict | change |
 |---|---|---|
 | `--nothing-lost` when the tail expires every session | The ledger is right to refuse: if the expiry was committed, a new session bound without any voucher's acknowledgement. But the manual promised an automatic cold start. The check also accepted expiries that were applied without effect, and those in a deposed leader's tail. | The manual states the condition. Only an expiry above the last committed entry counts. |
-| `RaftFailureInRevertedMajority` | Not stated, and **it hid bug 9**: in the dev profile that bug is a panic in the library, and its scenario passed without the fix. It never tested for "different moments", and any later wrong clock enabled it again. | Bug 9 is fixed. The rest is a stated limit with a scenario. The clock must be behind from the replica's own revert, and a regression scenario fails if it needs this exemption. |
+| `RaftFailureInRevertedMajority` | Not stated, and **it hid bug 9**: in the dev profile that bug is a panic in the library, and its scenario passed without the fix. It never tested for "different moments", and any later wrong clock enabled it again. It also covered any error of the library; the two such cases that I traced were damaged log files. | Bug 9 is fixed. The rest is a stated limit with a scenario. It covers only assertions, the clock must be behind from the replica's own revert, and a regression scenario fails if it needs this exemption. |
 | `replica_stopped_by_divergence` | An exemption from the stability check that neither this file nor the manual listed. | Stated, in the same limit. |
 | `ShortReplicaRevert` | Stated, but it also covers one replica alone, an age hidden by a wrong clock, and crashes or lack of progress. | The manual says so. |
 | `JointRevert` | Wider than stated: the signer need not be reverted, only its clock as far behind. | The manual says so. |

@@ -261,12 +261,10 @@ impl World {
         // themselves. No signer listens to them, so they may crash; all other checks go on.
         let is_in_reverted_majority =
             self.checker.history.may_repeat_terms && replica.truth.has_reverted_clock;
-        let has_raft_failed = match (&panic, &output.exit) {
-            (Err(panic), _) => panic.description.contains("openraft"),
-            (_, exit) => matches!(exit, Some(Err(ReplicaError::Raft(_)))),
-        };
+        let has_raft_failed =
+            panic.as_ref().is_err_and(|panic| panic.description.contains("openraft"));
         if is_in_reverted_majority && has_raft_failed {
-            tracing::warn!(?panic, exit = ?output.exit, "Raft failed in a reverted majority");
+            tracing::warn!(?panic, "Raft failed in a reverted majority");
             self.checker.count_event("exemption.RaftFailureInRevertedMajority");
             output.exit = Some(Ok(()));
         } else {
