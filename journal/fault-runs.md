@@ -38,6 +38,7 @@ One 32-vCPU machine, with a load average of 40 to 250 from other work, so the la
 | 4e99813 | frozen signer; snapshots | 12,000 | 0; 0 | | |
 | 4e99813 | churn | 12,000 | 8,066 of 2,673,430 | 376,286 | an 18 s stall at 72 s; recovered by 180 s |
 | more builders after a loss | churn | 12,000 | 0 of 2,654,852 | 0 | p99 4.8 s |
+| the same | schedule | 12,000 | 26 of 3,738,083 | not read | behind from the first seconds, before any fault, until about 150 s; none failed later |
 
 **The collapse was in the client.** Latencies reached 37 s with a timeout of 20 s, so calls were starting 10 to 17 s late. Of 3.7 million failed attempts only 6,000 were refusals. A client that is short of CPU
 times out on replies that it has not read yet, and sends 5.5 attempts per request. The first guess, that tree building had starved, was wrong: `tree_waits` was 0. The client now postpones a hedge when its own
