@@ -16,6 +16,8 @@ use super::{FaultRun, RunConfig};
 use crate::cluster::{Node, copy_directory, wait_until};
 
 pub const MIN_FROZEN_LEAVES: u64 = 50_000;
+/// Built and unleased leaves at the freeze. With none, the ledger takes half of the lease back.
+const MIN_FREE_LEAVES: u64 = 20_000;
 const SNAPSHOT_AGE: Duration = Duration::from_secs(2 * 3600);
 /// Load before and after each fault.
 const STEADY_TIME: Duration = Duration::from_secs(3);
@@ -36,10 +38,12 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     run.start_load();
     let signer = run.cluster.get_signer(0);
     sleep(STEADY_TIME);
-    // Read before the freeze: a call through the signers can take longer than the lease lasts.
-    let spent_count = run.list_keys()[0].spent;
-    wait_until("the signer holds its lease", || {
-        (run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10).then_some(())
+    // The key is read before the freeze, since a call through the signers can outlast the lease.
+    let spent_count = wait_until("the signer holds its lease, and free leaves remain", || {
+        let key = run.list_keys().remove(0);
+        let is_stable = key.built_leaves >= key.leased + MIN_FREE_LEAVES
+            && run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10;
+        is_stable.then_some(key.spent)
     });
 
     run.record_fault("frozen signer", &[], || {
