@@ -19,6 +19,8 @@ const SHRINK_TIMEOUT_US: u64 = 10 * MICROS_PER_SECOND;
 const IDLE_TIMEOUT_US: u64 = 120 * MICROS_PER_SECOND;
 /// One lease gets at most this fraction of the burst and of the remaining leaves.
 const MAX_LEASE_DIVISOR: u64 = 64;
+/// A lease's target grows to at most this multiple of the leaves spent since its last refill.
+const MAX_TARGET_PER_SPENT_LEAF: u64 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leaves {
@@ -179,8 +181,11 @@ impl Leaves {
         let limit = usable_end.min(self.get_ceiling(lessee.now_us));
         let lease = self.leases.entry(lessee.session_id).or_default();
         let elapsed_us = lessee.now_us - lease.refilled_us;
+        // A refill that found no leaves repeats at every batch, so growth needs use as well as a rate.
+        let max_target_len = (lease.spent_since_refill * MAX_TARGET_PER_SPENT_LEAF)
+            .clamp(lease.target_len, lease.target_len * 2);
         lease.target_len = (lease.spent_since_refill * LEASE_DURATION_US / elapsed_us.max(1))
-            .clamp(lease.target_len / 2, lease.target_len * 2)
+            .clamp(lease.target_len / 2, max_target_len)
             .min(max_len)
             .max(self.granule_len)
             .max(lessee.min_lease_len.min(self.capacity) * 5 / 4);

@@ -3,11 +3,27 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use leafsign_protocol::admin::KeyState;
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
-use leafsign_protocol::{MessageDigest, Refusal, TreeId, decode, encode};
+use leafsign_protocol::{MessageDigest, Refusal, SessionId, TreeId, decode, encode};
 use proptest::prelude::*;
 
 use super::fixture::{Fixture, KEY_ID, create_request};
+use crate::state::leaves::{Leaves, Lessee};
+use crate::state::rate::TokenBucket;
 use crate::state::{Command, LedgerState};
+
+#[test]
+fn sizes_a_lease_by_its_use_after_a_shortage_of_built_leaves() {
+    let mut leaves = Leaves::new(1 << 30, 32, TokenBucket::new(250_000, 2_500_000, 0));
+    let lessee = Lessee { session_id: SessionId(1), min_lease_len: 0, now_us: 1_000_000 };
+    // One entry holds 30 batches of one request, and no refill finds a built leaf.
+    for _ in 0..30 {
+        leaves.spend_leaf(lessee, 32).unwrap();
+        leaves.extend_lease(lessee, 32);
+    }
+    leaves.spend_leaf(lessee, 1 << 20).unwrap();
+    leaves.extend_lease(lessee, 1 << 20);
+    assert!(leaves.leased <= 128, "31 requests led to a lease of {} leaves", leaves.leased);
+}
 
 #[test]
 fn finds_a_request_earlier_in_the_same_batch() {
