@@ -15,8 +15,9 @@ use crate::ReplicaError;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer that sent no heartbeat for this long does not answer.
 const PEER_TIMEOUT: Duration = Duration::from_millis(1000);
-/// The round trip is the minimum of this many samples, which ignores queueing.
-const ROUND_TRIP_SAMPLE_COUNT: usize = 30;
+/// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
+/// not look like a long one, or leadership moves when the ledger can least afford it.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 600;
 
 #[derive(Clone, Default)]
 pub struct Peers {

@@ -137,9 +137,14 @@ impl Key {
         self.first_uncertified * self.get_tree_len()
     }
 
+    /// Returns the leaves per second that trees must be built for.
+    pub fn get_peak_rate(&self) -> u64 {
+        self.rate.get_peak_rate().min(self.leaves.pacing.rate)
+    }
+
     /// Returns each lower tree that should be built now, and the seconds until it is needed.
     pub fn list_unbuilt_trees(&self) -> impl Iterator<Item = (u32, u64)> {
-        let rate = self.rate.get_peak_rate().min(self.leaves.pacing.rate);
+        let rate = self.get_peak_rate();
         let tree_len = self.get_tree_len();
         let lookahead = (rate * BUILD_AHEAD_SECONDS)
             .max(MIN_BUILD_AHEAD_LEAVES)
