@@ -1,0 +1,40 @@
+# The baseline, and what has changed since
+
+The baseline is b27ba6c (tag `baseline`). It is compared with ef28429, on an otherwise idle 32-vCPU AMD EPYC VM (CPU family 25, no AVX-512),
+in three alternating runs on 2027-01-07. `scripts/dev-load` and the signer benchmark are newer than the baseline, so they were copied to it
+(the benchmark as of 0a74494); its product code was not changed.
+
+| | baseline | ef28429 |
+|---|---|---|
+| **`scripts/dev-load --rate 12000 --duration 60`** | | |
+| failed requests and violations, in 720,000 requests per run | 0 | 0 |
+| resent attempts | 0, 0, 0 | 0, 153, 0 |
+| p50, ms | 8.1, 9.0, 7.8 | 11.8, 11.2, 11.5 |
+| p99, ms | 18.5, 27.7, 18.5 | 22.0, 25.0, 22.6 |
+| p99.9, ms | 24, 97, 25 | 30, 322, 129 |
+| maximum, ms | 43, 183, 74 | 49, 539, 259 |
+| the signers' CPU seconds | 675, 732, 692 | 487, 473, 471 |
+| the replicas' CPU seconds | 147, 141, 143 | 115, 113, 114 |
+| peak RSS of a signer, MiB | 76, 78, 74 | 55, 57, 55 |
+| peak RSS of a replica, MiB | 56, 55, 54 | 76, 69, 72 |
+| **A saturated signer on two cores** (`--bench signer -- --cores 0,2 --seconds 15`) | | |
+| signatures/s per core | 1,920, 1,876, 1,806 | 2,383, 2,203, 2,292 |
+| times purecrypto in the same run | 1.64, 1.60, 1.54 | 2.04, 1.90, 1.97 |
+| **The ledger alone** (`scripts/ledger-throughput run --duration 10`) | | |
+| bindings/s | 600,000, 654,000, 651,000 | 649,000, 637,000, 644,000 |
+
+By medians, a saturated signer is 22% faster, and at 12,000/s the signers use 32% less CPU and the replicas 20% less. The ledger's peak rate is unchanged.
+These commits were measured only together; [signer-throughput.md](signer-throughput.md) has the gain of stored leaf hashes alone.
+
+**Latency on loopback got worse:** by 3.4 ms at the median and 4 ms at p99, and two of three runs had a longer tail. No gap between signatures exceeded 32 ms,
+so some requests waited while others were served. The cause was not isolated. Candidates are the signer's limit of 250 submissions per second,
+which is newer than the baseline, and waits for trees when the hottest key changes. Later commits (cbdf191 paces tree jobs) were not compared.
+
+The other figures in docs/performance.md are from f022598, on the same kind of machine (family 25, model 1).
+
+## What went wrong in measuring
+- The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
+  measurement in which the peer has no AVX-512 either.
+- The fill was ended by a 330 s timeout at 1.5x10^8 bindings, with 57 of 76 GiB of disk used; 2x10^8 would have needed about 75 GiB.
+- The interface benchmark was ended by a 110 s timeout before its last rows (`verify`, status, `key create`). [interfaces.md](interfaces.md) has earlier runs on a busy machine.
+  Three single-core library benchmarks ran beside it, on other cores.
