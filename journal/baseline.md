@@ -30,7 +30,7 @@ These commits were measured only together; [signer-throughput.md](signer-through
 so some requests waited while others were served. The cause was not isolated. Candidates are the signer's limit of 250 submissions per second,
 which is newer than the baseline, and waits for trees when the hottest key changes. Later commits (cbdf191 paces tree jobs) were not compared.
 
-The other figures in docs/performance.md are from f022598, on the same kind of machine (family 25, model 1).
+The other figures in docs/performance.md are from f022598, on the same kind of machine (family 25, model 1); its Zen 5 signer rates are from cbdf191.
 
 ## What went wrong in measuring
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
