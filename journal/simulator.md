@@ -140,3 +140,15 @@ other clauses of those rules, such as discarding outstanding replies at a vouch,
 - Races between threads: a replica's tasks and blocking jobs run on one thread, and a job is atomic unless a disk operation fails in it.
 - A replica resumes from memory with a new Raft instance under the old ID, so a leader resumes as a follower. Replicas are never cloned live.
 - Clock drift, trees above height 10, and false assertions by the operator.
+
+## Long runs
+Both used the `simulation` profile.
+
+| commit | seeds | result |
+|---|---|---|
+| ef28429 | 0 to 99,999 | 3 failures: 16870, 26467 and 39468, none a reused leaf. All are fixed. |
+| cbdf191 | 0 to 100,199 | No violation outside the stated limits. |
+
+The second run had 12.4 million signatures, 2.8 million identical retries, 23,140 automatic cold starts, 16,567 by `--nothing-lost` and 48,429 restores.
+Exemptions: `ShortReplicaRevert` 60, `JointRevert` 19 and `CutOffVouchers` 5, in the 2,744 cases that entered one of these limits; 34,610 bindings and 1,429
+revocations that a restore lost, and 2,250 bindings that a restore voided.

@@ -31,3 +31,26 @@ count for themselves. Both were meant to cut packets (a replica handled 12,000 t
 | a signer's clock 60 s ahead, then back | 103 | 108 | 589 | 11 |
 | a replica's disk full | 165 | 532 | 642 | 460 |
 | a replica's machine destroyed and replaced | 106 | 208 | 545 | 67 |
+
+## 120,000/s on 60 signers: an unsolved collapse
+3 replicas, 1,000 keys, load starting at once from idle. Each line is one run.
+
+| attempt | result |
+|---|---|
+| 120,000/s | Collapse within 2 s, to about 30,000/s. No CPU was busy. Leadership moved back and forth, because queueing inflated the round trips that choose the leader. |
+| 32 MiB send buffers and no slow start after idle | 60,000/s still collapsed after 12 s. |
+| Tree jobs paced to 1.5 times the demand plus 80,000 leaves/s; round trips as the minimum of 60 s (cbdf191) | 60,000/s held for 10 s; 78,000/s and 120,000/s collapsed. Idle signers could build 46 MB/s of leaf hashes, more than the link carries. The gain of each change alone is unknown. |
+| Guess: the second disk's fsync was slow, so the data moved back to the first | 60,000/s improved, and 90,000/s collapsed. The west replica's machine had 20% steal time and an fsync 5 times slower than the others. |
+| That replica moved to a healthy machine | 90,000/s and 120,000/s held for 12 s each. A longer run at 120,000/s collapsed after about 10 s. Its histories were cut short, and were not checked. |
+
+`ss -ti` during one collapse: a burst of losses cut the leader's congestion window from 137 to 35 segments, its send queue grew to 9 MB, and
+throughput fell from 15 to 6 MB/s. Hedges after 500 ms then multiply the offered bytes, and nothing sheds them early enough: a replica accepts 32 MiB of
+pending proposals, which is seconds of queue on such a link.
+
+Not tried, in the order that seems most promising:
+1. Bound a signer's bytes in flight by the ledger's measured delay, and refuse at the signer, so that queues between replicas stay under 500 ms.
+2. Shrink a request in the log, about 130 bytes now: the 32-byte token hash and the key name could be indexes.
+3. Replicate leaf hashes on their own connection, and use several connections or CUBIC per peer.
+4. Let a signer leave a home replica that is ready but slow.
+
+A single 4 MiB read in flight also limits catch-up between regions to about 19 MB/s.
