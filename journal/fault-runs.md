@@ -50,3 +50,19 @@ and would cost every hot key work at each ramp. Instead an urgent slice now goes
 
 ## A test that almost tested nothing
 The small churn test first hit a tree job in 1 of 69 kills, because a light load builds for milliseconds at a time. It now creates a key with `h15w8` lower trees during the churn, and asserts that a kill interrupted a job.
+
+## A lease that grew without use
+While a key had no free built leaf, every batch repeated the refill, and each batch of one log entry doubled the lease's target.
+A signer with 50 requests a second then took tens of thousands of leaves from the next tree, or from another signer's lease.
+Since 4a0014f a target grows to at most 8 times the leaves spent since the last refill, and a unit test covers the shortage.
+
+## Review of two edits to `run_frozen_signer`
+This review is model-made, by a model that wrote neither edit. It read the code and ran nothing.
+
+- **b618280 is as strict as before.** It reads `spent` before the freeze, so the computed frontier can only be lower, and fewer bindings count as the frozen signer's leaves.
+  Both lease counts come from one log entry, and a leader that is not ready no longer passes for an ended lease.
+- **8ce8b88 keeps every assertion, but its coverage is weaker.** Waiting for 20,000 free built leaves changes the timing of the fault: the freeze no longer starts during a shortage of built leaves.
+  The precondition is justified, because in a shortage the ledger rightly takes half of the largest lease, and the signer may then hold fewer than the required 50,000 leaves.
+  But the lease growth above also took leaves from other leases in a shortage, so the wait can hide such a bug. The scenario has no recorded run with 4a0014f and without the wait.
+
+Before and after both edits, leaves that were already in the `returned` queue at the freeze can count as the frozen signer's, so the printed "at least" figure can be too high. The checks for reuse and skipped leaves do not depend on it.

@@ -45,7 +45,7 @@ No run showed a violation of P1 to P5.
 | After all signers crash, signing stops for 5 s even if they restart at once: new sessions wait for the old ones to expire (R3). | Documented, not shortened. |
 | A signer saves its mark once a second, which the manual left out. | Documented. |
 
-The two replaced checks have not had a second review.
+The two replaced checks have a [second review](#review-of-the-two-replaced-checks).
 
 ## Runs
 
@@ -76,3 +76,18 @@ Longest time without any signature in the last run:
 
 Partitions, clock jumps, memory snapshots, lost unsynced writes (SIGKILL leaves the page cache intact), a full disk, peak load,
 and HTTP/2 under faults. The simulator and the fault runs cover some of these; see [testing](../docs/testing.md).
+
+## Review of the two replaced checks
+
+This review is model-made, by a model that wrote neither check. It read the code and ran nothing. The first versions
+were never committed, so it compares the checks with their descriptions under [Findings](#findings).
+
+- **The audit check is as strict without a restore, and weaker after one.** Without a restore, it still requires one
+  record per request, and `spent` equal to the counts of records and of signatures. After a restore the old equality was
+  wrong, but its replacement is a range, not a corrected equality. It exempts every binding within 1 s of the last one
+  before the restore, five times the documented 0.2 s, whether or not it was voided. A `spent` that is too low by those
+  bindings passes, and so does a second leaf for one of their requests. No history edit tests that boundary.
+  `P1-reuse` and `audit-reuse` have no such exemption. An exact check needs the set of voided leaves.
+- **The `sign` check is as strict.** A missing path must give exit status 1 and leave `spent` unchanged. The old
+  expectation, that one failed file does not stop the others, is still tested, with an unwritable output path.
+  The manual was changed to match the program, and states both cases.
