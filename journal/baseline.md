@@ -28,9 +28,24 @@ These commits were measured only together; [signer-throughput.md](signer-through
 
 **Latency on loopback got worse:** by 3.4 ms at the median and 4 ms at p99, and two of three runs had a longer tail. No gap between signatures exceeded 32 ms,
 so some requests waited while others were served. The cause was not isolated. Candidates are the signer's limit of 250 submissions per second,
-which is newer than the baseline, and waits for trees when the hottest key changes. Later commits (cbdf191 paces tree jobs) were not compared.
+which is newer than the baseline, and waits for trees when the hottest key changes.
 
 The other figures in docs/performance.md are from f022598, on the same kind of machine (family 25, model 1); its Zen 5 signer rates are from cbdf191.
+
+## After the last fix
+The baseline against cbdf191, which paces tree jobs, on a nearly idle 32-vCPU Zen 5 VM. Three alternating runs of
+`scripts/dev-load --rate 12000 --duration 25`; none had a failed request, a resent attempt or a violation.
+
+| | baseline | cbdf191 |
+|---|---|---|
+| p50, ms | 4.2, 4.1, 4.9 | 5.4, 5.2, 5.2 |
+| p99, ms | 9.6, 9.2, 10.0 | 10.0, 10.0, 10.0 |
+| p99.9, ms | 13.0, 12.2, 12.7 | 13.7, 12.8, 12.7 |
+| the signers' CPU seconds | 199, 177, 178 | 123, 116, 115 |
+| the replicas' CPU seconds | 77, 72, 68 | 67, 67, 65 |
+
+The signers use 35% less CPU, and the median is 1 ms worse. The long tail is absent, but the machine differs too, so pacing is not shown to be the reason.
+One run of `scripts/ledger-throughput run --duration 10` gave 689,000 bindings/s; 447,000 requests first waited for a tree while the paced build rate rose.
 
 ## What went wrong in measuring
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only

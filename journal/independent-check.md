@@ -91,3 +91,6 @@ were never committed, so it compares the checks with their descriptions under [F
 - **The `sign` check is as strict.** A missing path must give exit status 1 and leave `spent` unchanged. The old
   expectation, that one failed file does not stop the others, is still tested, with an unwritable output path.
   The manual was changed to match the program, and states both cases.
+
+## Rerun after the last fixes
+Seed 11 passed on a release build of cbdf191, and the checker rejected 28 of 28 edited histories.
