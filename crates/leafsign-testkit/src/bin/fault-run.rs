@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand, ValueEnum};
 use leafsign_bench::report::Report;
+use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
     FaultKind, Step, create_standard_schedule, draw_schedule,
 };
@@ -49,6 +50,8 @@ enum Scenario {
     },
     /// Disk and memory snapshots of a signer boot beside the original
     Snapshots,
+    /// The links between replicas carry less than the load needs
+    SlowLinks(SlowLinks),
     /// Signers are killed and restarted
     Churn {
         #[arg(long, default_value_t = 1000)]
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
             scenarios::run_frozen_signer(config, Duration::from_secs(seconds))
         }
         Scenario::Snapshots => scenarios::run_signer_snapshots(config),
+        Scenario::SlowLinks(links) => run_slow_links(config, &links),
         Scenario::Churn { kills, interval_ms } => {
             let (report, wait_count) =
                 scenarios::run_signer_churn(config, kills, Duration::from_millis(interval_ms));

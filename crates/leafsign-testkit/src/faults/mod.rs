@@ -6,6 +6,7 @@
 //! Every call blocks, and panics on failure.
 
 mod memory_copy;
+pub mod overload;
 pub mod proxy;
 pub mod scenarios;
 pub mod schedule;

@@ -1,9 +1,11 @@
-//! A userspace TCP proxy per link, which adds delay and silent cuts on loopback.
+//! A userspace TCP proxy per link, which adds delay, bandwidth limits and silent cuts on loopback.
 //!
 //! A cut direction holds its bytes, as TCP would retransmit them, and closes nothing. The other
 //! direction keeps flowing, for longer than it could without acknowledgements on a real network.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -31,12 +33,15 @@ struct Direction {
     sender: String,
     receiver: String,
     is_cut: watch::Sender<bool>,
+    bandwidth: Arc<AtomicU64>,
 }
 
 #[derive(Clone)]
 struct Path {
     delay: Duration,
     is_cut: watch::Receiver<bool>,
+    /// Bytes per second of each connection; 0 is unlimited.
+    bandwidth: Arc<AtomicU64>,
 }
 
 impl Network {
@@ -52,12 +57,18 @@ impl Network {
     ) -> SocketAddr {
         let paths = [(from, to), (to, from)].map(|(sender, receiver)| {
             let (is_cut, cut_receiver) = watch::channel(false);
+            let bandwidth = Arc::<AtomicU64>::default();
             self.directions.lock().push(Direction {
                 sender: sender.into(),
                 receiver: receiver.into(),
                 is_cut,
+                bandwidth: bandwidth.clone(),
             });
-            Path { delay: (round_trip / 2).saturating_sub(TIMER_LATENESS), is_cut: cut_receiver }
+            Path {
+                delay: (round_trip / 2).saturating_sub(TIMER_LATENESS),
+                is_cut: cut_receiver,
+                bandwidth,
+            }
         });
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
         let listener = listener.expect("a loopback port is free");
@@ -76,6 +87,14 @@ impl Network {
     pub fn set_cuts(&self, is_cut: impl Fn(&str, &str) -> bool) {
         for direction in self.directions.lock().iter() {
             direction.is_cut.send_replace(is_cut(&direction.sender, &direction.receiver));
+        }
+    }
+
+    /// Limits each direction to `get_bandwidth(sender, receiver)` bytes per second. The excess
+    /// queues, as in TCP's send buffer.
+    pub fn set_bandwidth(&self, get_bandwidth: impl Fn(&str, &str) -> Option<u64>) {
+        for Direction { sender, receiver, bandwidth, .. } in self.directions.lock().iter() {
+            bandwidth.store(get_bandwidth(sender, receiver).unwrap_or(0), Ordering::Relaxed);
         }
     }
 
@@ -150,7 +169,11 @@ async fn relay_bytes(
         }
     };
     let write_chunks = async {
-        while let Some((due_at, chunk)) = receiver.recv().await {
+        let mut due_at = Instant::now();
+        while let Some((arrival_time, chunk)) = receiver.recv().await {
+            let transfer_ns = (chunk.len() as u64 * 1_000_000_000)
+                .checked_div(path.bandwidth.load(Ordering::Relaxed));
+            due_at = due_at.max(arrival_time) + Duration::from_nanos(transfer_ns.unwrap_or(0));
             if due_at > Instant::now() {
                 sleep_until(due_at).await;
             }
@@ -203,6 +226,12 @@ mod tests {
         client.write_all(&[1]).unwrap();
         assert_eq!(receive_byte(&mut server, 30_000), Ok(1));
         assert!(start.elapsed() >= Duration::from_millis(40));
+
+        network.set_bandwidth(|sender, _| (sender == "a").then_some(10));
+        let start = Instant::now();
+        client.write_all(&[1]).unwrap();
+        assert_eq!(receive_byte(&mut server, 30_000), Ok(1));
+        assert!(start.elapsed() >= Duration::from_millis(140));
 
         network.set_cuts(|sender, _| sender == "a");
         client.write_all(&[2]).unwrap();
