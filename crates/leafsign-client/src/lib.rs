@@ -18,13 +18,16 @@
 
 mod admin;
 mod audit;
+mod budget;
 mod config;
 mod connection;
 mod encoding;
 mod endpoints;
 mod error;
+mod health;
 mod message;
 mod retry;
+mod selection;
 mod signing;
 
 use std::collections::HashMap;
@@ -44,7 +47,8 @@ pub use signing::{BatchRequest, Signature, UnverifiedReply};
 
 use endpoints::EndpointPool;
 
-/// A handle to one cluster. Clones share connections, endpoint health and public keys.
+/// A handle to one cluster. Clones share connections, endpoint health, the retry budget and public
+/// keys.
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<EndpointPool>,

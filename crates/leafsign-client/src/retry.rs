@@ -1,4 +1,4 @@
-//! The attempts of one call: timeouts, failover, backoff and the deadline.
+//! The attempts of one call: timeouts, failover, backoff, the retry budget and the deadline.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,8 @@ use leafsign_protocol::ErrorCode;
 use leafsign_protocol::http::Problem;
 
 use crate::connection::{Request, TransportError};
-use crate::endpoints::{ATTEMPT_TIMEOUT, Selection};
+use crate::endpoints::{ATTEMPT_TIMEOUT, AttemptGuard};
+use crate::selection::Selection;
 use crate::{Client, Error};
 
 /// Attempts that follow a failure without backoff, the first one included.
@@ -19,6 +20,9 @@ const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(100);
 const MAX_POSTPONEMENT_COUNT: u32 = 3;
+/// A request with more `extra_time` than this may occupy its connection for longer than a probe's
+/// margin.
+const MIN_BULK_TIME: Duration = Duration::from_millis(50);
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
 
 /// One transmission of a request to one endpoint.
@@ -56,8 +60,10 @@ struct Call<'a> {
     client: &'a Client,
     started_at: Instant,
     attempts: Vec<Attempt>,
-    /// Endpoint index of each attempt that failed or timed out.
+    /// Endpoint index of each attempt that lost its connection or timed out.
     failed_indexes: Vec<usize>,
+    /// Endpoint index of each attempt that got a server error.
+    refused_indexes: Vec<usize>,
     /// Endpoint indexes, each with the time before which this call does not use it again.
     paused_endpoints: Vec<(usize, Instant)>,
     untrusted_endpoint_count: usize,
@@ -90,29 +96,50 @@ impl Client {
         request.headers.insert(header::AUTHORIZATION, self.authorization.clone());
         let mut call = Call::new(self);
         let deadline = call.started_at + self.timeout + 2 * extra_time;
+        // A token that a queued call gets after this time would probably be wasted.
+        let queue_deadline = deadline.checked_sub(ATTEMPT_TIMEOUT).unwrap_or(call.started_at);
+        let is_bulk = extra_time > MIN_BULK_TIME;
+        let budget = &self.pool.retry_budget;
+        budget.record_call(call.started_at);
         let mut running = FuturesUnordered::new();
         let mut next_attempt_at = call.started_at;
+        // The first attempt is free.
+        let mut has_token = true;
+        // The endpoint of the last attempt, until that ends or times out.
+        let mut awaited_endpoint = None;
+        // Attempts that were followed by another before their timeout, because of silence.
+        let mut superseded_count = 0;
         let mut postponement_count = 0;
         let result = loop {
             let now = Instant::now();
             if now >= deadline || (running.is_empty() && !call.can_retry(now, extra_time)) {
                 break Err(call.create_timeout_error());
             }
-            if now >= next_attempt_at {
-                next_attempt_at = now + MIN_BACKOFF;
-                if let Some(endpoint_index) = call.start_attempt(now) {
+            if now >= next_attempt_at && (has_token || budget.try_withdraw_token(now)) {
+                has_token = true;
+                if let Some(attempt) = call.start_attempt(now, is_bulk) {
+                    has_token = false;
+                    awaited_endpoint = Some(attempt.endpoint_index);
                     let attempt_index = call.attempts.len() - 1;
                     let timeout = ATTEMPT_TIMEOUT
                         + extra_time
-                        + self.pool.get_connect_allowance(endpoint_index);
+                        + self.pool.get_connect_allowance(attempt.endpoint_index);
                     // Doubling limits the duplicates that a slow cluster receives.
-                    let doubling_count =
-                        (running.len() + 1).saturating_sub(IMMEDIATE_ATTEMPT_COUNT - 1).min(8);
-                    next_attempt_at = now + timeout * (1 << doubling_count);
-                    let reply = self.pool.send_request(endpoint_index, &request);
+                    let doubling_count = (running.len() + 1)
+                        .saturating_sub(IMMEDIATE_ATTEMPT_COUNT - 1 + superseded_count);
+                    next_attempt_at = now + timeout * (1 << doubling_count.min(8));
+                    let reply = attempt.send_request(&request);
                     running.push(reply.map(move |result| (attempt_index, result)));
+                } else {
+                    next_attempt_at = call.find_end_of_pause(now);
                 }
             }
+            let is_queued = now >= next_attempt_at && now < queue_deadline;
+            let wake_at = match now < next_attempt_at {
+                true => next_attempt_at.min(deadline),
+                false if is_queued => queue_deadline,
+                false => deadline,
+            };
             tokio::select! {
                 biased;
                 Some((attempt_index, result)) = running.next() => {
@@ -120,24 +147,41 @@ impl Client {
                         break Err(error.clone());
                     }
                     if let Some(result) = call.finish_attempt(attempt_index, result) {
+                        if attempt_index > 0 {
+                            budget.record_successful_retry(Instant::now());
+                        }
                         break result;
                     }
-                    if attempt_index + 1 == call.attempts.len() {
+                    if attempt_index + 1 == call.attempts.len() || awaited_endpoint.is_none() {
+                        awaited_endpoint = None;
                         next_attempt_at = call.paused_until.max(Instant::now() + call.get_backoff());
                     }
                 }
-                () = tokio::time::sleep_until(next_attempt_at.min(deadline).into()) => {
+                () = budget.withdraw_token(), if is_queued => has_token = true,
+                () = self.pool.wait_for_silence(awaited_endpoint.unwrap_or_default()),
+                    if awaited_endpoint.is_some() && !is_bulk =>
+                {
+                    if let Some(endpoint_index) = awaited_endpoint.take() {
+                        call.record_failure(endpoint_index, "no reply");
+                    }
+                    superseded_count += 1;
+                    next_attempt_at = call.paused_until;
+                }
+                () = tokio::time::sleep_until(wake_at.into()) => {
+                    let Some(endpoint_index) = awaited_endpoint else { continue };
                     // A late timer shows that this process is overloaded, and may not have read a
                     // reply yet. More attempts would only add to its load.
                     let lateness = next_attempt_at.elapsed();
                     if lateness > MAX_TIMER_LATENESS
-                        && !running.is_empty()
                         && postponement_count < MAX_POSTPONEMENT_COUNT
                     {
                         postponement_count += 1;
                         next_attempt_at = Instant::now() + 4 * lateness;
                     } else {
-                        call.time_out_last_attempt();
+                        awaited_endpoint = None;
+                        let start = call.attempts[call.attempts.len() - 1].start;
+                        self.pool.report_timeout(endpoint_index, start);
+                        call.record_failure(endpoint_index, "no reply");
                     }
                 }
             }
@@ -160,6 +204,7 @@ impl<'a> Call<'a> {
             started_at,
             attempts: Vec::new(),
             failed_indexes: Vec::new(),
+            refused_indexes: Vec::new(),
             paused_endpoints: Vec::new(),
             untrusted_endpoint_count: 0,
             paused_until: started_at,
@@ -168,15 +213,16 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Records a new attempt and returns its endpoint index, unless every endpoint is paused or
-    /// still has an attempt of this call.
-    fn start_attempt(&mut self, now: Instant) -> Option<usize> {
+    /// Records a new attempt, unless every endpoint is paused or still has an attempt of this call.
+    fn start_attempt(&mut self, now: Instant, is_bulk: bool) -> Option<AttemptGuard<'a>> {
+        if now < self.paused_until {
+            return None;
+        }
         let is_excluded = |index| {
             let is_running = |attempt: &Attempt| {
                 attempt.endpoint_index == index && attempt.outcome == AttemptOutcome::Abandoned
             };
-            now < self.paused_until
-                || (self.attempts.is_empty() && self.client.avoided_endpoint == Some(index))
+            (self.attempts.is_empty() && self.client.avoided_endpoint == Some(index))
                 || self.attempts.iter().any(is_running)
                 || self
                     .paused_endpoints
@@ -187,25 +233,23 @@ impl<'a> Call<'a> {
             started_at: self.started_at,
             is_excluded: &is_excluded,
             failed_indexes: &self.failed_indexes,
+            refused_indexes: &self.refused_indexes,
         };
-        let endpoint_index = self.client.pool.select_endpoint(&selection)?;
+        let attempt = self.client.pool.start_attempt(now, &selection, is_bulk)?;
         self.attempts.push(Attempt {
-            endpoint_index,
+            endpoint_index: attempt.endpoint_index,
             start: now,
             end: now,
             outcome: AttemptOutcome::Abandoned,
         });
-        Some(endpoint_index)
+        Some(attempt)
     }
 
-    fn time_out_last_attempt(&mut self) {
-        if let Some(&Attempt { endpoint_index, start, outcome: AttemptOutcome::Abandoned, .. }) =
-            self.attempts.last()
-            && self.failed_indexes.last() != Some(&endpoint_index)
-        {
-            self.client.pool.report_timeout(endpoint_index, start);
-            self.remember_failure(endpoint_index, "no reply");
-        }
+    /// Returns the first time after `now` at which a `Retry-After` expires, within [`MAX_BACKOFF`].
+    fn find_end_of_pause(&self, now: Instant) -> Instant {
+        let times = self.paused_endpoints.iter().map(|&(_, until)| until);
+        let times = times.chain([self.paused_until]).filter(|&until| until > now);
+        times.fold(now + MAX_BACKOFF, Instant::min)
     }
 
     /// Returns the result of the call if `result` is definite.
@@ -244,7 +288,8 @@ impl<'a> Call<'a> {
             .map_or_else(|| format!("HTTP {status}"), |problem| problem.detail.clone());
         let retry_after = parse_retry_after(&response);
         if status.is_server_error() {
-            self.record_failure(endpoint_index, &cause);
+            self.refused_indexes.push(endpoint_index);
+            self.record_cause(endpoint_index, &cause);
             self.paused_endpoints.push((endpoint_index, end + retry_after));
         } else if status == 429 && code != Some(ErrorCode::QuotaExceeded) {
             // Rate limits hold across the cluster. The jitter spreads the callers' retries.
@@ -286,12 +331,11 @@ impl<'a> Call<'a> {
     }
 
     fn record_failure(&mut self, endpoint_index: usize, cause: &str) {
-        self.client.pool.report_failure(endpoint_index);
-        self.remember_failure(endpoint_index, cause);
+        self.failed_indexes.push(endpoint_index);
+        self.record_cause(endpoint_index, cause);
     }
 
-    fn remember_failure(&mut self, endpoint_index: usize, cause: &str) {
-        self.failed_indexes.push(endpoint_index);
+    fn record_cause(&mut self, endpoint_index: usize, cause: &str) {
         self.last_cause =
             Some(format!("{}: {cause}", self.client.pool.format_endpoint(endpoint_index)));
     }

@@ -1,6 +1,7 @@
 //! The client's retries, failover and verification, against scripted signers.
 
 mod mock;
+mod overload;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
