@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::Address;
+use leafsign_protocol::{Address, Slot};
 use tokio::sync::oneshot;
 
 pub trait Host: Send + Sync + 'static {
@@ -15,6 +15,10 @@ pub trait Host: Send + Sync + 'static {
     fn fill_random(&self, output: &mut [u8]);
     /// Sends a frame without blocking. The frame may be lost, duplicated or reordered.
     fn send_frame(&self, to: Address, frame: Bytes);
+    /// Returns false while the connection to `peer` is known to be closed. Only speeds elections up.
+    fn is_connected(&self, _peer: Slot) -> bool {
+        true
+    }
     /// Runs `job` where it may block.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
     /// Called after each applied entry, with the state locked.

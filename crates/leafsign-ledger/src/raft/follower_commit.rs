@@ -75,7 +75,6 @@ pub async fn count_flushes(node: Arc<Node>, group: Arc<Group>) {
     let mut last_committed = None;
     loop {
         group.flush_points.has_changed.notified().await;
-        // The local append counts as contact with the leader, so it needs new evidence.
         if let Some(committed) =
             find_committed(&node, &group).filter(|committed| Some(*committed) > last_committed)
         {

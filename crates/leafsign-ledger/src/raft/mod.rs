@@ -1,5 +1,6 @@
 //! One incarnation's membership in the Raft group. Only this module names the Raft library.
 
+mod ballots;
 mod follower_commit;
 mod log_store;
 mod network;
@@ -16,11 +17,12 @@ use leafsign_protocol::operator::Role;
 use leafsign_protocol::{LogPosition, ReplicaId, Slot, Term};
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
-use openraft::raft::CommitProgress;
+use openraft::raft::{CommitProgress, TransferLeaderRequest};
 use openraft::{Config, Precondition, Raft, ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use self::follower_commit::FlushPoints;
 use self::log_store::LogStore;
@@ -30,7 +32,7 @@ pub use self::network::{RaftRequest, RaftResponse};
 use self::runtime::Runtime;
 use self::state_machine::StateMachine;
 use self::types::{
-    Types, to_leader_id, to_log_id, to_members, to_membership, to_position, to_vote,
+    Types, to_leader_id, to_log_id, to_members, to_membership, to_position, to_raft_vote, to_vote,
 };
 use crate::ReplicaError;
 use crate::disk::Vote;
@@ -38,6 +40,9 @@ use crate::replica::Node;
 use crate::state::{Members, Payload, Tick};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
+/// The library's timeout as a multiple of the election timeout. A leader refuses writes once the last
+/// request that a quorum answered is older, so it must outlast a round trip and a retransmission.
+const LIBRARY_TIMEOUT_FACTOR: u64 = 3;
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
 /// A running Raft instance under one ID.
@@ -47,11 +52,13 @@ pub struct Group {
     requests: mpsc::Sender<IncomingRequest>,
     flush_points: FlushPoints,
     commit_progress: CommitProgress<Types>,
+    /// The highest leader that sent an append, and when its last one arrived.
+    last_contact: Mutex<Option<(Leadership, Instant)>>,
     is_stopped: Arc<AtomicBool>,
     tasks: Mutex<Vec<AbortHandle>>,
 }
 
-/// A leader and the term that it was elected in.
+/// A leader or a candidate, and its term.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub struct Leadership {
     pub term: Term,
@@ -68,8 +75,14 @@ pub struct GroupView {
     pub members: Members,
     pub members_position: Option<LogPosition>,
     pub is_members_committed: bool,
-    /// Time since the last message from a leader.
+    /// Time since the last append from a leader that `vote` has not superseded.
     pub leader_silence: Option<Duration>,
+}
+
+impl From<Vote> for Leadership {
+    fn from(vote: Vote) -> Self {
+        Self { term: vote.term, id: vote.candidate }
+    }
 }
 
 impl Group {
@@ -93,6 +106,7 @@ impl Group {
             raft,
             requests,
             flush_points: FlushPoints::default(),
+            last_contact: Mutex::default(),
             is_stopped,
             tasks: Mutex::default(),
         });
@@ -128,17 +142,16 @@ impl Group {
             ServerState::Learner | ServerState::Shutdown => Role::Learner,
         };
         let has_leader = vote.is_elected && (vote.candidate != self.id || role == Role::Leader);
+        let last_contact = self.last_contact.lock().filter(|(leader, _)| *leader >= vote.into());
         GroupView {
             role,
             vote,
-            leader: has_leader.then_some(Leadership { term: vote.term, id: vote.candidate }),
+            leader: has_leader.then_some(vote.into()),
             members: to_members(metrics.membership_config.membership()),
             members_position: metrics.membership_config.log_id().as_ref().map(to_position),
             is_members_committed: metrics.membership_config.log_id()
                 == metrics.committed_membership_config.log_id(),
-            leader_silence: metrics
-                .last_leader_contact
-                .map(|contact| openraft::Instant::elapsed(&*contact)),
+            leader_silence: last_contact.map(|(_, arrived_at)| arrived_at.elapsed()),
         }
     }
 
@@ -147,19 +160,27 @@ impl Group {
         self.raft.metrics().borrow_watched().running_state.clone().err().map(to_replica_error)
     }
 
-    /// Waits until the leader differs from `known`, and returns the new one.
-    pub async fn wait_for_leader_change(&self, known: Option<Leadership>) -> Option<Leadership> {
+    /// Waits until `is_expected` accepts the view, and returns that view.
+    pub async fn wait_for_view(&self, is_expected: impl Fn(&GroupView) -> bool) -> GroupView {
         let mut metrics = self.raft.server_metrics();
         loop {
-            let leader = self.get_view().leader;
-            if leader != known {
-                // The library's own timer only ends a leadership transfer that failed.
-                self.raft.runtime_config().elect(leader.is_some_and(|leader| leader.id == self.id));
-                return leader;
+            let view = self.get_view();
+            if is_expected(&view) {
+                return view;
             }
             if metrics.changed().await.is_err() {
                 std::future::pending::<()>().await;
             }
+        }
+    }
+
+    /// Call it whenever this replica starts or stops leading.
+    pub async fn set_leading(&self, is_leading: bool) {
+        // The library's own timer only ends a leadership transfer that failed.
+        self.raft.runtime_config().elect(is_leading);
+        if is_leading {
+            // The votes answer this heartbeat at once, and the library then accepts writes.
+            let _ = self.raft.trigger().heartbeat().await;
         }
     }
 
@@ -169,7 +190,17 @@ impl Group {
 
     /// Starts an election; with `needs_pre_vote`, only if a pre-vote succeeds.
     pub async fn start_election(&self, needs_pre_vote: bool) {
+        self.end_vote_lease(&self.get_view()).await;
         let _ = self.raft.trigger().elect(needs_pre_vote).await;
+    }
+
+    /// Stops the library from refusing candidates on behalf of the leader in `view`, by a transfer
+    /// from that leader to itself. `replica::elections` decides that instead; no read uses a lease.
+    async fn end_vote_lease(&self, view: &GroupView) {
+        if let Some(leader) = view.leader.filter(|leader| leader.id != self.id) {
+            let request = TransferLeaderRequest::new(to_raft_vote(view.vote), leader.id, None);
+            let _ = self.raft.handle_transfer_leader(request).await;
+        }
     }
 
     pub async fn transfer_leadership(&self, successor: ReplicaId) {
@@ -178,8 +209,8 @@ impl Group {
 
     /// Appends `tick` unless `leadership` has ended: its elapsed time belongs to that term.
     ///
-    /// Returns false if the library refused it, which it also does until a quorum has answered a new
-    /// leader, and whenever the last such answer is older than the election timeout.
+    /// Returns false if the library refused it, which it also does during a transfer, and while no
+    /// quorum has answered within its timeout.
     pub async fn propose_tick(&self, leadership: Leadership, tick: Tick) -> bool {
         let (responder, completion) = ProgressResponder::complete_only();
         let leader_id = to_leader_id(leadership.term, leadership.id);
@@ -220,6 +251,11 @@ impl Group {
 
     /// Queues a request from `from`; it is dropped, like a lost frame, if the queue is full.
     pub fn enqueue_request(&self, from: Slot, call_id: u64, request: RaftRequest) {
+        if let RaftRequest::Append(append) = &request {
+            let contact = Some((to_vote(&append.vote).into(), Instant::now()));
+            let mut last_contact = self.last_contact.lock();
+            *last_contact = contact.max(*last_contact);
+        }
         let _ = self.requests.try_send(IncomingRequest { from, call_id, request });
     }
 
@@ -230,14 +266,12 @@ impl Group {
 }
 
 fn create_config(node: &Node) -> Result<Arc<Config>, ReplicaError> {
-    let timeout_ms = node.config.timing.election_timeout_ms;
+    let timeout_ms = LIBRARY_TIMEOUT_FACTOR * node.config.timing.election_timeout_ms;
     let config = Config {
         heartbeat_interval: HEARTBEAT_INTERVAL_MS,
-        // Also the time for which a follower refuses votes after it last heard the leader.
         election_timeout_max: timeout_ms,
         election_timeout_min: timeout_ms - 1,
-        // The library ties its retry interval to that time, which is too short for two WAN round
-        // trips, so `replica::elections` decides when to campaign.
+        // `replica::elections` decides when to campaign.
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),

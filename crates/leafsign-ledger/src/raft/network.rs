@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use leafsign_protocol::{LogPosition, ReplicaId, Slot};
 use openraft::alias::{LogIdOf, SnapshotOf, VoteOf};
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::Group;
-use super::log_store::MAX_REQUEST_LEN;
-use super::types::{Types, to_log_id, to_position, to_raft_entry, to_raft_vote};
+use super::ballots::Ballots;
+use super::types::{Types, to_log_id, to_position, to_raft_vote};
 use crate::replica::{Node, Request, Response};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -65,6 +65,7 @@ pub struct IncomingRequest {
 #[derive(Clone)]
 pub struct Network {
     node: Arc<Node>,
+    ballots: Arc<Ballots>,
     id: ReplicaId,
     target: ReplicaId,
 }
@@ -109,8 +110,14 @@ async fn handle_request(node: &Node, group: &Group, request: RaftRequest) -> Opt
                 RaftResponse::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
             }
         },
-        RaftRequest::PreVote(request) => RaftResponse::Vote(raft.pre_vote(request).await.ok()?),
-        RaftRequest::Vote(request) => RaftResponse::Vote(raft.vote(request).await.ok()?),
+        RaftRequest::PreVote(request) => {
+            admit_candidate(node, group, &request).await?;
+            RaftResponse::Vote(raft.pre_vote(request).await.ok()?)
+        }
+        RaftRequest::Vote(request) => {
+            admit_candidate(node, group, &request).await?;
+            RaftResponse::Vote(raft.vote(request).await.ok()?)
+        }
         RaftRequest::TransferLeader(request) => {
             RaftResponse::TransferLeader(raft.handle_transfer_leader(request).await.ok()?)
         }
@@ -123,6 +130,17 @@ async fn handle_request(node: &Node, group: &Group, request: RaftRequest) -> Opt
             RaftResponse::CaughtUp(to_raft_vote(node.disk.get_metadata().vote?))
         }
     })
+}
+
+/// Returns `None` while this replica follows a live leader that has not authorized `request`.
+async fn admit_candidate(node: &Node, group: &Group, request: &VoteRequest<Types>) -> Option<()> {
+    let view = group.get_view();
+    let is_authorized = request.leadership_transfer_from == Some(to_raft_vote(view.vote));
+    if view.leader_silence.is_some() && !is_authorized && !node.misses_leader(&view) {
+        return None;
+    }
+    group.end_vote_lease(&view).await;
+    Some(())
 }
 
 /// Returns whether `request` comes from a current leader whose log lacks this replica's last
@@ -149,7 +167,7 @@ fn contradicts_committed_entry(
 
 impl Network {
     pub fn new(node: Arc<Node>, id: ReplicaId) -> Self {
-        Self { node, id, target: id }
+        Self { node, ballots: Arc::default(), id, target: id }
     }
 
     /// Sends `request` at once, and returns the future of its response.
@@ -171,50 +189,68 @@ impl Network {
 
     fn call_append(
         &self,
-        mut request: AppendEntriesRequest<Types>,
-        is_probe: bool,
+        request: AppendEntriesRequest<Types>,
         timeout: Duration,
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> + use<> {
-        let (target, prev_log_id) = (self.target, request.prev_log_id);
-        if is_probe {
-            self.prepend_missing_entries(&mut request);
-        }
+        let target = self.target;
         let call = self.call(RaftRequest::Append(request), timeout);
         async move {
             match call.await? {
                 RaftResponse::Appended(log_id) => Ok(Ok(log_id)),
                 RaftResponse::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
-                // A log that lacks an earlier entry of this leader's log also lacks `prev_log_id`.
-                RaftResponse::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
-                    log_id: prev_log_id.unwrap_or(log_id),
-                    hint: hint.map(ConflictHint::new),
-                })),
+                RaftResponse::Conflict { log_id, hint } => {
+                    Ok(Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }))
+                }
                 _ => Err(create_unreachable_error(target)),
             }
         }
     }
 
-    /// Starts `request` at the end of the log that the target's last heartbeat reported. A new
-    /// leader's first request would otherwise cost one more round trip, to learn of that end.
-    fn prepend_missing_entries(&self, request: &mut AppendEntriesRequest<Types>) -> Option<()> {
-        let prev = to_position(request.prev_log_id.as_ref()?);
-        let target_last = self
-            .node
-            .find_last_log(self.target)
-            .filter(|last| last.index < prev.index && !request.entries.is_empty())?;
-        let entries = self
-            .node
-            .disk
-            .log
-            .lock()
-            .read_entries(target_last.index..prev.index + 1, MAX_REQUEST_LEN)
-            .ok()?;
-        // Ending at `prev` proves that these are the leader's own entries.
-        if (entries.first()?.position, entries.last()?.position) == (target_last, prev) {
-            request.prev_log_id = Some(to_log_id(target_last));
-            request.entries.splice(..0, entries.into_iter().skip(1).map(to_raft_entry));
-        }
-        Some(())
+    /// Sends each request without waiting for the responses to earlier ones.
+    fn pipeline_appends(
+        &self,
+        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
+    ) -> BoxStream<'_, Result<AppendResult<Types>, RPCError<Types>>> {
+        let network = self;
+        let window = Arc::new(Semaphore::new(MAX_PIPELINED_LEN));
+        // Followers that count acknowledgements need no request that only announces a commit.
+        let mut last_sent = None;
+        let requests = requests.filter(move |request| {
+            let is_repeat = last_sent.replace(request.last_log_id()) == Some(request.last_log_id());
+            std::future::ready(
+                !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
+            )
+        });
+        let calls = requests.then(move |request| {
+            let window = window.clone();
+            async move {
+                let len = request
+                    .entries
+                    .iter()
+                    .map(|entry| entry.payload.get_command_len())
+                    .sum::<usize>()
+                    .min(MAX_PIPELINED_LEN);
+                let permit = window.clone().acquire_many_owned(len as u32).await;
+                let queued_len = MAX_PIPELINED_LEN - window.available_permits();
+                let timeout =
+                    APPEND_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
+                (network.call_append(request, timeout), permit)
+            }
+        });
+        let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
+        // Each request continues the one before it, so a conflict after a success only shows that
+        // frames were reordered. The library would take it for a follower that lost entries.
+        let mut has_succeeded = false;
+        let results = calls.buffered(MAX_PIPELINED_COUNT).map(move |result| match result {
+            Ok(Err(AppendError::Conflict { .. })) if has_succeeded => {
+                Err(create_unreachable_error(network.target))
+            }
+            result => {
+                has_succeeded |= matches!(result, Ok(Ok(_)));
+                result
+            }
+        });
+        results.boxed()
     }
 
     async fn call_vote(
@@ -244,13 +280,13 @@ impl RaftNetworkV2<Types> for Network {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.call_append(request, false, CALL_TIMEOUT).await
+        self.call_append(request, CALL_TIMEOUT).await
     }
 
     /// Pipelines the requests; the library's default waits for each response.
     fn stream_append<'s, S>(
         &'s mut self,
-        requests: S,
+        mut requests: S,
         _: RPCOption,
     ) -> BoxFuture<
         's,
@@ -259,46 +295,13 @@ impl RaftNetworkV2<Types> for Network {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let network = &*self;
-        let window = Arc::new(Semaphore::new(MAX_PIPELINED_LEN));
-        // Followers that count acknowledgements need no request that only announces a commit.
-        let mut last_sent = None;
-        let requests = requests.filter(move |request| {
-            let is_repeat = last_sent.replace(request.last_log_id()) == Some(request.last_log_id());
-            std::future::ready(
-                !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
-            )
-        });
-        let calls = requests.enumerate().then(move |(index, request)| {
-            let window = window.clone();
-            async move {
-                let len = request
-                    .entries
-                    .iter()
-                    .map(|entry| entry.payload.get_command_len())
-                    .sum::<usize>()
-                    .min(MAX_PIPELINED_LEN);
-                let permit = window.clone().acquire_many_owned(len as u32).await;
-                let queued_len = MAX_PIPELINED_LEN - window.available_permits();
-                let timeout =
-                    APPEND_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
-                (network.call_append(request, index == 0, timeout), permit)
-            }
-        });
-        let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
-        // Each request continues the one before it, so a conflict after a success only shows that
-        // frames were reordered. The library would take it for a follower that lost entries.
-        let mut has_succeeded = false;
-        let results = calls.buffered(MAX_PIPELINED_COUNT).map(move |result| match result {
-            Ok(Err(AppendError::Conflict { .. })) if has_succeeded => {
-                Err(create_unreachable_error(network.target))
-            }
-            result => {
-                has_succeeded |= matches!(result, Ok(Ok(_)));
-                result
-            }
-        });
-        Box::pin(std::future::ready(Ok(results.boxed())))
+        Box::pin(async move {
+            let Some(first) = requests.next().await else { return Ok(stream::empty().boxed()) };
+            Ok(match self.ballots.answer_request(self.target, &first).await {
+                Some(result) => stream::iter([Ok(result)]).boxed(),
+                None => self.pipeline_appends(stream::iter([first]).chain(requests)),
+            })
+        })
     }
 
     async fn vote(
@@ -306,7 +309,13 @@ impl RaftNetworkV2<Types> for Network {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.call_vote(RaftRequest::Vote(request)).await
+        let vote = request.vote;
+        let grant = self.ballots.open_ballot(self.target, vote.leader_id);
+        let response = self.call_vote(RaftRequest::Vote(request)).await?;
+        if response.vote_granted && response.vote == vote {
+            let _ = grant.send(response.last_log_id);
+        }
+        Ok(response)
     }
 
     async fn pre_vote(
@@ -338,6 +347,7 @@ impl RaftNetworkV2<Types> for Network {
         let position = to_position(
             &snapshot.meta.last_log_id.expect("only a checkpoint is offered as a snapshot"),
         );
+        self.ballots.close_ballot(self.target);
         let poll_until_caught_up = async {
             loop {
                 if let Ok(RaftResponse::CaughtUp(vote)) =

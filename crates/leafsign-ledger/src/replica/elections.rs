@@ -13,14 +13,18 @@ use super::Node;
 use super::messages::PeerStatus;
 use crate::raft::{Group, GroupView};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(25);
-/// The other voters must also have timed out, or they refuse the pre-vote.
-const TIMEOUT_SLACK: Duration = Duration::from_millis(15);
+const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// The timeout for a leader that other evidence shows to be gone.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(50);
+/// Time after the election timeout for the peers' heartbeats to make a pre-vote unnecessary.
+const PRE_VOTE_DELAY: Duration = Duration::from_millis(50);
 /// Time for a pre-vote and a vote across regions, before the next candidate starts.
 const CAMPAIGN_DURATION: Duration = Duration::from_millis(320);
 /// A more central replica takes over once it has been more central for this many checks in a row.
 const HANDOVER_CHECK_COUNT: u32 = 6;
 const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Writes pause until the successor has the whole log. The figure includes the age of its heartbeat.
+const MAX_SUCCESSOR_LAG_MS: u64 = 350;
 /// Time for signers to hear that this replica is not ready, and to choose another.
 const DRAIN_NOTICE: Duration = Duration::from_millis(300);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,26 +37,33 @@ pub async fn run_elections(node: Arc<Node>, group: Arc<Group>) {
         .host
         .get_monotonic_time()
         .saturating_sub(node.config.timing.get_election_timeout() / 2);
+    let mut has_reported_miss = false;
     loop {
         let view = group.get_view();
         let now = node.host.get_monotonic_time();
         if view.vote != known_vote || view.role != Role::Follower {
             (known_vote, waiting_since) = (view.vote, now);
         }
+        let misses_leader = node.misses_leader(&view);
+        if std::mem::replace(&mut has_reported_miss, misses_leader) != misses_leader {
+            node.broadcast_heartbeat();
+        }
         let silence =
             now.saturating_sub(waiting_since).min(view.leader_silence.unwrap_or(Duration::MAX));
-        let mut timeout = node.config.timing.get_election_timeout() + TIMEOUT_SLACK;
-        if silence >= timeout {
-            timeout += CAMPAIGN_DURATION * count_better_candidates(&node, &view);
-        }
-        if silence < timeout {
-            sleep((timeout - silence).min(4 * CHECK_INTERVAL)).await;
+        let Some(needs_pre_vote) = plan_campaign(&node, &view, silence) else {
+            let delay = if has_reported_miss {
+                Duration::ZERO
+            } else {
+                SHORT_TIMEOUT.saturating_sub(silence)
+            };
+            sleep(delay.max(CHECK_INTERVAL)).await;
             continue;
-        }
-        group.start_election(!has_implicit_pre_vote(&node, &view)).await;
+        };
+        tracing::info!(?silence, needs_pre_vote, "campaigning");
+        group.start_election(needs_pre_vote).await;
         // The jitter separates candidates that disagree about the order.
-        sleep(Duration::from_millis(node.host.get_random_u64() % 150)).await;
-        waiting_since = node.host.get_monotonic_time();
+        let jitter = Duration::from_millis(node.host.get_random_u64() % 150);
+        waiting_since = node.host.get_monotonic_time() + jitter;
     }
 }
 
@@ -63,7 +74,8 @@ pub async fn hand_over_to_central_replica(node: &Node, group: &Group) {
         sleep(HANDOVER_CHECK_INTERVAL).await;
         let own = node.get_peer_status();
         let successor = find_successor(node).filter(|peer| {
-            peer.heard_count >= own.heard_count
+            !is_lagging(peer, &own)
+                && peer.heard_count >= own.heard_count
                 && peer.round_trip_sum_us + 10_000 < own.round_trip_sum_us * 9 / 10
         });
         better_count = if successor.is_some() { better_count + 1 } else { 0 };
@@ -75,6 +87,26 @@ pub async fn hand_over_to_central_replica(node: &Node, group: &Group) {
 }
 
 impl Node {
+    /// Returns whether this replica would vote to replace the leader that it follows.
+    ///
+    /// It says so a quarter of the timeout early, so that a candidate knows it when its own ends.
+    pub(crate) fn misses_leader(&self, view: &GroupView) -> bool {
+        view.leader_silence.is_some_and(|silence| {
+            silence >= self.config.timing.get_election_timeout() * 3 / 4
+                || (silence >= SHORT_TIMEOUT && self.is_leader_gone(view))
+        })
+    }
+
+    /// Returns whether the leader's connection is closed, or its slot reports another ID or a later
+    /// term. An election still needs a quorum, so one closed connection deposes no leader.
+    fn is_leader_gone(&self, view: &GroupView) -> bool {
+        view.leader.is_some_and(|leader| {
+            let has_moved_on = |peer: &PeerStatus| peer.id != leader.id || peer.term > leader.term;
+            !self.host.is_connected(leader.id.slot)
+                || self.peers.lock().find_status(leader.id.slot).is_some_and(has_moved_on)
+        })
+    }
+
     /// Sends signers elsewhere, hands leadership over, and answers the pending submissions.
     pub(super) async fn drain(&self) {
         self.is_draining.store(true, Ordering::Relaxed);
@@ -101,33 +133,47 @@ async fn hand_over(group: &Group, successor: ReplicaId) {
 }
 
 fn find_successor(node: &Node) -> Option<PeerStatus> {
-    node.list_peer_statuses().into_iter().filter(|peer| peer.is_ready).min_by_key(get_placement)
-}
-
-/// Counts the voters that should campaign first. Among reachable voters the highest log always wins.
-fn count_better_candidates(node: &Node, view: &GroupView) -> u32 {
-    let get_order = |status: &PeerStatus| (Reverse(status.disk.last_log), get_placement(status));
-    let own_order = get_order(&node.get_peer_status());
-    let is_better = |peer: &&PeerStatus| {
-        peer.role == Role::Follower && view.members.is_voter(peer.id) && get_order(peer) < own_order
-    };
-    node.list_peer_statuses().iter().filter(is_better).count() as u32
-}
-
-/// Returns whether the peers' heartbeats already show what a pre-vote would, a round trip later.
-/// That holds only for the first campaign against a leader that was heard until recently.
-fn has_implicit_pre_vote(node: &Node, view: &GroupView) -> bool {
     let own = node.get_peer_status();
-    let peers = node.list_peer_statuses();
-    let would_grant = |id: ReplicaId| {
-        id == own.id
-            || peers.iter().any(|peer| {
-                (peer.id, peer.term) == (id, own.term)
-                    && peer.misses_leader
-                    && peer.disk.last_log <= own.disk.last_log
-            })
+    let ready_peers = node.list_peer_statuses().into_iter().filter(|peer| peer.is_ready);
+    ready_peers.min_by_key(|peer| (is_lagging(peer, &own), get_placement(peer)))
+}
+
+fn is_lagging(peer: &PeerStatus, leader: &PeerStatus) -> bool {
+    peer.entry_time_ms + MAX_SUCCESSOR_LAG_MS < leader.entry_time_ms
+}
+
+/// Returns `None` unless a campaign is due after `silence`, and otherwise whether it needs a pre-vote.
+fn plan_campaign(node: &Node, view: &GroupView, silence: Duration) -> Option<bool> {
+    let election_timeout = node.config.timing.get_election_timeout();
+    let is_gone = silence >= SHORT_TIMEOUT && node.is_leader_gone(view);
+    let timeout = if is_gone { SHORT_TIMEOUT } else { election_timeout };
+    if silence < timeout {
+        return None;
+    }
+    let own = node.get_peer_status();
+    let mut voters = [node.list_peer_statuses(), vec![own.clone()]].concat();
+    voters.retain(|voter| voter.role == Role::Follower && view.members.is_voter(voter.id));
+    // The heartbeats show what a pre-vote would, a round trip later.
+    let can_win = |candidate: &PeerStatus| {
+        let would_grant = |voter: &PeerStatus| {
+            voter.misses_leader
+                && voter.term == candidate.term
+                && voter.disk.last_log <= candidate.disk.last_log
+        };
+        candidate.misses_leader
+            && view
+                .members
+                .has_quorum(|id| voters.iter().any(|voter| voter.id == id && would_grant(voter)))
     };
-    own.is_committing && view.leader.is_some() && view.members.has_quorum(would_grant)
+    // First those known to win. Among the others, the highest log always can.
+    let get_order = |voter: &PeerStatus| {
+        ((!can_win(voter)).then_some(Reverse(voter.disk.last_log)), get_placement(voter))
+    };
+    let better_count = voters.iter().filter(|voter| get_order(voter) < get_order(&own)).count();
+    // Heartbeats do not show that the voters can hear this replica, so it trusts them only once.
+    let needs_pre_vote = !(own.is_committing && can_win(&own));
+    let delay = if needs_pre_vote { election_timeout + PRE_VOTE_DELAY } else { timeout };
+    (silence >= delay + CAMPAIGN_DURATION * better_count as u32).then_some(needs_pre_vote)
 }
 
 /// Lower is better: more peers heard, then shorter round trips in steps of 10 ms.

@@ -12,38 +12,48 @@ use crate::state::Tick;
 
 /// An idle leader still writes entries: they raise ceilings, and show that a majority is alive.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(100);
-const REFUSAL_DELAY: Duration = Duration::from_millis(5);
+const REFUSAL_DELAY: Duration = Duration::from_millis(2);
 const MAX_UNAPPLIED_COUNT: u64 = 1024;
 /// Period at which a leader that may not append checks again.
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Follows leader changes, and does the leader's work whenever this replica leads.
+/// Sends proposals to whichever replica has this one's vote, and does the leader's work when it leads.
+///
+/// A candidate thus collects the pending proposals with its votes, and appends them once elected.
 pub async fn follow_leadership(node: Arc<Node>, group: Arc<Group>) {
-    let mut leader = None;
     loop {
+        let candidate = Leadership::from(group.get_view().vote);
+        group.set_leading(false).await;
         *node.tree_jobs.lock() = TreeJobs::default();
         node.restart_proposals(group.id);
-        let lead = async {
-            match leader {
-                Some(leadership @ Leadership { id, term }) if id == group.id => {
-                    tracing::info!(%term, "this replica leads");
-                    futures_util::join!(
-                        write_entries(&node, &group, leadership),
-                        maintenance::run_checks(&node),
-                        membership::replace_members(&node, &group),
-                        elections::hand_over_to_central_replica(&node, &group),
-                    );
-                }
-                Some(leadership) => proposals::forward_to_leader(&node, &group, leadership).await,
-                None => std::future::pending().await,
+        let follow = async {
+            if candidate.id != group.id {
+                return proposals::forward_to_leader(&node, &group, candidate).await;
+            }
+            group.wait_for_view(|view| view.leader.is_some()).await;
+            tokio::select! {
+                biased;
+                _ = group.wait_for_view(|view| view.leader != Some(candidate)) => {}
+                () = lead_group(&node, &group, candidate) => {}
             }
         };
         tokio::select! {
             biased;
-            new_leader = group.wait_for_leader_change(leader) => leader = new_leader,
-            () = lead => {}
+            _ = group.wait_for_view(|view| candidate != view.vote.into()) => {}
+            () = follow => {}
         }
     }
+}
+
+async fn lead_group(node: &Arc<Node>, group: &Group, leadership: Leadership) {
+    tracing::info!(term = %leadership.term, "this replica leads");
+    group.set_leading(true).await;
+    futures_util::join!(
+        write_entries(node, group, leadership),
+        maintenance::run_checks(node),
+        membership::replace_members(node, group),
+        elections::hand_over_to_central_replica(node, group),
+    );
 }
 
 async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {

@@ -62,7 +62,7 @@ pub struct PeerStatus {
     /// Whether the replica has applied an entry within the commit timeout.
     pub is_committing: bool,
     pub is_ready: bool,
-    /// Whether it has missed the leader for more than half of the election timeout.
+    /// Whether it follows a leader, yet would vote for another.
     pub misses_leader: bool,
     pub origin: Option<Epoch>,
     /// Wall time of the last applied entry.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::Role;
-use leafsign_protocol::{LogPosition, ReplicaId, Slot};
+use leafsign_protocol::{ReplicaId, Slot};
 
 use super::lifecycle::Task;
 use super::messages::{Echo, PeerFrame, PeerHeartbeat, PeerStatus};
@@ -44,6 +44,11 @@ impl Peers {
         self.list_known().filter(move |peer| peer.is_answering(now))
     }
 
+    /// Returns the last status of `slot`, however old.
+    pub fn find_status(&self, slot: Slot) -> Option<&PeerStatus> {
+        Some(&self.peers.get(&slot)?.heartbeat.status)
+    }
+
     /// Returns the peer that leads in the highest term and is committing.
     pub fn find_leader(&self, now: Duration) -> Option<&PeerStatus> {
         let statuses = self.list_answering(now).map(|peer| &peer.heartbeat.status);
@@ -75,7 +80,7 @@ impl Node {
         }
     }
 
-    fn broadcast_heartbeat(&self) {
+    pub(super) fn broadcast_heartbeat(&self) {
         let status = self.get_peer_status();
         let now = self.host.get_monotonic_time();
         let mut peers = self.peers.lock();
@@ -92,13 +97,6 @@ impl Node {
                 PeerHeartbeat { counter: peers.counter, sent_us, echo, status: status.clone() };
             self.send_to_peer(status.id, slot, PeerMessage::Heartbeat(Box::new(heartbeat)));
         }
-    }
-
-    /// Returns the end of the log in the last heartbeat of `id`.
-    pub fn find_last_log(&self, id: ReplicaId) -> Option<LogPosition> {
-        let peers = self.peers.lock();
-        let status = &peers.peers.get(&id.slot)?.heartbeat.status;
-        status.disk.last_log.filter(|_| status.id == id)
     }
 
     /// Returns the statuses of the peers that answer.

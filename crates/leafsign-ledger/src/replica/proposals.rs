@@ -43,7 +43,7 @@ struct Pending {
     created_at: Duration,
 }
 
-/// Sends the outbox to `leader` for as long as this replica follows it.
+/// Sends the outbox to `leader`, which may still be a candidate, while it has this replica's vote.
 pub async fn forward_to_leader(node: &Node, group: &Group, leader: Leadership) {
     loop {
         node.outbox.wait_for_batch(&*node.host).await;
@@ -92,7 +92,7 @@ impl Node {
         pending.waiter
     }
 
-    /// Queues the pending proposals of `origin` afresh, for a new leader.
+    /// Queues the pending proposals of `origin` afresh, for a new leader or candidate.
     pub(super) fn restart_proposals(&self, origin: ReplicaId) {
         let mut proposals = self.proposals.lock();
         if proposals.origin != origin {

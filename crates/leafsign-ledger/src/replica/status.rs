@@ -141,10 +141,7 @@ impl Node {
             id,
             role: view.as_ref().map_or(Role::Detached, |view| view.role),
             term: view.as_ref().map(|view| view.vote.term).unwrap_or_default(),
-            misses_leader: view
-                .as_ref()
-                .and_then(|view| view.leader_silence)
-                .is_some_and(|silence| silence > self.config.timing.get_election_timeout() / 2),
+            misses_leader: view.as_ref().is_some_and(|view| self.misses_leader(view)),
             members: view.map(|view| view.members).unwrap_or_default(),
             is_committing: self.is_committing(),
             is_ready: self.get_readiness(id) == Readiness::Ready,

@@ -8,8 +8,9 @@ use leafsign_protocol::{Mark, Slot};
 
 use super::{Action, Context, HEARTBEAT_INTERVAL};
 
-/// How long beyond its round trip a replica may leave a heartbeat unanswered.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long beyond its round trip a replica may leave a heartbeat unanswered. It is checked once per
+/// heartbeat, so a nearby replica gets 300 ms, and a signer leaves a dead leader before the election ends.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A replica replaces a usable home only if it is nearer by a fifth plus this margin.
 const HOME_SWITCH_MARGIN: Duration = Duration::from_millis(3);
 /// Replies to heartbeats older than this many are ignored.

@@ -105,7 +105,7 @@ pub enum Stop {
     Terminate,
     /// SIGKILL.
     Kill,
-    /// Also loses or tears unsynced writes.
+    /// Also loses or tears unsynced writes, and closes no connection.
     PowerLoss,
 }
 
@@ -310,6 +310,10 @@ impl World {
                 replica.suspended_until_ms = restart_ms;
                 if how == Stop::PowerLoss {
                     replica.disk.lose_power(seed);
+                } else {
+                    for peer in self.list_slots().into_iter().map(NodeId::Replica) {
+                        self.network.close_link(peer, node, self.now_ms..restart_ms);
+                    }
                 }
             }
             (NodeId::Signer(index), Stop::Terminate) => {

@@ -9,6 +9,7 @@
 //! | `world` | advances time, and moves frames between the machines |
 //! | `replica`, `signer`, `network`, `clock` | the machines and their links |
 //! | `workload`, `operator` | the clients; the operator, who makes only true assertions |
+//! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `replies`, `progress`, `history` | the checks, and the ground truth for their exemptions |
 
@@ -16,6 +17,7 @@ mod checker;
 mod clock;
 mod faults;
 mod history;
+mod latency;
 mod network;
 mod operator;
 mod progress;
@@ -73,6 +75,9 @@ pub fn run_scenario(
     scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
 ) -> Report {
     let mut world = World::new(seed, settings);
+    if world.settings.has_regions {
+        world.place_in_regions();
+    }
     let result = trace::catch_panic(seed, || {
         world.set_up_cluster()?;
         scenario(&mut world)?;

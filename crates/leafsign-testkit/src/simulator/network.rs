@@ -1,6 +1,7 @@
 //! One-way links that delay, lose, duplicate and reorder frames.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -28,6 +29,8 @@ pub enum Cut {
     Drop,
     /// Delivers them in order when the partition ends, as a TCP connection that survives it does.
     Hold,
+    /// Drops them, and the sender sees that its connection is closed.
+    Reset,
 }
 
 /// Faults that affect every link; all rates are percentages.
@@ -55,6 +58,8 @@ struct Link {
     last_delivery_ms: u64,
     cut: Cut,
     cut_until_ms: u64,
+    /// When the sender knows that the receiver's process has closed the connection.
+    closed_ms: Range<u64>,
 }
 
 impl Network {
@@ -72,7 +77,7 @@ impl Network {
     pub fn send_packet(&mut self, now_ms: u64, packet: Packet) {
         let jitter_ms = self.rng.u64(..=self.max_latency_ms / 8);
         let link = self.get_link(packet.from, packet.to);
-        if link.cut == Cut::Drop && now_ms < link.cut_until_ms {
+        if link.cut != Cut::Hold && now_ms < link.cut_until_ms {
             return;
         }
         let departure_ms =
@@ -103,6 +108,23 @@ impl Network {
         (link.cut, link.cut_until_ms) = (cut, until_ms);
     }
 
+    pub fn set_latency(&mut self, from: NodeId, to: NodeId, latency_ms: u64) {
+        self.get_link(from, to).latency_ms = latency_ms;
+    }
+
+    /// Shows `from` that `to` has no process during `downtime_ms`, after the link's latency.
+    pub fn close_link(&mut self, from: NodeId, to: NodeId, downtime_ms: Range<u64>) {
+        let link = self.get_link(from, to);
+        link.closed_ms = downtime_ms.start + link.latency_ms..downtime_ms.end + link.latency_ms;
+    }
+
+    pub fn is_connected(&self, from: NodeId, to: NodeId, now_ms: u64) -> bool {
+        !self.links.get(&(from, to)).is_some_and(|link| {
+            link.closed_ms.contains(&now_ms)
+                || (link.cut == Cut::Reset && now_ms < link.cut_until_ms)
+        })
+    }
+
     /// Ends all partitions and noise. Frames that are already held arrive as scheduled.
     pub fn heal(&mut self) {
         self.noise = Noise::default();
@@ -120,6 +142,7 @@ impl Network {
             last_delivery_ms: 0,
             cut: Cut::Drop,
             cut_until_ms: 0,
+            closed_ms: 0..0,
         })
     }
 }

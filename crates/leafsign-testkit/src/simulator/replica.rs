@@ -87,6 +87,7 @@ struct HostState {
     clock: Clock,
     /// The start of the current step, in the runtime's time and in true time.
     step_start: (Instant, u64),
+    disconnected_peers: Vec<Slot>,
     output: StepOutput,
 }
 
@@ -119,7 +120,13 @@ impl ReplicaMachine {
         let runtime = runtime.expect("a runtime without I/O needs no resources");
         let counts_frozen_time = rng.bool();
         let step_start = (runtime.block_on(async { Instant::now() }), now_ms);
-        let state = HostState { rng, clock: self.clock, step_start, output: StepOutput::default() };
+        let state = HostState {
+            rng,
+            clock: self.clock,
+            step_start,
+            disconnected_peers: Vec::new(),
+            output: StepOutput::default(),
+        };
         let max_job_delay_ms = settings.max_job_delay_ms;
         let host = Arc::new(SimulatedHost { max_job_delay_ms, state: Mutex::new(state) });
 
@@ -184,7 +191,12 @@ impl ReplicaMachine {
     }
 
     /// Delivers the queued frames, and runs the process from `now_ms` for `step_ms`.
-    pub fn run_step(&mut self, now_ms: u64, step_ms: u64) -> StepOutput {
+    pub fn run_step(
+        &mut self,
+        now_ms: u64,
+        step_ms: u64,
+        disconnected_peers: Vec<Slot>,
+    ) -> StepOutput {
         let Some(process) = &mut self.process else { return StepOutput::default() };
         let frozen_ms = now_ms - std::mem::replace(&mut process.stepped_until_ms, now_ms + step_ms);
         let skipped = Duration::from_millis(if process.counts_frozen_time { frozen_ms } else { 0 });
@@ -194,6 +206,7 @@ impl ReplicaMachine {
             {
                 let mut state = process.host.state.lock();
                 (state.clock, state.step_start) = (self.clock, (start, now_ms));
+                state.disconnected_peers = disconnected_peers;
             }
             if !skipped.is_zero() {
                 tokio::time::advance(skipped).await;
@@ -264,6 +277,10 @@ impl Host for SimulatedHost {
 
     fn send_frame(&self, to: Address, frame: Bytes) {
         self.state.lock().output.frames.push((to, frame));
+    }
+
+    fn is_connected(&self, peer: Slot) -> bool {
+        !self.state.lock().disconnected_peers.contains(&peer)
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {

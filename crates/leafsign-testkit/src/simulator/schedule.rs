@@ -204,7 +204,7 @@ impl Schedule {
     }
 
     fn choose_cut(&mut self) -> Cut {
-        choose(&mut self.rng, &[Cut::Drop, Cut::Drop, Cut::Hold])
+        choose(&mut self.rng, &[Cut::Drop, Cut::Reset, Cut::Hold])
     }
 
     /// Prefers the leader and the replicas that are rejoining, whose faults matter most.

@@ -22,6 +22,8 @@ pub struct Settings {
     /// Simulated time between two exchanges of frames; also the lowest latency of a link.
     pub step_ms: u64,
     pub max_latency_ms: u64,
+    /// Whether the nodes are in three regions with fixed round trips, not on random links.
+    pub has_regions: bool,
     /// Longest delay of a blocking job, such as an fsync.
     pub max_job_delay_ms: u64,
     /// Levels of the main key, which has enough leaves for many restores.
@@ -52,6 +54,7 @@ impl Settings {
             min_lease_len: choose(rng, &[0, 0, 16]),
             step_ms: choose(rng, &[2, 5, 5, 8]),
             max_latency_ms: choose(rng, &[0, 10, 70]),
+            has_regions: false,
             max_job_delay_ms: choose(rng, &[0, 3, 20]),
             key_params: choose(rng, &["h10w2/h5w2", "h5w2/h10w2"]),
             max_rate: choose(rng, &[10, 40]),

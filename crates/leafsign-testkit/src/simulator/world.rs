@@ -255,7 +255,11 @@ impl World {
         if !replica.has_process() {
             replica.start_process(&self.settings, now_ms, self.rng.fork(), None);
         }
-        let mut output = replica.run_step(now_ms, self.settings.step_ms);
+        let is_connected =
+            |peer| self.network.is_connected(NodeId::Replica(slot), NodeId::Replica(peer), now_ms);
+        let peers = (0..self.settings.replica_count).map(Slot);
+        let disconnected_peers = peers.filter(|peer| !is_connected(*peer)).collect();
+        let mut output = replica.run_step(now_ms, self.settings.step_ms, disconnected_peers);
         let panic = trace::check_for_panic();
         // A stated limit: replicas that resumed with old clocks break Raft's assumptions among
         // themselves. No signer listens to them, so they may crash; all other checks go on.

@@ -70,6 +70,10 @@ impl Host for SystemHost {
         }
     }
 
+    fn is_connected(&self, peer: Slot) -> bool {
+        self.links.iter().any(|link| link.get_slot() == peer && link.is_connected())
+    }
+
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(job);
     }
