@@ -51,6 +51,8 @@ pub struct Second {
     pub second: i64,
     pub request_count: u64,
     pub failed_count: u64,
+    /// Signatures that arrived in this second, whenever their requests were scheduled.
+    pub received_count: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
@@ -142,14 +144,16 @@ impl fmt::Display for Coverage {
 impl Report {
     /// Formats the time series, one line per label and second.
     pub fn format_seconds(&self) -> String {
-        let mut text = String::from("second  requests  failed  p50 ms  p99 ms   max ms  label\n");
+        let mut text =
+            String::from("second  requests  failed  received  p50 ms  p99 ms   max ms  label\n");
         for (label, seconds) in &self.seconds {
             for row in seconds {
                 text += &format!(
-                    "{:6} {:9} {:7} {:7.1} {:7.1} {:8.1}  {label}\n",
+                    "{:6} {:9} {:7} {:9} {:7.1} {:7.1} {:8.1}  {label}\n",
                     row.second,
                     row.request_count,
                     row.failed_count,
+                    row.received_count,
                     row.p50_ms,
                     row.p99_ms,
                     row.max_ms

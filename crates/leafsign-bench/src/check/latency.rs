@@ -32,6 +32,7 @@ struct SecondTable {
     tally: Tally,
     /// Bit `n` is set if a signature arrived in millisecond `n` of this second.
     success_bits: [u64; 16],
+    received_count: u64,
 }
 
 #[derive(Clone)]
@@ -92,8 +93,9 @@ impl LatencyTables {
         if is_signed {
             let end_ms = (scheduled_us + i64::from(latency_us) - self.origin_us).div_euclid(1000);
             let bit = end_ms.rem_euclid(1000) as usize;
-            table.seconds.entry(end_ms.div_euclid(1000)).or_default().success_bits[bit / 64] |=
-                1 << (bit % 64);
+            let second = table.seconds.entry(end_ms.div_euclid(1000)).or_default();
+            second.success_bits[bit / 64] |= 1 << (bit % 64);
+            second.received_count += 1;
         }
         let second = (scheduled_us - self.origin_us).div_euclid(1_000_000);
         let second = &mut table.seconds.entry(second).or_default().tally;
@@ -181,6 +183,7 @@ impl SecondTable {
             second,
             request_count: self.tally.latencies_us.len(),
             failed_count: self.tally.failed_count,
+            received_count: self.received_count,
             p50_ms: self.tally.get_quantile_ms(0.5),
             p99_ms: self.tally.get_quantile_ms(0.99),
             max_ms: self.tally.get_quantile_ms(1.0),
@@ -190,7 +193,7 @@ impl SecondTable {
 
 impl Default for SecondTable {
     fn default() -> Self {
-        Self { tally: Tally::new(2), success_bits: [0; 16] }
+        Self { tally: Tally::new(2), success_bits: [0; 16], received_count: 0 }
     }
 }
 
