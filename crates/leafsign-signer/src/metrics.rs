@@ -86,6 +86,7 @@ impl Collector for StateCollector {
         let gauges = [
             ("signer_ready", "Whether the signer can sign now", core.is_ready.into()),
             ("signer_ledger_sealed", "Whether the ledger reports that it is sealed", core.is_ledger_sealed.into()),
+            ("signer_ledger_congested", "Whether a standing queue at the ledger limits the requests in flight", core.is_ledger_congested.into()),
             ("signer_ready_replicas", "Replicas that answer and are ready", core.ready_replica_count as i64),
             ("signer_home_slot", "Slot of the replica that gets the requests, or -1", core.home.map_or(-1, |slot| slot.0.into())),
             ("signer_queue_depth", "Requests admitted and not finished", core.queue_depth as i64),

@@ -11,6 +11,7 @@ mod admission;
 mod binding;
 mod cache;
 mod evidence;
+mod fair_queue;
 mod frames;
 mod leaves;
 mod replicas;
@@ -192,6 +193,7 @@ pub enum Priority {
 pub struct CoreMetrics {
     pub is_ready: bool,
     pub is_ledger_sealed: bool,
+    pub is_ledger_congested: bool,
     pub home: Option<Slot>,
     pub ready_replica_count: usize,
     /// Requests admitted and not finished.
@@ -341,6 +343,7 @@ impl Core {
         CoreMetrics {
             is_ready: self.check_ready().is_ok(),
             is_ledger_sealed: replicas.get_seal_reason().is_some(),
+            is_ledger_congested: self.submissions.is_ledger_congested(),
             home: replicas.get_home(),
             ready_replica_count: replicas.list_slots().filter(|&s| replicas.is_ready(s)).count(),
             queue_depth: self.admission.get_admitted_count(),

@@ -74,8 +74,8 @@ impl SigningQueue {
     /// Removes the calls in `call_ids` that have not entered the window, and returns them.
     pub fn remove_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
         let is_removed = |bound: &BoundRequest| call_ids.contains(&bound.pending.call.id);
-        let mut removed = self.queues.remove_requests(is_removed);
-        removed.extend(self.replays.queues.remove_requests(is_removed));
+        let mut removed = self.queues.remove_items(is_removed);
+        removed.extend(self.replays.queues.remove_items(is_removed));
         removed.into_iter().map(|bound| bound.pending.call).collect()
     }
 
@@ -111,11 +111,11 @@ impl Core {
         let (now, thread_count) = (context.time.monotonic, self.config.thread_count);
         loop {
             if self.signing.has_room_in_window(thread_count)
-                && let Some(bound) = self.signing.queues.pop_request()
+                && let Some(bound) = self.signing.queues.pop()
             {
                 self.dispatch_request(bound, false, context);
             } else if self.signing.get_replay_deadline(thread_count).is_some_and(|at| now >= at)
-                && let Some(bound) = self.signing.replays.queues.pop_request()
+                && let Some(bound) = self.signing.replays.queues.pop()
             {
                 self.dispatch_request(bound, true, context);
             } else {
@@ -277,7 +277,9 @@ impl Core {
         }
         let waiters = self.signing.awaiting_verdict.remove(&subtree_id).unwrap_or_default();
         if !is_ledger_correct {
-            return waiters.into_iter().for_each(|bound| self.submissions.hold(bound.pending));
+            return waiters
+                .into_iter()
+                .for_each(|bound| self.submissions.unsubmitted.hold(bound.pending));
         }
         let reason = format!(
             "this signer is out of service: it computed {subtree_id} wrongly, so its hardware is \
@@ -294,7 +296,7 @@ impl Core {
     pub(super) fn expire_bound_requests(&mut self, context: &mut Context<'_>) {
         let now = context.time.monotonic;
         let is_expired = |bound: &BoundRequest| now >= bound.waiting_since + LEDGER_TIMEOUT;
-        let mut expired = self.signing.replays.queues.remove_requests(is_expired);
+        let mut expired = self.signing.replays.queues.remove_items(is_expired);
         let mut retain_current = |waiters: &mut Vec<BoundRequest>| {
             expired.extend(waiters.extract_if(.., |bound| is_expired(bound)));
             !waiters.is_empty()

@@ -1,9 +1,8 @@
 //! Requests on their way to the ledger and back: batching, resending and timeouts.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use compact_str::CompactString;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::limits::MAX_BATCH_LEN;
@@ -16,51 +15,36 @@ use super::{
 };
 
 mod outcomes;
+mod unsubmitted;
+mod window;
+
+pub(super) use unsubmitted::PendingRequest;
+use unsubmitted::Unsubmitted;
+use window::Window;
 
 /// Wait for the answer to the first copy of a submission; it doubles with each copy.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(1200);
 const MAX_RESEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// Building a tree of height 25 takes minutes, or hours on a small ledger.
 const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
-/// How long after its arrival a request may wait for its key's next tree.
-const TREE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Period at which one held request per key is submitted to find out whether the tree is ready.
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
 const BATCH_BURST_LEN: u32 = 16;
-/// While the ledger answers, but later than this, single requests are refused: their callers would
-/// time out and send copies to other signers, which adds to the ledger's load.
-const MAX_LEDGER_DELAY: Duration = Duration::from_millis(750);
+const OVERLOAD_CAUSE: &str = "the ledger is overloaded";
 
 #[derive(Clone, Debug)]
 pub(super) struct Submissions {
-    /// Requests for the next batch.
-    waiting: VecDeque<PendingRequest>,
-    /// Requests whose key has no usable tree yet, by key name.
-    held: BTreeMap<CompactString, VecDeque<PendingRequest>>,
+    pub unsubmitted: Unsubmitted,
     /// Unanswered submissions by sequence number.
     in_flight: BTreeMap<u64, InFlight>,
+    /// Sign requests in `in_flight`.
+    in_flight_count: usize,
+    window: Window,
     /// Whether some entry of `in_flight` has no `slot`.
     has_unsent: bool,
     next_sequence: u64,
     next_batch_at: Duration,
-    next_probe_at: Duration,
-    /// Since when every answered batch has taken longer than `MAX_LEDGER_DELAY`.
-    late_since: Option<Duration>,
     pub batch_count: u64,
     pub resend_count: u64,
-}
-
-/// An admitted sign request without a binding.
-#[derive(Clone, Debug)]
-pub(super) struct PendingRequest {
-    pub call: Call,
-    pub request: SignRequest,
-    arrived_at: Duration,
-    deadline: Duration,
-    /// Whether a copy with an unknown outcome was submitted, so that no refusal is definite.
-    pub may_be_bound: bool,
-    is_probe: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +67,8 @@ enum Payload {
         requests: Vec<PendingRequest>,
         fencing_token: FencingToken,
         formed_at: Duration,
+        /// Requests in flight at that time, with these.
+        in_flight_count: usize,
     },
     Admin {
         call: Call,
@@ -97,14 +83,14 @@ enum Payload {
 impl Submissions {
     pub fn new(first_sequence: u64) -> Self {
         Self {
-            waiting: VecDeque::new(),
-            held: BTreeMap::new(),
+            unsubmitted: Unsubmitted::default(),
             in_flight: BTreeMap::new(),
+            in_flight_count: 0,
+            window: Window::default(),
             has_unsent: false,
             next_sequence: first_sequence,
             next_batch_at: Duration::ZERO,
-            next_probe_at: Duration::ZERO,
-            late_since: None,
+
             batch_count: 0,
             resend_count: 0,
         }
@@ -130,75 +116,37 @@ impl Submissions {
 
     /// Renumbers every unanswered submission, so that no reply to an earlier copy matches.
     pub fn discard_outstanding_replies(&mut self) {
+        self.in_flight_count = 0;
         for entry in std::mem::take(&mut self.in_flight).into_values() {
             self.insert_entry(entry);
         }
     }
 
-    /// Parks `pending` until a request for its key shows that the ledger can bind again.
-    pub fn hold(&mut self, pending: PendingRequest) {
-        let deadline = pending.arrived_at + TREE_TIMEOUT;
-        let held = self.held.entry(pending.request.key_name.clone()).or_default();
-        held.push_back(PendingRequest { deadline, is_probe: false, ..pending });
-    }
-
     /// Removes the calls in `call_ids` that are not at the ledger, and returns them.
     pub fn remove_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
-        self.remove_unsubmitted(|pending| call_ids.contains(&pending.call.id)).concat()
+        let is_removed = |pending: &PendingRequest| call_ids.contains(&pending.call.id);
+        [self.unsubmitted.remove_waiting(is_removed), self.unsubmitted.remove_held(is_removed)]
+            .concat()
     }
 
-    /// Returns the removed calls of `waiting`, and those of `held`.
-    fn remove_unsubmitted(
-        &mut self,
-        is_removed: impl Fn(&PendingRequest) -> bool,
-    ) -> [Vec<Call>; 2] {
-        let remove_from = |queue: &mut VecDeque<PendingRequest>, calls: &mut Vec<Call>| {
-            calls.extend(
-                queue.iter().filter(|pending| is_removed(pending)).map(|pending| pending.call),
-            );
-            queue.retain(|pending| !is_removed(pending));
-        };
-        let (mut waiting_calls, mut held_calls) = (Vec::new(), Vec::new());
-        remove_from(&mut self.waiting, &mut waiting_calls);
-        self.held.retain(|_, held| {
-            remove_from(held, &mut held_calls);
-            !held.is_empty()
-        });
-        [waiting_calls, held_calls]
+    /// Whether a window limits the requests in flight.
+    pub fn is_ledger_congested(&self) -> bool {
+        self.window.get_limit().is_some()
     }
 
-    fn record_batch_delay(&mut self, now: Duration, formed_at: Duration) {
-        let is_late = now >= formed_at + MAX_LEDGER_DELAY;
-        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-    }
-
-    /// Whether the ledger has a standing backlog. An election or a stall is none: its late answers
-    /// come all at once, and leave no old batch.
-    fn is_ledger_congested(&self, now: Duration) -> bool {
-        self.late_since.is_some_and(|late_since| now >= late_since + MAX_LEDGER_DELAY)
-            && self.in_flight.values().find_map(|entry| match entry.payload {
-                Payload::Sign { formed_at, .. } => Some(now >= formed_at + MAX_LEDGER_DELAY),
-                _ => None,
-            }) == Some(true)
-    }
-
-    fn release_held(&mut self, now: Duration, key_name: &str) {
-        let held = self.held.remove(key_name).into_iter().flatten();
-        let deadline = now + LEDGER_TIMEOUT;
-        self.waiting.extend(held.map(|pending| PendingRequest { deadline, ..pending }));
-    }
-
-    fn queue_probes(&mut self, now: Duration) {
-        if self.held.is_empty() || now < self.next_probe_at {
-            return;
+    /// Returns how many requests the next batch may have; 0 if none waits, or the window is full.
+    fn get_max_batch_len(&self) -> usize {
+        match self.window.get_limit() {
+            _ if !self.unsubmitted.has_waiting() => 0,
+            Some(limit) => limit.saturating_sub(self.in_flight_count).min(MAX_BATCH_LEN),
+            None => MAX_BATCH_LEN,
         }
-        self.next_probe_at = now + PROBE_INTERVAL;
-        self.held.retain(|_, held| {
-            let probe = held.pop_front().expect("held has no empty queue");
-            let deadline = now + LEDGER_TIMEOUT;
-            self.waiting.push_back(PendingRequest { deadline, is_probe: true, ..probe });
-            !held.is_empty()
-        });
+    }
+
+    fn remove_entry(&mut self, sequence: u64) -> Option<InFlight> {
+        let entry = self.in_flight.remove(&sequence)?;
+        self.in_flight_count -= entry.payload.count_sign_requests();
+        Some(entry)
     }
 
     fn insert_payload(&mut self, payload: Payload, deadline: Duration) {
@@ -215,6 +163,7 @@ impl Submissions {
     }
 
     fn insert_entry(&mut self, entry: InFlight) {
+        self.in_flight_count += entry.payload.count_sign_requests();
         self.in_flight
             .insert(self.next_sequence, InFlight { slot: None, sent_mark: None, ..entry });
         self.next_sequence += 1;
@@ -230,19 +179,14 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let now = context.time.monotonic;
-        // The caller of a batch expects to queue; the caller of a single request has a short timeout.
-        let is_interactive = calls.len() == 1;
+        let is_single = calls.len() == 1;
         for (call_id, request) in calls {
-            let shed_at = is_interactive.then_some(now);
+            let shed_at = is_single.then_some(now);
             match self.admit_call(connection_id, call_id, &request.token_hash, shed_at) {
-                Ok(call) => self.submissions.waiting.push_back(PendingRequest {
-                    call,
-                    request,
-                    arrived_at: now,
-                    deadline: now + LEDGER_TIMEOUT,
-                    may_be_bound: false,
-                    is_probe: false,
-                }),
+                Ok(call) => {
+                    let pending = PendingRequest::new(call, request, now, is_single);
+                    self.submissions.unsubmitted.push_request(pending);
+                }
                 Err(problem) => context.actions.push(Action::Refuse { call_id, problem }),
             }
         }
@@ -280,9 +224,7 @@ impl Core {
         if shed_at.is_some_and(|now| self.signing.is_congested(now, client)) {
             return Err(create_unavailable_problem("this signer's cores are saturated"));
         }
-        if shed_at.is_some_and(|now| self.submissions.is_ledger_congested(now)) {
-            return Err(create_unavailable_problem("the ledger is overloaded"));
-        }
+
         if !self.admission.try_admit(client) {
             return Err(create_unavailable_problem(format!(
                 "this client's requests fill its share of the signer's queue_capacity of {}",
@@ -299,9 +241,8 @@ impl Core {
             return self.session.get_deadline();
         }
         let submissions = &self.submissions;
-        let batch_at = (!submissions.waiting.is_empty()).then_some(submissions.next_batch_at);
-        let probe_at = (!submissions.held.is_empty()).then_some(submissions.next_probe_at);
-        batch_at.into_iter().chain(probe_at).min()
+        let batch_at = (submissions.get_max_batch_len() > 0).then_some(submissions.next_batch_at);
+        batch_at.into_iter().chain(submissions.unsubmitted.get_probe_deadline()).min()
     }
 
     pub(super) fn send_submissions(&mut self, context: &mut Context<'_>) {
@@ -311,8 +252,8 @@ impl Core {
             self.submissions.insert_payload(Payload::Session(command), now + LEDGER_TIMEOUT);
         }
         if let Some(fencing_token) = self.session.get_fencing_token() {
-            self.submissions.queue_probes(now);
-            self.form_batches(now, fencing_token);
+            self.submissions.unsubmitted.queue_probes(now);
+            self.form_batches(fencing_token, context);
         }
         if std::mem::take(&mut self.submissions.has_unsent) {
             self.send_unsent(home, context);
@@ -320,23 +261,31 @@ impl Core {
     }
 
     /// A lone request leaves at once. Under load, `batch_interval` bounds the message rate.
-    fn form_batches(&mut self, now: Duration, fencing_token: FencingToken) {
-        let submissions = &mut self.submissions;
+    fn form_batches(&mut self, fencing_token: FencingToken, context: &mut Context<'_>) {
+        let (now, submissions) = (context.time.monotonic, &mut self.submissions);
         if now < submissions.next_batch_at && !submissions.in_flight.is_empty() {
             return;
         }
-        while !submissions.waiting.is_empty() {
-            let batch_len = submissions.waiting.len().min(MAX_BATCH_LEN);
-            let requests = submissions.waiting.drain(..batch_len).collect::<Vec<_>>();
-            let deadline = requests.iter().map(|pending| pending.deadline).fold(now, Duration::max);
+        let shed_at = submissions.is_ledger_congested().then_some(now);
+        let mut shed_calls = Vec::new();
+        loop {
+            let max_len = submissions.get_max_batch_len();
+            let requests = submissions.unsubmitted.take_batch(max_len, shed_at, &mut shed_calls);
+            let Some(deadline) = requests.iter().map(|pending| pending.deadline).max() else {
+                break;
+            };
+            let in_flight_count = submissions.in_flight_count + requests.len();
             submissions.insert_payload(
-                Payload::Sign { requests, fencing_token, formed_at: now },
+                Payload::Sign { requests, fencing_token, formed_at: now, in_flight_count },
                 deadline,
             );
             let interval = self.config.batch_interval;
             let earliest = now.saturating_sub(interval * (BATCH_BURST_LEN - 1));
             submissions.next_batch_at = submissions.next_batch_at.clamp(earliest, now) + interval;
             submissions.batch_count += 1;
+        }
+        for call in shed_calls {
+            self.refuse(call, create_unavailable_problem(OVERLOAD_CAUSE), context);
         }
     }
 
@@ -393,22 +342,39 @@ impl Core {
         let submissions = &mut self.submissions;
 
         let mut unanswered_calls = Vec::new();
+        let is_congested = submissions.is_ledger_congested();
         submissions.in_flight.retain(|_, entry| {
             if is_expired(entry.deadline) {
                 unanswered_calls.extend(entry.payload.list_calls());
+                submissions.in_flight_count -= entry.payload.count_sign_requests();
                 return false;
             }
-            if now >= entry.resend_at && !matches!(entry.payload, Payload::Session(_)) {
+            let may_resend = match entry.payload {
+                // Behind a standing queue, a late batch is not a lost one.
+                Payload::Sign { .. } => !is_congested,
+                Payload::Admin { .. } => true,
+                Payload::Session(_) => false,
+            };
+            if may_resend && now >= entry.resend_at {
                 entry.slot = None;
                 submissions.has_unsent = true;
             }
             true
         });
-        let [waiting_calls, held_calls] =
-            submissions.remove_unsubmitted(|pending| is_expired(pending.deadline));
-        unanswered_calls.extend(waiting_calls);
+        let oldest_formed_at =
+            submissions.in_flight.values().find_map(|entry| match entry.payload {
+                Payload::Sign { formed_at, .. } => Some(formed_at),
+                _ => None,
+            });
+        submissions.window.check_recovery(now, oldest_formed_at);
 
+        let unsubmitted = &mut submissions.unsubmitted;
+        let shed_calls =
+            unsubmitted.remove_waiting(|pending| is_congested && pending.must_shed(now));
+        unanswered_calls.extend(unsubmitted.remove_waiting(|pending| is_expired(pending.deadline)));
+        let held_calls = unsubmitted.remove_held(|pending| is_expired(pending.deadline));
         for (calls, cause) in [
+            (shed_calls, OVERLOAD_CAUSE),
             (unanswered_calls, "the ledger did not answer in time, so the outcome is unknown"),
             (held_calls, "the key's next tree is still being built"),
         ] {
@@ -422,6 +388,13 @@ impl Core {
 }
 
 impl Payload {
+    fn count_sign_requests(&self) -> usize {
+        match self {
+            Self::Sign { requests, .. } => requests.len(),
+            Self::Admin { .. } | Self::Session(_) => 0,
+        }
+    }
+
     fn list_calls(&self) -> Vec<Call> {
         match self {
             Self::Sign { requests, .. } => requests.iter().map(|pending| pending.call).collect(),

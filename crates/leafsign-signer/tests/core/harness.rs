@@ -118,9 +118,17 @@ impl Harness {
 
     /// The ledger stores the leaf hashes at height 10, but not at height 20.
     pub fn start_with_tree(height: u8, faulty_leaf: Option<usize>) -> Self {
+        Self::start_with_options(height, faulty_leaf, 1000)
+    }
+
+    pub fn start_with_capacity(queue_capacity: u64) -> Self {
+        Self::start_with_options(10, None, queue_capacity)
+    }
+
+    fn start_with_options(height: u8, faulty_leaf: Option<usize>, queue_capacity: u64) -> Self {
         let (material, leaf_hashes) = create_tree(height, faulty_leaf);
         let time = Time { wall_ms: 1_000_000_000, monotonic: Duration::from_secs(100) };
-        let config = CoreConfig { queue_capacity: 1000, ..CoreConfig::new("signer", 3, 1) };
+        let config = CoreConfig { queue_capacity, ..CoreConfig::new("signer", 3, 1) };
         let mut harness = Self {
             core: Core::new(config, SavedState::default(), SessionId(1), time),
             time,

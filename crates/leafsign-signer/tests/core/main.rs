@@ -1,5 +1,6 @@
 //! The signer's core against scripted replicas.
 
+mod congestion;
 mod failover;
 mod harness;
 mod queues;

@@ -98,26 +98,6 @@ fn probes_with_one_request_while_a_tree_is_not_ready() {
 }
 
 #[test]
-fn sheds_single_requests_behind_a_slow_ledger_but_not_behind_a_stalled_one() {
-    let mut harness = Harness::start();
-    harness.request(1, 0..1);
-    let first_batch = harness.take_batch();
-    harness.advance_ms(100);
-    harness.request(1, 1..2);
-    harness.advance_ms(800);
-    harness.request(1, 2..3);
-    harness.bind(&first_batch);
-    harness.request(1, 3..4);
-    assert!(harness.problems.is_empty());
-
-    harness.advance_ms(750);
-    harness.request(1, 4..5);
-    harness.take_batches().iter().for_each(|batch| harness.bind(batch));
-    harness.request(1, 5..6);
-    assert_eq!(harness.problems.keys().collect::<Vec<_>>(), [&4]);
-}
-
-#[test]
 fn drops_abandoned_requests_that_are_held_or_queued() {
     let mut harness = Harness::start_with_tree(20, None);
     harness.sign_once(1, 0);

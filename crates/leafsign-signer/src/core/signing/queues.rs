@@ -1,12 +1,12 @@
 //! The queues of bound requests, and the decisions of when to serve and when to shed.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::TeamId;
 
 use super::BoundRequest;
+use crate::core::fair_queue::FairQueue;
 use crate::jobs::SubtreeId;
 
 /// Beyond this queueing delay callers time out, and send copies that add to the load.
@@ -23,53 +23,11 @@ const REPLAY_HOLD: Duration = Duration::from_millis(60);
 /// While other requests queue, a replay yields to them for this long.
 const BACKLOG_REPLAY_HOLD: Duration = Duration::from_millis(500);
 
-/// One queue per team; the teams take turns.
-#[derive(Clone, Default)]
-pub(super) struct TeamQueues {
-    queues: BTreeMap<TeamId, VecDeque<BoundRequest>>,
-    last_team: TeamId,
-    request_count: usize,
-}
+pub(super) type TeamQueues = FairQueue<TeamId, BoundRequest>;
 
 impl TeamQueues {
-    pub fn is_empty(&self) -> bool {
-        self.request_count == 0
-    }
-
-    pub fn push_request(&mut self, bound: BoundRequest) {
-        self.queues.entry(bound.binding.get_leaf().team_id).or_default().push_back(bound);
-        self.request_count += 1;
-    }
-
-    pub fn peek_request(&self) -> Option<&BoundRequest> {
-        let mut later_teams =
-            self.queues.range((Bound::Excluded(self.last_team), Bound::Unbounded));
-        later_teams.next().or(self.queues.first_key_value())?.1.front()
-    }
-
-    pub fn pop_request(&mut self) -> Option<BoundRequest> {
-        self.last_team = self.peek_request()?.binding.get_leaf().team_id;
-        let queue = self.queues.get_mut(&self.last_team)?;
-        let bound = queue.pop_front();
-        if queue.is_empty() {
-            self.queues.remove(&self.last_team);
-        }
-        self.request_count -= 1;
-        bound
-    }
-
-    pub fn remove_requests(
-        &mut self,
-        is_removed: impl Fn(&BoundRequest) -> bool,
-    ) -> Vec<BoundRequest> {
-        let mut removed = Vec::new();
-        self.queues.retain(|_, queue| {
-            removed.extend(queue.iter().filter(|bound| is_removed(bound)).cloned());
-            queue.retain(|bound| !is_removed(bound));
-            !queue.is_empty()
-        });
-        self.request_count -= removed.len();
-        removed
+    pub(super) fn push_request(&mut self, bound: BoundRequest) {
+        self.push(bound.binding.get_leaf().team_id, bound);
     }
 }
 
@@ -101,9 +59,9 @@ impl Overload {
     /// average backlog is refused.
     pub fn must_shed(&self, now: Duration, queues: &TeamQueues, team_id: TeamId) -> bool {
         self.backlog_period.is_some_and(|(first_seen, _)| now >= first_seen + OVERLOAD_DELAY)
-            && queues.queues.get(&team_id).is_some_and(|queue| {
-                let is_long = queues.request_count > self.recent_signature_count
-                    && queue.len() * queues.queues.len() >= queues.request_count;
+            && queues.get_queue(team_id).is_some_and(|queue| {
+                let is_long = queues.len() > self.recent_signature_count
+                    && queue.len() * queues.get_key_count() >= queues.len();
                 is_long || now >= queue[0].waiting_since + MAX_QUEUE_DELAY
             })
     }
@@ -126,7 +84,7 @@ impl Replays {
     /// Returns when the next replay may start. Replays get every thread or, while other requests
     /// queue, a quarter of the threads after a longer wait.
     pub fn get_deadline(&self, thread_count: usize, has_backlog: bool) -> Option<Duration> {
-        let waiting_since = self.queues.peek_request()?.waiting_since;
+        let waiting_since = self.queues.peek()?.waiting_since;
         let (max_subtree_count, deadline) = if has_backlog {
             (thread_count.div_ceil(4), waiting_since + BACKLOG_REPLAY_HOLD)
         } else {

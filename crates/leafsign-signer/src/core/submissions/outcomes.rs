@@ -19,7 +19,7 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let now = context.time.monotonic;
-        let Some(entry) = self.submissions.in_flight.remove(&sequence) else { return };
+        let Some(entry) = self.submissions.remove_entry(sequence) else { return };
         if let Outcome::Sealed(reason) = outcome {
             for call in entry.payload.list_calls() {
                 self.refuse(call, Problem::new(ErrorCode::LedgerSealed, &reason), context);
@@ -38,11 +38,14 @@ impl Core {
 
         let has_other_copies = entry.copy_count > 1;
         match (entry.payload, outcome) {
-            (Payload::Sign { mut requests, fencing_token, formed_at }, outcome) => {
+            (
+                Payload::Sign { mut requests, fencing_token, formed_at, in_flight_count },
+                outcome,
+            ) => {
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
                     Outcome::Signed { results, leases } => {
-                        self.submissions.record_batch_delay(now, formed_at);
+                        self.submissions.window.record_answer(now, formed_at, in_flight_count);
                         self.handle_sign_results(requests, &results, &mark_raised, context);
                         return self.trees.handle_lease_hints(now, leases);
                     }
@@ -50,7 +53,9 @@ impl Core {
                     Outcome::SessionPending => self.session.await_activation(now, fencing_token),
                     _ => requests.iter_mut().for_each(|pending| pending.may_be_bound = true),
                 }
-                self.submissions.waiting.extend(requests);
+                for pending in requests {
+                    self.submissions.unsubmitted.push_request(pending);
+                }
             }
             (
                 Payload::Admin { call, operation_id, token_hash, .. },
@@ -83,16 +88,15 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let now = context.time.monotonic;
-        for (index, pending) in requests.into_iter().enumerate() {
+        for (index, mut pending) in requests.into_iter().enumerate() {
             let request = &pending.request;
             // The position only says where to look first.
             let mut candidates = results.get(index).into_iter().chain(results);
             let Some(answer) =
                 candidates.find_map(|result| Binding::from_result(request, result, mark_raised))
             else {
-                self.submissions
-                    .waiting
-                    .push_back(PendingRequest { may_be_bound: true, ..pending });
+                pending.may_be_bound = true;
+                self.submissions.unsubmitted.push_request(pending);
                 continue;
             };
             // A signer that leaves service builds no tree, so it sends waiting callers elsewhere.
@@ -103,7 +107,7 @@ impl Core {
                 Err(_) => pending.is_probe && !must_hold,
             };
             if ends_hold {
-                self.submissions.release_held(now, &request.key_name);
+                self.submissions.unsubmitted.release_held(now, &request.key_name);
             }
             match answer {
                 Ok(binding) => {
@@ -111,7 +115,7 @@ impl Core {
                     self.admission.remember_token(now, request.token_hash, team_id);
                     self.accept_binding(pending, binding, context);
                 }
-                Err(_) if must_hold => self.submissions.hold(pending),
+                Err(_) if must_hold => self.submissions.unsubmitted.hold(pending),
                 Err(refusal) => self.refuse_sign_request(&pending, &refusal, context),
             }
         }

@@ -1,0 +1,135 @@
+//! Admitted requests that are not at the ledger: waiting for a batch, or for their key's next tree.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use compact_str::CompactString;
+use leafsign_protocol::signer::SignRequest;
+
+use crate::core::fair_queue::FairQueue;
+use crate::core::{Call, Client, LEDGER_TIMEOUT};
+
+/// How long after its arrival a request may wait for its key's next tree.
+const TREE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Period at which one held request per key is submitted to find out whether the tree is ready.
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a single request may wait for room in the window. With the window's target delay, it
+/// is then answered before its caller sends a copy.
+const MAX_WINDOW_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::core) struct Unsubmitted {
+    waiting: FairQueue<Client, PendingRequest>,
+    /// Requests whose key has no usable tree yet, by key name.
+    held: BTreeMap<CompactString, VecDeque<PendingRequest>>,
+    next_probe_at: Duration,
+}
+
+/// An admitted sign request without a binding.
+#[derive(Clone, Debug)]
+pub(in crate::core) struct PendingRequest {
+    pub call: Call,
+    pub request: SignRequest,
+    arrived_at: Duration,
+    pub deadline: Duration,
+    /// Whether it is a single request that was never submitted. Its caller has a short timeout; the
+    /// caller of a batch expects to queue.
+    is_sheddable: bool,
+    /// Whether a copy with an unknown outcome was submitted, so that no refusal is definite.
+    pub may_be_bound: bool,
+    pub is_probe: bool,
+}
+
+impl PendingRequest {
+    pub fn new(call: Call, request: SignRequest, now: Duration, is_single: bool) -> Self {
+        Self {
+            call,
+            request,
+            arrived_at: now,
+            deadline: now + LEDGER_TIMEOUT,
+            is_sheddable: is_single,
+            may_be_bound: false,
+            is_probe: false,
+        }
+    }
+
+    /// Whether to refuse it rather than submit it to a congested ledger.
+    pub fn must_shed(&self, now: Duration) -> bool {
+        self.is_sheddable && now >= self.arrived_at + MAX_WINDOW_WAIT
+    }
+}
+
+impl Unsubmitted {
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn get_probe_deadline(&self) -> Option<Duration> {
+        (!self.held.is_empty()).then_some(self.next_probe_at)
+    }
+
+    pub fn push_request(&mut self, pending: PendingRequest) {
+        self.waiting.push(pending.call.client, pending);
+    }
+
+    /// Removes up to `max_len` waiting requests for a batch; the clients take turns. With `shed_at`,
+    /// moves the calls of those that must be shed at that time to `shed_calls`.
+    pub fn take_batch(
+        &mut self,
+        max_len: usize,
+        shed_at: Option<Duration>,
+        shed_calls: &mut Vec<Call>,
+    ) -> Vec<PendingRequest> {
+        let mut batch = Vec::with_capacity(max_len.min(self.waiting.len()));
+        while batch.len() < max_len
+            && let Some(pending) = self.waiting.pop()
+        {
+            match shed_at {
+                Some(now) if pending.must_shed(now) => shed_calls.push(pending.call),
+                _ => batch.push(PendingRequest { is_sheddable: false, ..pending }),
+            }
+        }
+        batch
+    }
+
+    /// Parks `pending` until a request for its key shows that the ledger can bind again.
+    pub fn hold(&mut self, pending: PendingRequest) {
+        let deadline = pending.arrived_at + TREE_TIMEOUT;
+        let held = self.held.entry(pending.request.key_name.clone()).or_default();
+        held.push_back(PendingRequest { deadline, is_probe: false, ..pending });
+    }
+
+    pub fn release_held(&mut self, now: Duration, key_name: &str) {
+        for pending in self.held.remove(key_name).into_iter().flatten() {
+            self.push_request(PendingRequest { deadline: now + LEDGER_TIMEOUT, ..pending });
+        }
+    }
+
+    pub fn queue_probes(&mut self, now: Duration) {
+        if self.get_probe_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.next_probe_at = now + PROBE_INTERVAL;
+        self.held.retain(|_, held| {
+            let probe = held.pop_front().expect("held has no empty queue");
+            let probe = PendingRequest { deadline: now + LEDGER_TIMEOUT, is_probe: true, ..probe };
+            self.waiting.push(probe.call.client, probe);
+            !held.is_empty()
+        });
+    }
+
+    pub fn remove_waiting(&mut self, is_removed: impl Fn(&PendingRequest) -> bool) -> Vec<Call> {
+        self.waiting.remove_items(is_removed).into_iter().map(|pending| pending.call).collect()
+    }
+
+    pub fn remove_held(&mut self, is_removed: impl Fn(&PendingRequest) -> bool) -> Vec<Call> {
+        let mut calls = Vec::new();
+        self.held.retain(|_, held| {
+            let removed = held.iter().filter(|pending| is_removed(pending));
+            calls.extend(removed.map(|pending| pending.call));
+            held.retain(|pending| !is_removed(pending));
+            !held.is_empty()
+        });
+        calls
+    }
+}

@@ -1,0 +1,126 @@
+//! Load beyond the ledger's capacity, in simulated time.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use leafsign_protocol::Refusal;
+
+use crate::harness::*;
+
+const LIGHT_TEAM: u8 = 2;
+
+/// A ledger that is one first-in, first-out queue, followed by a fixed delay.
+struct QueueingLedger {
+    harness: Harness,
+    batches: VecDeque<(Duration, Duration, Batch)>,
+    busy_until: Duration,
+    time_per_request: Duration,
+    fixed_delay: Duration,
+    next_call_id: u64,
+    submitted_ids: BTreeSet<String>,
+}
+
+#[derive(Debug, Default)]
+struct Totals {
+    answered_count: usize,
+    light_answered_count: usize,
+    shed_count: usize,
+    max_delay: Duration,
+}
+
+impl QueueingLedger {
+    fn new(requests_per_second: u32, fixed_delay_ms: u64) -> Self {
+        Self {
+            harness: Harness::start_with_capacity(8192),
+            batches: VecDeque::new(),
+            busy_until: Duration::ZERO,
+            time_per_request: Duration::from_secs(1) / requests_per_second,
+            fixed_delay: Duration::from_millis(fixed_delay_ms),
+            next_call_id: 0,
+            submitted_ids: BTreeSet::new(),
+        }
+    }
+
+    /// Team 1 offers `requests_per_ms` single requests, and `LIGHT_TEAM` 100 a second.
+    fn run_load(&mut self, requests_per_ms: usize, duration_ms: u64) -> Totals {
+        let mut totals = Totals::default();
+        for time_ms in 0..duration_ms {
+            let light_teams = (time_ms % 10 == 0).then_some(LIGHT_TEAM);
+            for team in std::iter::repeat_n(1, requests_per_ms).chain(light_teams) {
+                self.harness.request(team, self.next_call_id..self.next_call_id + 1);
+                self.next_call_id += 1;
+            }
+            self.harness.advance_ms(1);
+            self.accept_batches();
+            self.answer_batches(&mut totals);
+        }
+        let problems = std::mem::take(&mut self.harness.problems).into_values();
+        totals.shed_count = problems.filter(|problem| problem.status == 503).count();
+        totals
+    }
+
+    fn accept_batches(&mut self) {
+        let now = self.harness.time.monotonic;
+        for batch in self.harness.take_batches() {
+            for request in &batch.requests {
+                let is_new = self.submitted_ids.insert(request.request_id.to_string());
+                assert!(is_new, "request {} was submitted twice", request.request_id);
+            }
+            self.busy_until =
+                self.busy_until.max(now) + self.time_per_request * batch.requests.len() as u32;
+            self.batches.push_back((now, self.busy_until + self.fixed_delay, batch));
+        }
+    }
+
+    /// A refusal takes the same path as a binding, and needs no hashing.
+    fn answer_batches(&mut self, totals: &mut Totals) {
+        let now = self.harness.time.monotonic;
+        while let Some((sent_at, _, batch)) = self.batches.pop_front_if(|entry| entry.1 <= now) {
+            self.harness.refuse(&batch, &Refusal::KeyExhausted);
+            let teams = batch.requests.iter().map(|request| request.token_hash.0[0]);
+            totals.light_answered_count += teams.filter(|team| *team == LIGHT_TEAM).count();
+            totals.answered_count += batch.requests.len();
+            totals.max_delay = totals.max_delay.max(now - sent_at);
+        }
+    }
+}
+
+#[test]
+fn keeps_an_overloaded_ledger_busy_and_its_queue_short() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(3, 5000);
+    let totals = ledger.run_load(3, 5000);
+    assert!(totals.answered_count >= 4900, "{totals:?}");
+    assert!(totals.max_delay < Duration::from_millis(350), "{totals:?}");
+    assert!(totals.light_answered_count >= 495, "{totals:?}");
+    assert!(ledger.harness.core.get_metrics().is_ledger_congested);
+
+    ledger.time_per_request /= 10;
+    ledger.run_load(3, 1000);
+    assert_eq!(ledger.run_load(3, 2000).shed_count, 0);
+    assert!(!ledger.harness.core.get_metrics().is_ledger_congested);
+}
+
+#[test]
+fn sheds_nothing_during_or_after_a_stall() {
+    let mut ledger = QueueingLedger::new(100_000, 65);
+    ledger.run_load(1, 1000);
+    ledger.busy_until += Duration::from_secs(1);
+    assert_eq!(ledger.run_load(1, 3000).shed_count, 0);
+}
+
+#[test]
+fn does_not_take_a_distant_ledger_for_a_congested_one() {
+    let mut ledger = QueueingLedger::new(100_000, 450);
+    assert_eq!(ledger.run_load(3, 3000).shed_count, 0);
+}
+
+#[test]
+fn queues_a_batch_call_behind_a_full_window() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(2, 3000);
+    let call_ids = 1_000_000..1_001_000;
+    ledger.harness.request(3, call_ids.clone());
+    assert!(ledger.run_load(2, 3000).max_delay < Duration::from_millis(350));
+    assert!(call_ids.into_iter().all(|id| ledger.submitted_ids.contains(&id.to_string())));
+}
