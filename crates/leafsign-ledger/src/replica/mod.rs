@@ -5,6 +5,7 @@
 
 mod apply;
 mod audit;
+mod build_budget;
 mod calls;
 mod catch_up;
 mod checkpoints;
@@ -13,6 +14,7 @@ mod elections;
 #[cfg(test)]
 mod fuzz_tests;
 mod identity;
+mod lag;
 mod leader;
 mod lifecycle;
 mod maintenance;

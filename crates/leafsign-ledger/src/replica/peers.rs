@@ -7,6 +7,7 @@ use std::time::Duration;
 use leafsign_protocol::operator::Role;
 use leafsign_protocol::{ReplicaId, Slot};
 
+use super::lag::PeerProgress;
 use super::lifecycle::Task;
 use super::messages::{Echo, PeerFrame, PeerHeartbeat, PeerStatus};
 use super::{Node, PeerMessage, Request};
@@ -23,6 +24,7 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 600;
 pub struct Peers {
     counter: u64,
     peers: BTreeMap<Slot, Peer>,
+    pub progress: PeerProgress,
 }
 
 #[derive(Clone)]
@@ -191,6 +193,9 @@ impl Node {
         // Keeping the highest counter is what lets a reverted peer notice.
         if peers.peers.get(&from).is_some_and(is_outdated) {
             return;
+        }
+        if let Some(mark) = heartbeat.status.disk.applied.filter(|_| heartbeat.status.is_ready) {
+            peers.progress.record_report(now, mark.position);
         }
         let mut round_trips_us =
             peers.peers.remove(&from).map(|peer| peer.round_trips_us).unwrap_or_default();

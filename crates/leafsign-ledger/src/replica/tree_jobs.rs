@@ -10,6 +10,7 @@ use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{TreeJob, TreeJobId};
 
 use super::Node;
+use super::build_budget::BuildBudget;
 use crate::state::{Command, Key, LedgerState, SliceLayout};
 
 /// A job that no heartbeat lists for this long, and whose result is not committed, goes to another
@@ -26,16 +27,9 @@ const MAX_JOBS_PER_HEARTBEAT: usize = 256;
 const MAX_CLAIMED_LEN: usize = 4 << 20;
 const MAX_URGENT_CLAIMED_LEN: usize = 16 << 20;
 
-/// Leaves per second that are handed out beyond 1.5 times the demand. When load begins, an idle
-/// fleet would otherwise build faster than a link between regions can replicate.
-const BASE_BUILD_RATE: u64 = 80_000;
-const MAX_BUDGET_DURATION: Duration = Duration::from_millis(200);
-
 #[derive(Default)]
 pub struct TreeJobs {
-    /// Leaves that may still be handed out, as of `planned_at`.
-    leaf_budget: i64,
-    planned_at: Duration,
+    budget: BuildBudget,
     claims: BTreeMap<TreeJobId, Claim>,
     /// The index and the next number of builders of each slice whose claim has timed out.
     lost_slices: BTreeMap<TreeJobId, (u32, u32)>,
@@ -60,16 +54,11 @@ struct Claim {
 impl Node {
     /// Updates the queue from the keys' demand, and ends the committed and the silent claims.
     pub(super) fn plan_tree_jobs(&self, state: &LedgerState, now: Duration) {
-        let TreeJobs { claims, lost_slices, claimed_len, queue, leaf_budget, planned_at } =
+        let entry_age_ms = self.host.get_wall_time_ms().saturating_sub(state.now.wall_time_ms);
+        let TreeJobs { claims, lost_slices, claimed_len, queue, budget } =
             &mut *self.tree_jobs.lock();
-        let demand: u64 = state.keys.values().map(Key::get_peak_rate).sum();
-        let count_leaves = |duration: Duration| {
-            ((BASE_BUILD_RATE + demand * 3 / 2) as f64 * duration.as_secs_f64()) as i64
-        };
-        let elapsed =
-            now.saturating_sub(std::mem::replace(planned_at, now)).min(MAX_BUDGET_DURATION);
-        *leaf_budget =
-            (*leaf_budget + count_leaves(elapsed)).min(count_leaves(MAX_BUDGET_DURATION));
+        let demand = state.keys.values().map(Key::get_peak_rate).sum();
+        budget.refill(now, demand, Duration::from_millis(entry_age_ms));
 
         queue.clear();
         for key in state.keys.values() {
@@ -105,7 +94,7 @@ impl Node {
         capacity: u32,
     ) -> Vec<TreeJob> {
         let now = self.host.get_monotonic_time();
-        let TreeJobs { claims, lost_slices, claimed_len, queue, leaf_budget, .. } =
+        let TreeJobs { claims, lost_slices, claimed_len, queue, budget } =
             &mut *self.tree_jobs.lock();
         for job_id in held_jobs {
             claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
@@ -119,7 +108,7 @@ impl Node {
             let subtree_count = layout.get_subtrees_per_slice();
             for slice_index in 0..layout.get_slice_count() {
                 if free_capacity == 0
-                    || *leaf_budget <= 0
+                    || budget.is_spent()
                     || jobs.len() >= MAX_JOBS_PER_HEARTBEAT
                     || *claimed_len >= max_claimed_len
                 {
@@ -155,7 +144,7 @@ impl Node {
                 claim.missing_builder_count -= 1;
                 let leaf_count = subtree_count * layout.0.subtree_leaf_count();
                 free_capacity = free_capacity.saturating_sub(leaf_count);
-                *leaf_budget -= i64::from(leaf_count);
+                budget.spend_leaves(leaf_count);
                 jobs.push(TreeJob { job_id, subtree_count, seed: (&secret).into(), is_urgent });
             }
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use leafsign_bench::report::Report;
+use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
     FaultKind, Step, create_standard_schedule, draw_schedule,
 };
@@ -73,4 +74,10 @@ fn signer_churn_loses_no_leaf() {
     let config = RunConfig { params: "h10w2/h5w2".into(), ..create_config(5) };
     let (report, _) = scenarios::run_signer_churn(config, 30, Duration::from_millis(400));
     assert_promises_hold(&report);
+}
+
+#[test]
+fn slow_links_between_replicas_fail_no_request() {
+    let links = SlowLinks { bandwidth: 40_000, seconds: 4, region: None };
+    assert_promises_hold(&run_slow_links(create_config(6), &links));
 }

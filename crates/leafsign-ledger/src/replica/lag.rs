@@ -1,0 +1,53 @@
+//! Whether this replica applies entries much later than its peers.
+//!
+//! Behind a slow link, the leader's heartbeats are as late as its entries, so only the other
+//! followers' heartbeats show the lag.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use leafsign_protocol::LogPosition;
+
+/// From this lag on, a signer gets its answers sooner from a replica in another region.
+const MAX_LAG: Duration = Duration::from_millis(250);
+const RETENTION: Duration = Duration::from_secs(1);
+
+/// The entries that peers had applied, by the time at which this replica heard of it.
+#[derive(Clone, Default)]
+pub struct PeerProgress {
+    reports: VecDeque<(Duration, LogPosition)>,
+}
+
+impl PeerProgress {
+    pub fn record_report(&mut self, now: Duration, applied: LogPosition) {
+        while self.reports.pop_front_if(|(heard_at, _)| *heard_at + RETENTION < now).is_some() {}
+        self.reports.push_back((now, applied));
+    }
+
+    pub fn is_lagging(&self, now: Duration, own_applied: Option<LogPosition>) -> bool {
+        self.reports.iter().any(|&(heard_at, applied)| {
+            (MAX_LAG..RETENTION).contains(&now.saturating_sub(heard_at))
+                && Some(applied) > own_applied
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A peer applies one entry per millisecond, and reports every 100 ms.
+    fn is_lagging_by(lag_ms: u64) -> bool {
+        let create_position = |index| LogPosition { index, ..LogPosition::default() };
+        let mut progress = PeerProgress::default();
+        for time_ms in (0..=5000).step_by(100) {
+            progress.record_report(Duration::from_millis(time_ms), create_position(time_ms));
+        }
+        progress.is_lagging(Duration::from_secs(5), Some(create_position(5000 - lag_ms)))
+    }
+
+    #[test]
+    fn reports_only_a_lag_above_the_limit() {
+        assert_eq!([0, 240, 360, 4000].map(is_lagging_by), [false, false, true, true]);
+    }
+}
