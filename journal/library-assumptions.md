@@ -68,8 +68,6 @@ The tests are in `crates/leafsign-ledger/src/replica/tests.rs`. Each failed befo
 
 ## Left as it is
 
-- A checkpoint travels in one frame, so a state above 64 MiB can be neither copied nor backed up. The state keeps about
-  15 bytes for each lower tree ever built (estimated from its encoding), which allows some 4 million trees.
 - After a failed catch-up, the archive's index is reloaded under the state's lock. That can block the replica's runtime
   threads for as long as a start takes. The replica is not serving then.
 - A replica's certificate is trusted: a malformed command or Raft request from it can abort its peers. No such input was

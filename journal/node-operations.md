@@ -31,9 +31,7 @@ The leader's time includes building the keys' trees, and says little. The signer
 
 ## Backup
 
-Each read must start at a record boundary, which only the previous reply reveals. So one 4 MiB read
-is in flight, while up to four earlier ones are verified and written. By calculation that limits a
-backup to 30 MB/s at a round trip of 140 ms; run it near a replica.
+The first version kept one 4 MiB read in flight; [transfer.md](transfer.md) describes its replacement.
 
 The first test of nested restores used a key with `max_rate` 1, and took 164 s. A restore leaves no
 burst, so each round of 50 signatures waited 50 s. That is by design, and the manual now says so.

@@ -6,6 +6,7 @@
 //! | `recovery` | the decisions of a cold start and the skip of a restore | none |
 //! | `vault` | every use of a master seed | none |
 //! | [`storage`], `disk`, [`backup`] | file formats, and the directories built from them | [`storage::FileSystem`] |
+//! | [`transfer`] | copying a ledger from a replica | [`transfer::Source`] |
 //! | `raft` | the Raft library's adapters | through `replica` |
 //! | `replica` | the tasks of a running [`Replica`] | [`Host`] |
 
@@ -21,6 +22,7 @@ mod recovery;
 mod replica;
 mod state;
 pub mod storage;
+pub mod transfer;
 mod vault;
 
 pub use config::{ReplicaConfig, Timing};

@@ -9,6 +9,8 @@ use crate::{Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
 
 /// Version of the [`Receipt`] format.
 pub const RECEIPT_VERSION: u32 = 1;
+/// Most bytes in the reply to a [`ChunkRequest`]: 13 ms of a link of 5 MB/s.
+pub const MAX_CHUNK_LEN: usize = 64 << 10;
 
 /// A frame from an operator; the reply repeats `sequence`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,13 +42,16 @@ pub enum OperatorRequest {
     CommitRestore { epoch: Epoch },
     /// Answered with `Receipt`: the latest restore in this replica's committed history.
     GetReceipt,
-    /// Answered with `Checkpoint`. `base` is the mark of the checkpoint that the caller holds.
+    /// Answered with `Checkpoint`, or with `PartialCheckpoint` if the state exceeds one chunk.
+    /// `base` is the mark of the checkpoint that the caller holds.
     GetCheckpoint { base: Option<Mark> },
-    /// Answered with `Archive`: whole records from `offset`, at least one, none past `end`.
+    /// Answered with `Archive`: verified records from `offset`, at least one, none past `end`.
     /// Refused unless the replica's history contains `checkpoint`.
     ReadArchive { checkpoint: Mark, offset: u64, end: u64 },
     /// Notes that a backup up to `checkpoint` is durable; answered with `Done`.
     RecordBackup { checkpoint: Mark, wall_time_ms: u64 },
+    /// Answered with `Chunk`.
+    ReadChunk(ChunkRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +62,8 @@ pub enum OperatorReply {
     Receipt(Option<Receipt>),
     Checkpoint(Checkpoint),
     Archive(Bytes),
+    PartialCheckpoint(PartialCheckpoint),
+    Chunk(Bytes),
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -136,6 +143,34 @@ pub struct Checkpoint {
     /// Whether this history contains the request's `base`, so that the caller's archive is a prefix.
     pub contains_base: bool,
     pub state: Bytes,
+}
+
+/// A checkpoint with only the first bytes of its state; [`ChunkRequest`]s read the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartialCheckpoint {
+    pub checkpoint: Checkpoint,
+    pub state_len: u64,
+}
+
+impl PartialCheckpoint {
+    pub fn is_complete(&self) -> bool {
+        self.checkpoint.state.len() as u64 == self.state_len
+    }
+}
+
+/// Asks for exactly `len` bytes from any `offset`, of a checkpoint that the replica recently returned.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChunkRequest {
+    pub checkpoint: Mark,
+    pub part: Part,
+    pub offset: u64,
+    pub len: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Part {
+    State,
+    Archive,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]

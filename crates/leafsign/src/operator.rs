@@ -144,7 +144,10 @@ impl Operator {
             reply = receiver => reply.ok(),
             _ = timeout(reply_timeout, disconnection) => None,
         };
-        self.pending.lock().remove(&sequence);
+        if reply.is_none() {
+            // This also removes the calls that were cancelled, and whose replies were lost.
+            self.pending.lock().retain(|_, sender| !sender.is_closed());
+        }
         Ok(reply.ok_or(CallError::NoReply(slot))?.result?)
     }
 

@@ -3,19 +3,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::operator::Checkpoint;
+use bytes::Bytes;
+use leafsign_protocol::operator::{Checkpoint, ChunkRequest};
 use leafsign_protocol::{LogPosition, Mark, ReplicaId, Slot};
 
 use super::lifecycle::Task;
 use super::messages::HistoryOutline;
 use super::{Node, Request, Response};
 use crate::ReplicaError;
+use crate::transfer::{Source, TransferError, complete_checkpoint, copy_archive};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(700);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-const READ_ATTEMPT_COUNT: u32 = 3;
 /// A joiner that is further behind copies the archive, which is faster than replaying entries.
 const MAX_REPLAYED_COUNT: u64 = 30_000;
+
+/// The peer at `slot`, called under `id`.
+struct PeerSource<'a> {
+    node: &'a Arc<Node>,
+    id: ReplicaId,
+    slot: Slot,
+}
 
 impl Node {
     /// Asks the lifecycle task to catch up to `position`, because the leader has purged it.
@@ -101,7 +109,7 @@ impl Node {
         fallback: Slot,
     ) -> Result<(), ReplicaError> {
         let now = self.host.get_monotonic_time();
-        let source = {
+        let slot = {
             let peers = self.peers.lock();
             let ready_peers =
                 peers.list_answering(now).filter(|peer| peer.heartbeat.status.is_ready);
@@ -114,56 +122,66 @@ impl Node {
             let applied = self.applied.lock();
             (applied.mark, applied.archive_len)
         };
-        let checkpoint =
-            match self.call_peer(id, source, Request::GetCheckpoint { base }, READ_TIMEOUT).await {
-                Some(Response::Checkpoint(checkpoint))
-                    if checkpoint.contains_base && Some(checkpoint.mark) > base =>
-                {
-                    checkpoint
-                }
-                _ => return Ok(()),
+        let source = PeerSource { node: self, id, slot };
+        let copy_ledger = async {
+            let checkpoint = source.fetch_checkpoint(base).await?;
+            let byte_count = checkpoint.archive_len - base_len;
+            tracing::info!(source = %slot, byte_count, "copying the archive");
+            let append_records = |records: Bytes| {
+                self.access_disk(move |disk| {
+                    Ok(disk.machine.lock().archive.append_raw(&records)?)
+                })
             };
-        tracing::info!(%source, byte_count = checkpoint.archive_len - base_len, "copying the archive");
-        if self.copy_archive(id, source, &checkpoint, base_len).await? {
-            self.access_disk(move |disk| disk.install_checkpoint(&checkpoint)).await?;
-            #[cfg(feature = "simulation")]
-            self.host.observe_catch_up();
-            self.publish_replaced_state()
-        } else {
-            // The index must not find bindings that the state does not include.
-            Ok(self.access_disk(move |disk| disk.machine.lock().archive.truncate(base_len)).await?)
+            copy_archive(&source, &checkpoint, base_len, append_records).await?;
+            Ok(checkpoint)
+        };
+        match copy_ledger.await {
+            Ok(checkpoint) => {
+                self.access_disk(move |disk| disk.install_checkpoint(&checkpoint)).await?;
+                #[cfg(feature = "simulation")]
+                self.host.observe_catch_up();
+                self.publish_replaced_state()
+            }
+            Err(TransferError::Source(cause)) => {
+                tracing::warn!(source = %slot, cause, "the catch-up failed");
+                // The index must not find bindings that the state does not include.
+                Ok(self
+                    .access_disk(move |disk| disk.machine.lock().archive.truncate(base_len))
+                    .await?)
+            }
+            Err(TransferError::Destination(error)) => Err(error),
+        }
+    }
+}
+
+impl PeerSource<'_> {
+    /// Returns a checkpoint that continues the history from `base`.
+    async fn fetch_checkpoint(&self, base: Option<Mark>) -> Result<Checkpoint, TransferError> {
+        let continues_base =
+            |checkpoint: &Checkpoint| checkpoint.contains_base && Some(checkpoint.mark) > base;
+        match self.call_peer(Request::GetCheckpoint { base }).await {
+            Some(Response::Checkpoint(checkpoint)) if continues_base(&checkpoint) => Ok(checkpoint),
+            Some(Response::PartialCheckpoint(partial)) if continues_base(&partial.checkpoint) => {
+                complete_checkpoint(self, partial).await
+            }
+            _ => Err(TransferError::Source("no checkpoint continues the applied history".into())),
         }
     }
 
-    /// Appends the archive from `offset` to the checkpoint's length; returns false if the source fails.
-    async fn copy_archive(
-        self: &Arc<Self>,
-        id: ReplicaId,
-        source: Slot,
-        checkpoint: &Checkpoint,
-        mut offset: u64,
-    ) -> Result<bool, ReplicaError> {
-        let end = checkpoint.archive_len;
-        let read_chunk = async |offset: u64| {
-            for _ in (0..READ_ATTEMPT_COUNT).filter(|_| offset < end) {
-                let request = Request::ReadArchive { checkpoint: checkpoint.mark, offset, end };
-                if let Some(Response::Archive(records)) =
-                    self.call_peer(id, source, request, READ_TIMEOUT).await
-                {
-                    return Some(records);
-                }
-            }
-            None
-        };
-        let mut chunk = read_chunk(offset).await;
-        while let Some(records) = chunk {
-            offset += records.len() as u64;
-            let append =
-                self.access_disk(move |disk| disk.machine.lock().archive.append_raw(&records));
-            let appended;
-            (chunk, appended) = futures_util::join!(read_chunk(offset), append);
-            appended?;
+    async fn call_peer(&self, request: Request) -> Option<Response> {
+        self.node.call_peer(self.id, self.slot, request, READ_TIMEOUT).await
+    }
+}
+
+impl Source for PeerSource<'_> {
+    async fn read_chunk(&self, request: ChunkRequest) -> Result<Bytes, String> {
+        match self.call_peer(Request::ReadChunk(request)).await {
+            Some(Response::Chunk(chunk)) => Ok(chunk),
+            _ => Err(format!("refused, or no reply within {READ_TIMEOUT:?}")),
         }
-        Ok(offset == end)
+    }
+
+    async fn verify_archive(&self, checkpoint: Mark, offset: u64, end: u64) {
+        self.call_peer(Request::ReadArchive { checkpoint, offset, end }).await;
     }
 }

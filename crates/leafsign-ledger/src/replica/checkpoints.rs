@@ -1,12 +1,10 @@
-//! Periodic checkpoints and log compaction, and the reads that catch-up and backups make.
+//! Periodic checkpoints and log compaction.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use leafsign_protocol::operator::Checkpoint;
-use leafsign_protocol::{LogPosition, Mark};
+use leafsign_protocol::LogPosition;
 use parking_lot::Mutex;
 
 use super::Node;
@@ -21,7 +19,6 @@ const MIN_RETENTION_CHECK_COUNT: usize = 20;
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Archive growth that triggers a checkpoint, which bounds the replay after a restart.
 const MAX_UNSAVED_LEN: u64 = 64 << 20;
-const MAX_READ_LEN: usize = 4 << 20;
 
 pub struct Checkpoints {
     latest: Mutex<SavedState>,
@@ -69,6 +66,7 @@ impl Node {
                 .push_back(self.applied.lock().mark.map_or(0, |mark| mark.position.index));
             let old_index = applied_indexes.pop_front().expect("an index was just added");
             let now = self.host.get_monotonic_time();
+            self.exports.remove_idle(now);
             let unsaved_len = self
                 .applied
                 .lock()
@@ -130,40 +128,12 @@ impl Node {
     pub(super) fn publish_replaced_state(&self) -> Result<(), ReplicaError> {
         let machine = self.disk.machine.lock();
         *self.checkpoints.latest.lock() = SavedState::new(&machine);
+        self.exports.clear();
         self.publish_state(&machine)
     }
 
-    /// Returns the applied state, unless Raft is stopped and the archive may be changing under it.
-    pub(super) fn create_checkpoint(&self, base: Option<Mark>) -> Option<Checkpoint> {
-        let machine = self.disk.machine.lock();
-        self.is_published(&machine).then(|| machine.create_checkpoint(base))?
-    }
-
-    /// Reads whole records of the history that contains `checkpoint`. Blocks.
-    pub(super) fn read_archive(&self, checkpoint: &Mark, offset: u64, end: u64) -> Option<Bytes> {
-        let (archive, applied_len) = {
-            let machine = self.disk.machine.lock();
-            let is_available = machine.state.history.contains(checkpoint)
-                && offset < end
-                && end <= machine.archive.len();
-            is_available
-                .then(|| (machine.archive.create_reader(), self.applied.lock().archive_len))?
-        };
-        let result = archive.read_raw(offset, end, MAX_READ_LEN);
-        // A wrong `offset` or `end` reads as damage too, and must not quarantine an intact disk.
-        if let Err(error) = &result {
-            tracing::warn!(%error, offset, end, "cannot read the archive; verifying all of it");
-            let mut verified_len = 0;
-            while verified_len < applied_len {
-                let records = archive.read_raw(verified_len, applied_len, MAX_READ_LEN);
-                verified_len += self.unwrap_or_fail(records)?.len() as u64;
-            }
-        }
-        result.ok().map(Bytes::from)
-    }
-
     /// Returns false during a catch-up, and after an entry or a catch-up that failed part of the way.
-    fn is_published(&self, machine: &Machine) -> bool {
+    pub(super) fn is_published(&self, machine: &Machine) -> bool {
         let applied = self.applied.lock();
         (applied.mark, applied.archive_len)
             == (machine.state.history.get_mark(), machine.archive.len())

@@ -1,7 +1,7 @@
 //! Frames between replicas. A change here needs a new `leafsign_protocol::WIRE_VERSION`.
 
 use bytes::Bytes;
-use leafsign_protocol::operator::{Checkpoint, Role};
+use leafsign_protocol::operator::{Checkpoint, ChunkRequest, PartialCheckpoint, Role};
 use leafsign_protocol::{Epoch, LogPosition, Mark, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,7 @@ pub enum Request {
         epoch: Epoch,
         last_log: Option<LogPosition>,
     },
+    ReadChunk(ChunkRequest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,6 +114,8 @@ pub enum Response {
         id: ReplicaId,
         disk: Box<DiskReport>,
     },
+    PartialCheckpoint(PartialCheckpoint),
+    Chunk(Bytes),
 }
 
 /// What a joiner's disk holds.

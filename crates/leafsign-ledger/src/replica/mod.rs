@@ -11,6 +11,7 @@ mod catch_up;
 mod checkpoints;
 mod cold_start;
 mod elections;
+mod exports;
 #[cfg(test)]
 mod fuzz_tests;
 mod identity;

@@ -17,6 +17,7 @@ use super::apply::Applied;
 use super::calls::Calls;
 use super::checkpoints::Checkpoints;
 use super::cold_start::Seal;
+use super::exports::Exports;
 use super::identity::Identity;
 use super::lifecycle::Task;
 use super::messages::PeerFrame;
@@ -40,6 +41,7 @@ pub struct Node {
     pub disk: Disk,
     pub log_syncer: LogSyncer,
     pub checkpoints: Checkpoints,
+    pub(super) exports: Exports,
     /// A summary of the applied state that can be read without waiting for an entry being applied.
     pub applied: Mutex<Applied>,
     pub(super) group: Mutex<Option<Arc<Group>>>,
@@ -72,6 +74,7 @@ impl Node {
             disk,
             log_syncer: LogSyncer::default(),
             checkpoints,
+            exports: Exports::new(),
             applied: Mutex::default(),
             group: Mutex::default(),
             calls: Mutex::new(Calls::new(host.get_random_u64())),

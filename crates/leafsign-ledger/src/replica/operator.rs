@@ -41,19 +41,28 @@ impl Node {
                 self.answer_operator(call, Ok(OperatorReply::Receipt(receipt)));
             }
             OperatorRequest::GetCheckpoint { base } => {
-                // A replica that is not ready may lag, or hold a history that a restore has replaced.
-                let is_ready = self.get_readiness(self.get_current_id()) == Readiness::Ready;
-                let checkpoint = is_ready.then(|| self.create_checkpoint(base)).flatten();
-                self.answer_operator(
-                    call,
-                    checkpoint
-                        .map(OperatorReply::Checkpoint)
-                        .ok_or_else(|| unavailable("is not ready")),
-                );
+                let error = unavailable("is not ready");
+                self.spawn_read(move |node| {
+                    // A replica that is not ready may lag, or hold a history that a restore has replaced.
+                    let is_ready = node.get_readiness(node.get_current_id()) == Readiness::Ready;
+                    let partial = is_ready.then(|| node.export_checkpoint(base)).flatten();
+                    let reply = partial.map(|partial| match partial.is_complete() {
+                        true => OperatorReply::Checkpoint(partial.checkpoint),
+                        false => OperatorReply::PartialCheckpoint(partial),
+                    });
+                    node.answer_operator(call, reply.ok_or(error));
+                });
+            }
+            OperatorRequest::ReadChunk(request) => {
+                let error = unavailable("does not hold this range of the checkpoint");
+                self.spawn_read(move |node| {
+                    let reply = node.read_chunk(request).map(OperatorReply::Chunk);
+                    node.answer_operator(call, reply.ok_or(error));
+                });
             }
             OperatorRequest::ReadArchive { checkpoint, offset, end } => {
                 let error = unavailable("does not hold this checkpoint's archive");
-                self.spawn_blocking(move |node| {
+                self.spawn_read(move |node| {
                     node.answer_operator(
                         call,
                         node.read_archive(&checkpoint, offset, end)

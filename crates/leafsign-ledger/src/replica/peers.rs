@@ -10,7 +10,7 @@ use leafsign_protocol::{ReplicaId, Slot};
 use super::lag::PeerProgress;
 use super::lifecycle::Task;
 use super::messages::{Echo, PeerFrame, PeerHeartbeat, PeerStatus};
-use super::{Node, PeerMessage, Request};
+use super::{Node, PeerMessage, Request, Response};
 use crate::ReplicaError;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -156,17 +156,25 @@ impl Node {
             Request::ConfirmHistory(outline) => {
                 self.send_response(id, from, call_id, self.confirm_history(&outline));
             }
-            Request::GetCheckpoint { base } => {
-                self.send_response(
+            Request::GetCheckpoint { base } => self.spawn_read(move |node| {
+                let response =
+                    node.export_checkpoint(base).map(|partial| match partial.is_complete() {
+                        true => Response::Checkpoint(partial.checkpoint),
+                        false => Response::PartialCheckpoint(partial),
+                    });
+                node.send_response(id, from, call_id, response);
+            }),
+            Request::ReadArchive { checkpoint, offset, end } => self.spawn_read(move |node| {
+                let records = node.read_archive(&checkpoint, offset, end);
+                node.send_response(id, from, call_id, records.map(Response::Archive));
+            }),
+            Request::ReadChunk(request) => self.spawn_read(move |node| {
+                node.send_response(
                     id,
                     from,
                     call_id,
-                    self.create_checkpoint(base).map(super::Response::Checkpoint),
+                    node.read_chunk(request).map(Response::Chunk),
                 );
-            }
-            Request::ReadArchive { checkpoint, offset, end } => self.spawn_blocking(move |node| {
-                let records = node.read_archive(&checkpoint, offset, end);
-                node.send_response(id, from, call_id, records.map(super::Response::Archive));
             }),
         }
     }

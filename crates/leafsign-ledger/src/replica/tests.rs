@@ -4,28 +4,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::operator::Checkpoint;
-use leafsign_protocol::{Address, Slot, decode};
+use leafsign_protocol::operator::{Checkpoint, ChunkRequest, MAX_CHUNK_LEN, Part};
+use leafsign_protocol::{Address, Slot, decode, encode};
 use tokio::sync::mpsc;
 
 use super::messages::PeerFrame;
-use super::{PeerMessage, Replica, Request, Response};
+use super::{PeerMessage, Replica, Response};
 use crate::disk::{Machine, read_checkpoint};
 use crate::state::EpochCause;
-use crate::state::tests::fixture::Fixture;
+use crate::state::tests::fixture::{Fixture, KEY_ID};
 use crate::storage::MemoryFileSystem;
 use crate::{Host, KeyEncryptionKey, ReplicaConfig};
 
 const PEER: Slot = Slot(1);
+const MAX_FRAME_LEN: usize = 64 << 20;
 
-/// Has stopped clocks, and passes on the call ID of each request.
-struct TestHost(mpsc::UnboundedSender<(u64, Request)>);
+/// Has stopped clocks, and passes on each request and response that fits a frame.
+struct TestHost(mpsc::UnboundedSender<PeerFrame>);
 
 /// A replica whose applied state is not saved yet, and a peer that is one epoch ahead of it.
 struct Pair {
     replica: Replica,
     file_system: Arc<MemoryFileSystem>,
-    requests: mpsc::UnboundedReceiver<(u64, Request)>,
+    frames: mpsc::UnboundedReceiver<PeerFrame>,
     base: Checkpoint,
     peer: Machine,
 }
@@ -44,10 +45,9 @@ impl Host for TestHost {
     }
 
     fn send_frame(&self, _: Address, frame: Bytes) {
-        if let PeerMessage::Request { call_id, request } =
-            decode::<PeerFrame>(&frame).unwrap().message
-        {
-            self.0.send((call_id, request)).unwrap();
+        let decoded: PeerFrame = decode(&frame).unwrap();
+        if frame.len() <= MAX_FRAME_LEN && !matches!(decoded.message, PeerMessage::Heartbeat(_)) {
+            let _ = self.0.send(decoded);
         }
     }
 
@@ -58,43 +58,72 @@ impl Host for TestHost {
 
 impl Pair {
     async fn start() -> Self {
-        let (sender, requests) = mpsc::unbounded_channel();
-        let file_system = Arc::new(MemoryFileSystem::new());
-        let config = ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[0; 32]));
-        let host = Arc::new(TestHost(sender));
-        let replica = Replica::start(config, host, file_system.clone()).await.unwrap();
-
         let mut fixture = Fixture::new("h5w8", None);
         let own = to_machine(Fixture::replay(&fixture.entries));
         fixture.start_epoch(EpochCause::NothingLost);
         fixture.start_epoch(EpochCause::NothingLost);
+        fixture.archive.append_blob(0, &[0; MAX_CHUNK_LEN]).unwrap();
         let base = own.create_checkpoint(None).unwrap();
-        {
-            let mut machine = replica.node.disk.machine.lock();
-            machine.archive.append_raw(&read_records(&own, 0, usize::MAX)).unwrap();
-            machine.state = own.state;
-            replica.node.publish_state(&machine).unwrap();
-        }
-        Self { replica, file_system, requests, base, peer: to_machine(fixture) }
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let (replica, frames) = start_replica(Slot(0), file_system.clone(), &own).await;
+        Self { replica, file_system, frames, base, peer: to_machine(fixture) }
     }
 
-    /// Starts a catch-up, and answers its first read with at least one record of `max_len` bytes.
-    async fn start_catch_up(&mut self, max_len: usize) {
+    /// Starts a catch-up, and answers the first `chunk_count` of its two reads.
+    async fn start_catch_up(&mut self, chunk_count: usize) {
         let node = self.replica.node.clone();
         let id = node.get_current_id();
         self.replica.node.spawn_service(async move { node.catch_up(id, PEER).await });
         self.answer_request(Response::Checkpoint(self.peer.create_checkpoint(None).unwrap())).await;
-        let records = read_records(&self.peer, self.base.archive_len, max_len);
-        self.answer_request(Response::Archive(records)).await;
+        let records = read_records(&self.peer).split_off(self.base.archive_len as usize);
+        for chunk in records.chunks(MAX_CHUNK_LEN).take(chunk_count) {
+            self.answer_request(Response::Chunk(records.slice_ref(chunk))).await;
+        }
         while self.replica.node.disk.machine.lock().archive.len() == self.base.archive_len {
             tokio::task::yield_now().await;
         }
     }
 
+    /// Runs a whole catch-up from a replica of `self.peer`, after `change_files`; returns that replica.
+    async fn run_catch_up(&mut self, change_files: impl FnOnce(&MemoryFileSystem)) -> Replica {
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let (source, mut replies) = start_replica(PEER, file_system.clone(), &self.peer).await;
+        change_files(&file_system);
+        let node = self.replica.node.clone();
+        let mut catch_up = std::pin::pin!(node.catch_up(node.get_current_id(), PEER));
+        loop {
+            let (receiver, frame) = tokio::select! {
+                result = &mut catch_up => break result.unwrap(),
+                Some(frame) = self.frames.recv() => (&source, frame),
+                Some(frame) = replies.recv() => (&self.replica, frame),
+            };
+            receiver.handle_frame(Address::Replica(frame.sender.slot), encode(&frame));
+        }
+        source
+    }
+
     async fn answer_request(&mut self, response: Response) {
-        let (call_id, _) = self.requests.recv().await.unwrap();
+        let PeerMessage::Request { call_id, .. } = self.frames.recv().await.unwrap().message else {
+            panic!("expected a request");
+        };
         self.replica.node.calls.lock().complete_call(PEER, call_id, Some(response));
     }
+}
+
+/// Starts a replica that has applied the state of `applied`, but not saved it.
+async fn start_replica(
+    slot: Slot,
+    file_system: Arc<MemoryFileSystem>,
+    applied: &Machine,
+) -> (Replica, mpsc::UnboundedReceiver<PeerFrame>) {
+    let (sender, frames) = mpsc::unbounded_channel();
+    let config = ReplicaConfig::new(slot, 3, KeyEncryptionKey::new(&[0; 32]));
+    let replica = Replica::start(config, Arc::new(TestHost(sender)), file_system).await.unwrap();
+    let mut machine = replica.node.disk.machine.lock();
+    machine.archive.append_raw(&read_records(applied)).unwrap();
+    machine.state = applied.state.clone();
+    replica.node.publish_state(&machine).unwrap();
+    (replica.clone(), frames)
 }
 
 fn to_machine(Fixture { mut state, mut archive, .. }: Fixture) -> Machine {
@@ -103,8 +132,8 @@ fn to_machine(Fixture { mut state, mut archive, .. }: Fixture) -> Machine {
     Machine { state, archive }
 }
 
-fn read_records(machine: &Machine, offset: u64, max_len: usize) -> Bytes {
-    machine.archive.create_reader().read_raw(offset, machine.archive.len(), max_len).unwrap().into()
+fn read_records(machine: &Machine) -> Bytes {
+    machine.archive.create_reader().read_raw(0, machine.archive.len(), usize::MAX).unwrap().into()
 }
 
 #[tokio::test]
@@ -118,7 +147,7 @@ async fn shutdown_saves_the_applied_state() {
 #[tokio::test]
 async fn shutdown_during_a_catch_up_saves_no_copied_records() {
     let mut pair = Pair::start().await;
-    pair.start_catch_up(0).await;
+    pair.start_catch_up(1).await;
     pair.replica.shut_down().await;
     assert!(read_checkpoint(&*pair.file_system).unwrap().is_none());
 
@@ -145,13 +174,35 @@ async fn shutdown_does_not_overlap_a_cancelled_checkpoint() {
 #[tokio::test]
 async fn catch_up_raises_the_vote_to_the_leader_of_the_checkpoint() {
     let mut pair = Pair::start().await;
-    pair.start_catch_up(usize::MAX).await;
+    pair.start_catch_up(2).await;
     let node = &pair.replica.node;
     let _writer = node.checkpoints.writer.lock().await;
     let position = pair.peer.state.history.get_mark().unwrap().position;
     assert_eq!(node.disk.log.lock().get_last(), Some(position));
     let vote = node.disk.get_metadata().vote.unwrap();
     assert_eq!((vote.term, vote.candidate), (position.term, position.leader));
+}
+
+#[tokio::test]
+async fn catch_up_copies_a_state_that_exceeds_a_frame() {
+    let mut pair = Pair::start().await;
+    let mut padding = vec![0; MAX_FRAME_LEN];
+    fastrand::Rng::with_seed(1).fill(&mut padding);
+    pair.peer.state.keys.get_mut(&KEY_ID).unwrap().wrapped_seed = padding.into();
+    pair.run_catch_up(|_| {}).await;
+    let saved = read_checkpoint(&*pair.file_system).unwrap().unwrap();
+    assert!(saved.state == encode(&pair.peer.state));
+    assert!(read_records(&pair.replica.node.disk.machine.lock()) == read_records(&pair.peer));
+}
+
+#[tokio::test(start_paused = true)]
+async fn catch_up_from_a_damaged_archive_stops_only_the_source() {
+    let mut pair = Pair::start().await;
+    let bit_index = 8 * pair.peer.archive.len();
+    let source = pair.run_catch_up(|files| assert!(files.flip_bit("archive", bit_index))).await;
+    assert!(source.node.check_health().unwrap_err().is_corruption());
+    pair.replica.node.check_health().unwrap();
+    assert_eq!(pair.replica.node.disk.machine.lock().archive.len(), pair.base.archive_len);
 }
 
 #[tokio::test]
@@ -165,4 +216,27 @@ async fn archive_read_stops_the_replica_only_for_damage() {
     assert!(pair.file_system.flip_bit("archive", 8 * archive_len));
     assert_eq!(node.read_archive(&mark, 0, archive_len), None);
     assert!(node.check_health().unwrap_err().is_corruption());
+}
+
+#[tokio::test]
+async fn chunk_read_stays_within_an_exported_checkpoint() {
+    let pair = Pair::start().await;
+    let (node, Checkpoint { mark, archive_len, state, .. }) = (&pair.replica.node, pair.base);
+    let read_chunk =
+        |part, offset, len| node.read_chunk(ChunkRequest { checkpoint: mark, part, offset, len });
+    assert_eq!(read_chunk(Part::State, 1, 5), None);
+
+    node.export_checkpoint(None).unwrap();
+    assert_eq!(read_chunk(Part::State, 1, 5), Some(state.slice(1..6)));
+    assert_eq!(read_chunk(Part::Archive, 1, 5), Some(read_records(&pair.peer).slice(1..6)));
+    for (part, len) in [(Part::State, state.len() as u64), (Part::Archive, archive_len)] {
+        assert_eq!(read_chunk(part, len - 1, 2), None);
+        assert_eq!(read_chunk(part, u64::MAX, 2), None);
+    }
+
+    node.disk.discard_history().unwrap();
+    node.publish_replaced_state().unwrap();
+    node.disk.machine.lock().archive.append_raw(&read_records(&pair.peer)).unwrap();
+    assert_eq!(read_chunk(Part::Archive, 1, 5), None);
+    node.check_health().unwrap();
 }

@@ -13,7 +13,8 @@ mod sync_job;
 mod tests;
 
 pub use archive::{
-    Archive, ArchiveReader, BindingRecord, MAX_BLOB_LEN, Record, UnindexedArchive, parse_records,
+    Archive, ArchiveReader, BindingRecord, MAX_BLOB_LEN, Record, UnindexedArchive,
+    get_whole_records_len, parse_records,
 };
 pub use document::{read_document, write_document};
 pub use error::{Result, StorageError};

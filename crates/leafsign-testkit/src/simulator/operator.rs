@@ -66,9 +66,10 @@ impl World {
         };
         let mut backup = open(&directory);
         let request = OperatorRequest::GetCheckpoint { base: backup.get_base() };
-        let Ok(OperatorReply::Checkpoint(mut checkpoint)) = self.call_replica(slot, request)?
-        else {
-            return Ok(false);
+        let mut checkpoint = match self.call_replica(slot, request)? {
+            Ok(OperatorReply::Checkpoint(checkpoint)) => checkpoint,
+            Ok(_) => panic!("the simulated state is expected to fit one chunk"),
+            Err(_) => return Ok(false),
         };
         if !checkpoint.contains_base {
             directory = MemoryFileSystem::new();

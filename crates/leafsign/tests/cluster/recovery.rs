@@ -1,5 +1,7 @@
 //! The runbooks of docs/recovery.md, each after the failure that it is for.
 
+use leafsign_protocol::admin::TeamSpec;
+use leafsign_protocol::operator::MAX_CHUNK_LEN;
 use leafsign_testkit::cluster::{Node, wait_until};
 
 use crate::recovery_fixture::{RecordedCluster, Runbook};
@@ -259,6 +261,34 @@ fn restores_an_incremental_backup_onto_new_machines() {
 
     recorded.assert_failure(&format!("{backup} later-backup"), "use a new --output-directory");
     recorded.run_shell(&format!("diff -r later-backup later-copy; {backup} backup"));
+}
+
+#[test]
+fn backs_up_and_copies_a_state_of_several_chunks() {
+    let mut recorded = RecordedCluster::start();
+    let fixture = &recorded.fixture;
+    let create_team = async |index: usize| {
+        let spec = TeamSpec { name: format!("{index:064}"), ..TeamSpec::default() };
+        fixture.client.create_team(&spec).await.unwrap();
+    };
+    for start in (0..1000).step_by(50) {
+        fixture
+            .runtime
+            .block_on(futures_util::future::join_all((start..start + 50).map(create_team)));
+    }
+    recorded.run_shell("leafsign cluster backup --output-directory backup");
+    let cluster = &fixture.cluster;
+    let checkpoint_len = cluster.directory().join("backup/checkpoint").metadata().unwrap().len();
+    assert!(checkpoint_len > 3 * MAX_CHUNK_LEN as u64, "checkpoint_len {checkpoint_len}");
+
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    recorded.run_shell("leafsign cluster restore --backup backup --data-dir data/ledger-2");
+    cluster.ledgers.iter().for_each(Node::start);
+    recorded.wait_until_sealed("--restored");
+    run_first_restore(&recorded);
+    assert_eq!(fixture.runtime.block_on(fixture.client.list_teams()).unwrap().len(), 1000);
+    recorded.assert_restored(1);
 }
 
 #[test]

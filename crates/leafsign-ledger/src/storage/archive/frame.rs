@@ -42,6 +42,17 @@ pub fn get_frame_len(bytes: &[u8]) -> Option<usize> {
     Some(HEADER_LEN + u32::from_le_bytes([low, middle, high, 0]) as usize)
 }
 
+/// Returns the length of the complete frames at the start of `bytes`, without verifying them.
+pub fn get_whole_records_len(bytes: &[u8]) -> usize {
+    let mut len = 0;
+    while let Some(frame_len) = get_frame_len(&bytes[len..])
+        && len + frame_len <= bytes.len()
+    {
+        len += frame_len;
+    }
+    len
+}
+
 /// Appends to `output` a frame whose payload is what `write_payload` appends.
 pub fn append_frame(output: &mut Vec<u8>, tag: u8, write_payload: impl FnOnce(&mut Vec<u8>)) {
     let start = output.len();

@@ -11,6 +11,7 @@ mod unindexed;
 
 use std::sync::Arc;
 
+pub use self::frame::get_whole_records_len;
 use self::index::RequestIndex;
 pub use self::reader::ArchiveReader;
 pub use self::record::{BindingRecord, MAX_BLOB_LEN, Record, parse_records};

@@ -80,7 +80,8 @@ impl ArchiveReader {
         Ok(bytes)
     }
 
-    fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+    /// Returns `len` flushed bytes from `offset`, which need not be the start of a record.
+    pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         self.file.read_range(FILE_HEADER_LEN + offset, len)
     }
 }

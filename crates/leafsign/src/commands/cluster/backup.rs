@@ -5,22 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use leafsign_ledger::Timing;
 use leafsign_ledger::backup::Backup;
 use leafsign_ledger::storage::OsFileSystem;
-use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{Checkpoint, OperatorRequest};
+use leafsign_ledger::transfer::{Source, TransferError, complete_checkpoint, copy_archive};
+use leafsign_protocol::operator::{Checkpoint, ChunkRequest, OperatorReply, OperatorRequest};
+use leafsign_protocol::{Mark, Slot};
 use leafsign_transport::{SystemClock, wait_for_termination};
-use tokio::sync::mpsc;
-use tokio::task::block_in_place;
+use parking_lot::Mutex;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::print_result;
 use crate::time::format_time;
 
-/// Chunks that may wait for the disk while the next is fetched.
-const PIPELINE_DEPTH: usize = 4;
 /// Attempts of a single backup, each of which may fail because its replica stops.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -49,6 +49,11 @@ enum BackupError {
     Transient(anyhow::Error),
     /// The backup cannot be written, or belongs to another history.
     Fatal(anyhow::Error),
+}
+
+struct ReplicaSource<'a> {
+    operator: &'a Operator,
+    slot: Slot,
 }
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -105,8 +110,9 @@ async fn update_backup(
     use BackupError::{Fatal, Transient};
 
     // Opening discards whatever a failed attempt appended after the last checkpoint.
-    let mut backup = block_in_place(|| open_backup(directory)).map_err(Fatal)?;
-    let checkpoint = fetch_checkpoint(operator, slot, &backup).await.map_err(Transient)?;
+    let backup = block_in_place(|| open_backup(directory)).map_err(Fatal)?;
+    let source = ReplicaSource { operator, slot };
+    let checkpoint = source.fetch_checkpoint(backup.get_base()).await.map_err(Transient)?;
     if let Some(base) = backup.get_base().filter(|_| !checkpoint.contains_base) {
         return Err(Fatal(anyhow::anyhow!(
             "the backup {} ends at {}, which this ledger's history lacks: it is from another \
@@ -117,18 +123,22 @@ async fn update_backup(
     }
 
     let start_offset = backup.get_archive_len();
-    let (sender, mut receiver) = mpsc::channel::<bytes::Bytes>(PIPELINE_DEPTH);
-    let writer = tokio::task::spawn_blocking(move || {
-        while let Some(chunk) = receiver.blocking_recv() {
-            backup.append_archive(&chunk)?;
+    let backup = Arc::new(Mutex::new(backup));
+    let append_records = |records: Bytes| {
+        let backup = backup.clone();
+        let append = spawn_blocking(move || backup.lock().append_archive(&records));
+        async { append.await.expect("the append does not panic") }
+    };
+    let name_backup =
+        |error| Fatal(anyhow::Error::new(error).context(directory.display().to_string()));
+    match copy_archive(&source, &checkpoint, start_offset, append_records).await {
+        Ok(()) => {}
+        Err(TransferError::Source(cause)) => {
+            return Err(Transient(anyhow::anyhow!("{slot}: {cause}")));
         }
-        anyhow::Ok(backup)
-    });
-    let fetch_result = fetch_archive(operator, slot, &checkpoint, start_offset, sender).await;
-    let name_backup = |error: anyhow::Error| Fatal(error.context(directory.display().to_string()));
-    let mut backup = writer.await.expect("the writer does not panic").map_err(name_backup)?;
-    fetch_result.map_err(Transient)?;
-    block_in_place(|| backup.commit_checkpoint(&checkpoint)).map_err(|e| name_backup(e.into()))?;
+        Err(TransferError::Destination(error)) => return Err(name_backup(error)),
+    }
+    block_in_place(|| backup.lock().commit_checkpoint(&checkpoint)).map_err(name_backup)?;
 
     let record = OperatorRequest::RecordBackup {
         checkpoint: checkpoint.mark,
@@ -152,20 +162,42 @@ async fn update_backup(
     Ok(())
 }
 
-async fn fetch_checkpoint(
-    operator: &Operator,
-    slot: Slot,
-    backup: &Backup,
-) -> anyhow::Result<Checkpoint> {
-    let base = backup.get_base();
-    let reply = operator.call_replica(slot, OperatorRequest::GetCheckpoint { base }).await?;
-    let checkpoint = expect_reply!(reply, Checkpoint)?;
-    let is_behind = |base: leafsign_protocol::Mark| {
+impl ReplicaSource<'_> {
+    async fn fetch_checkpoint(&self, base: Option<Mark>) -> anyhow::Result<Checkpoint> {
+        let slot = self.slot;
+        let request = OperatorRequest::GetCheckpoint { base };
+        let checkpoint = match self.operator.call_replica(slot, request).await? {
+            OperatorReply::PartialCheckpoint(partial) => {
+                check_checkpoint(&partial.checkpoint, base).context(slot)?;
+                return complete_checkpoint(self, partial).await.context(slot);
+            }
+            reply => expect_reply!(reply, Checkpoint)?,
+        };
+        check_checkpoint(&checkpoint, base).context(slot)?;
+        Ok(checkpoint)
+    }
+}
+
+impl Source for ReplicaSource<'_> {
+    async fn read_chunk(&self, request: ChunkRequest) -> Result<Bytes, String> {
+        let result =
+            self.operator.call_replica(self.slot, OperatorRequest::ReadChunk(request)).await;
+        let reply = result.map_err(|error| error.to_string())?;
+        expect_reply!(reply, Chunk).map_err(|error| error.to_string())
+    }
+
+    async fn verify_archive(&self, checkpoint: Mark, offset: u64, end: u64) {
+        let request = OperatorRequest::ReadArchive { checkpoint, offset, end };
+        let _ = self.operator.call_replica(self.slot, request).await;
+    }
+}
+
+fn check_checkpoint(checkpoint: &Checkpoint, base: Option<Mark>) -> anyhow::Result<()> {
+    let is_behind = |base: Mark| {
         base.epoch() == checkpoint.mark.epoch() && base.position > checkpoint.mark.position
     };
-    ensure!(!base.is_some_and(is_behind), "{slot} is behind the backup");
-    check_checkpoint_time(checkpoint.wall_time_ms, SystemClock.get_wall_time_ms())?;
-    Ok(checkpoint)
+    ensure!(!base.is_some_and(is_behind), "the replica is behind the backup");
+    check_checkpoint_time(checkpoint.wall_time_ms, SystemClock.get_wall_time_ms())
 }
 
 /// A restore skips in proportion to the time since the checkpoint, so one that is dated in the
@@ -176,24 +208,6 @@ fn check_checkpoint_time(checkpoint_time_ms: u64, now_ms: u64) -> anyhow::Result
         lead_ms <= Timing::default().max_clock_error_ms,
         "the ledger's clock is {lead_ms} ms ahead of this machine's; correct the wrong one"
     );
-    Ok(())
-}
-
-async fn fetch_archive(
-    operator: &Operator,
-    slot: Slot,
-    checkpoint: &Checkpoint,
-    mut offset: u64,
-    chunks: mpsc::Sender<bytes::Bytes>,
-) -> anyhow::Result<()> {
-    let end = checkpoint.archive_len;
-    while offset < end {
-        let request = OperatorRequest::ReadArchive { checkpoint: checkpoint.mark, offset, end };
-        let chunk = expect_reply!(operator.call_replica(slot, request).await?, Archive)?;
-        ensure!(!chunk.is_empty(), "{slot} returned no record at offset {offset} of {end}");
-        offset += chunk.len() as u64;
-        chunks.send(chunk).await?;
-    }
     Ok(())
 }
 

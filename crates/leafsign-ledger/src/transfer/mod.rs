@@ -1,0 +1,104 @@
+//! Copying a checkpoint and its archive from a replica, for catch-up and for backups.
+
+mod download;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use bytes::{Bytes, BytesMut};
+use leafsign_protocol::Mark;
+use leafsign_protocol::operator::{Checkpoint, ChunkRequest, Part, PartialCheckpoint};
+use tokio::sync::mpsc;
+
+use self::download::download_range;
+use crate::ReplicaError;
+use crate::storage::{StorageError, get_whole_records_len};
+
+/// Most chunks in one append. They must fit the range that [`Source::verify_archive`] reads.
+const MAX_BATCH_LEN: usize = 16;
+
+/// The replica that a transfer reads. An error is the description of a refusal or a timeout.
+pub trait Source: Sync {
+    fn read_chunk(
+        &self,
+        request: ChunkRequest,
+    ) -> impl Future<Output = Result<Bytes, String>> + Send;
+
+    /// Sends `ReadArchive`, which makes the replica check the records and stop if they are damaged.
+    fn verify_archive(
+        &self,
+        checkpoint: Mark,
+        offset: u64,
+        end: u64,
+    ) -> impl Future<Output = ()> + Send;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TransferError {
+    /// A later transfer, or one from another replica, can succeed.
+    #[error("{0}")]
+    Source(String),
+    /// The receiver cannot write.
+    #[error(transparent)]
+    Destination(ReplicaError),
+}
+
+/// Reads the rest of a checkpoint's state.
+pub async fn complete_checkpoint(
+    source: &impl Source,
+    PartialCheckpoint { checkpoint, state_len }: PartialCheckpoint,
+) -> Result<Checkpoint, TransferError> {
+    let mut state = checkpoint.state.to_vec();
+    let (sender, mut receiver) = mpsc::channel::<Bytes>(1);
+    let range = state.len() as u64..state_len;
+    let download = download_range(source, checkpoint.mark, Part::State, range, sender);
+    let collect_chunks = async {
+        while let Some(chunk) = receiver.recv().await {
+            state.extend_from_slice(&chunk);
+        }
+    };
+    futures_util::join!(download, collect_chunks).0?;
+    Ok(Checkpoint { state: state.into(), ..checkpoint })
+}
+
+/// Passes the archive from `offset` to the checkpoint's length to `append_records`, in whole records.
+///
+/// `append_records` must verify them, as `append_raw` does. No call of it is running on return.
+pub async fn copy_archive<F: Future<Output = Result<(), ReplicaError>>>(
+    source: &impl Source,
+    checkpoint: &Checkpoint,
+    mut offset: u64,
+    mut append_records: impl FnMut(Bytes) -> F,
+) -> Result<(), TransferError> {
+    let (mark, end) = (checkpoint.mark, checkpoint.archive_len);
+    let (sender, receiver) = mpsc::channel::<Bytes>(MAX_BATCH_LEN);
+    let download = download_range(source, mark, Part::Archive, offset..end, sender);
+    let append_chunks = async {
+        // Dropping the receiver ends the download.
+        let mut receiver = receiver;
+        let (mut chunks, mut buffer) = (Vec::new(), BytesMut::new());
+        while receiver.recv_many(&mut chunks, MAX_BATCH_LEN).await > 0 {
+            chunks.drain(..).for_each(|chunk| buffer.extend_from_slice(&chunk));
+            let len = get_whole_records_len(&buffer);
+            match append_records(buffer.split_to(len).freeze()).await {
+                Ok(()) => offset += len as u64,
+                Err(ReplicaError::Storage(error))
+                    if matches!(*error, StorageError::InvalidArgument(_)) =>
+                {
+                    break;
+                }
+                Err(error) => return Err(TransferError::Destination(error)),
+            }
+        }
+        Ok(())
+    };
+    let (appended, downloaded) = futures_util::join!(append_chunks, download);
+    appended.and(downloaded)?;
+    if offset != end {
+        // A chunk starts inside a record, so its sender could not verify it.
+        source.verify_archive(mark, offset, end).await;
+        let message = format!("the archive has a damaged record at or after offset {offset}");
+        return Err(TransferError::Source(message));
+    }
+    Ok(())
+}
