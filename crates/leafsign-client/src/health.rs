@@ -189,3 +189,64 @@ impl Health {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// Returns an endpoint with a measured `round_trip` and `attempt_count` unanswered attempts.
+    fn create_health(now: Instant, round_trip: Duration, attempt_count: u32) -> Health {
+        let mut health = Health::new(now);
+        health.record_probe_reply(now, now + round_trip, true);
+        (0..attempt_count).for_each(|_| health.start_attempt(now, false));
+        health
+    }
+
+    /// Returns the milliseconds from `now` until `health` is found to be silent, up to 1,000.
+    fn find_silence_ms(mut health: Health, now: Instant, is_connected: bool) -> Option<u128> {
+        let mut times = (1..=100).map(|step_count| STEP * step_count);
+        let silence_time = times.find(|&time| {
+            let is_silent = health.advance_time(STEP);
+            health.try_start_probe(now + time, || is_connected);
+            is_silent
+        });
+        silence_time.map(|time| time.as_millis())
+    }
+
+    #[test]
+    fn detection_time_follows_round_trip_and_load() {
+        let now = Instant::now();
+        for (round_trip_ms, attempt_count, expected_ms) in [(2, 5, 120), (2, 1, 280), (140, 5, 390)]
+        {
+            let health = create_health(now, Duration::from_millis(round_trip_ms), attempt_count);
+            assert_eq!(find_silence_ms(health, now, true), Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn handshake_or_bulk_transfer_is_not_silence() {
+        let now = Instant::now();
+        assert_eq!(find_silence_ms(create_health(now, STEP, 5), now, false), None);
+        let mut health = create_health(now, STEP, 5);
+        health.start_attempt(now, true);
+        health.request_probe();
+        assert_eq!(find_silence_ms(health, now, true), None);
+    }
+
+    #[test]
+    fn refusals_count_as_load_and_share_one_probe() {
+        let now = Instant::now();
+        let mut health = Health::new(now);
+        let mut probe_count = 0;
+        for _ in 0..50 {
+            health.record_attempt_reply(now, now, true);
+            probe_count += u32::from(health.try_start_probe(now, || true));
+            health.end_probe(now);
+        }
+        assert_eq!((health.status, health.get_load(), probe_count), (Status::Ready, 50, 1));
+        assert!((0..100).all(|_| !health.advance_time(STEP)));
+        assert_eq!(health.get_load(), 0);
+    }
+}

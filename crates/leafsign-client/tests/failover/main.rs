@@ -2,6 +2,7 @@
 
 mod mock;
 mod overload;
+mod silence;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,0 +1,81 @@
+//! Signers that stop replying, alone or by region.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::Method;
+use leafsign_client::Client;
+
+use crate::mock::{Action, MockSigners};
+use crate::{create_client, send_sample};
+
+/// Starts a region `near` of 8 signers and a region `far` of 4, and a connected client. Signers
+/// whose index is below the returned counter are silent.
+async fn start_two_regions() -> (MockSigners, Client, Arc<AtomicUsize>) {
+    let silent_count = Arc::new(AtomicUsize::new(0));
+    let counter = silent_count.clone();
+    let mut mocks = MockSigners::start(12, move |request| {
+        let is_silent = request.signer_index < counter.load(Ordering::SeqCst);
+        if is_silent { Action::Hang } else { Action::Reply(vec![]) }
+    })
+    .await;
+    mocks.add_region("near", 0..8);
+    mocks.add_region("far", 8..12);
+    let client = create_client(&mocks);
+    while client.probe_endpoints().await < 12 {}
+    (mocks, client, silent_count)
+}
+
+/// Returns the number of first attempts at each of the 12 endpoints.
+async fn count_first_attempts(client: &Client, call_count: usize) -> [usize; 12] {
+    let mut counts = [0; 12];
+    for reply in join_all((0..call_count).map(|_| send_sample(client))).await {
+        counts[reply.attempts[0].endpoint_index] += 1;
+    }
+    counts
+}
+
+/// After a timeout, the second attempt would stay in the region.
+#[tokio::test]
+async fn leaves_silent_region_before_attempt_timeout() {
+    let (_mocks, client, silent_count) = start_two_regions().await;
+    silent_count.store(8, Ordering::SeqCst);
+    for reply in join_all((0..40).map(|_| send_sample(&client))).await {
+        reply.result.unwrap();
+        let indexes: Vec<_> = reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect();
+        assert!(indexes[0] < 8 && indexes[1] >= 8, "{indexes:?}");
+    }
+    assert_eq!(count_first_attempts(&client, 40).await[8..], [10; 4]);
+}
+
+#[tokio::test]
+async fn limits_share_of_first_recovered_signer() {
+    let (_mocks, client, silent_count) = start_two_regions().await;
+    silent_count.store(8, Ordering::SeqCst);
+    assert_eq!(client.probe_endpoints().await, 4);
+    silent_count.store(7, Ordering::SeqCst);
+    while client.probe_endpoints().await < 5 {}
+    let counts = count_first_attempts(&client, 400).await;
+    assert!((150..=160).contains(&counts[7]), "{counts:?}");
+    silent_count.store(0, Ordering::SeqCst);
+    while client.probe_endpoints().await < 12 {}
+    assert_eq!(count_first_attempts(&client, 400).await[..8], [50; 8]);
+}
+
+#[tokio::test]
+async fn stays_in_region_during_election() {
+    let mut mocks = MockSigners::start(12, |request| match request.method {
+        Method::POST => Action::ReplyAfter(Duration::from_millis(700), vec![]),
+        _ => Action::Reply(vec![]),
+    })
+    .await;
+    mocks.add_region("near", 0..8);
+    let client = create_client(&mocks);
+    while client.probe_endpoints().await < 12 {}
+    for reply in join_all((0..40).map(|_| send_sample(&client))).await {
+        assert!(reply.attempts.iter().take(2).all(|attempt| attempt.endpoint_index < 8));
+    }
+    assert_eq!(count_first_attempts(&client, 40).await[..8], [5; 8]);
+}
