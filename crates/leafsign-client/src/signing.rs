@@ -188,10 +188,10 @@ fn create_sign_request(
     let mut request = Request::new(Method::POST, format_path("key", key, "/sign")?);
     if let Some(request_id) = request_id {
         check_request_id(request_id)?;
-        request.headers.insert(
-            IDEMPOTENCY_KEY,
-            request_id.try_into().expect("the request ID is visible ASCII"),
-        );
+        let mut value = HeaderValue::from_str(request_id).expect("the request ID is visible ASCII");
+        // Keeps a value that is used once out of the HPACK tables of both sides.
+        value.set_sensitive(true);
+        request.headers.insert(IDEMPOTENCY_KEY, value);
     }
     if let Message::File(file) = &message {
         if file.get_len() == 0 {
