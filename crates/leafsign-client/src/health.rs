@@ -12,6 +12,10 @@ const PROBE_BACKOFF_DIVISOR: u32 = 16;
 const LATE_MARGIN: Duration = Duration::from_millis(30);
 /// Added to 2 round trips, the wait for a probe after which the endpoint is [`Status::Down`].
 const SILENCE_MARGIN: Duration = Duration::from_millis(70);
+/// After a failure of at least this duration, an endpoint must stay ready for [`RECOVERY_TIME`].
+/// At the end of a partition, signers report ready before their replica has caught up.
+const LONG_FAILURE_TIME: Duration = Duration::from_secs(3);
+const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// A refusal counts as a request in flight for about this long. Otherwise the signer that refuses
 /// fastest would have the lowest load, and attract the most calls.
 const REFUSAL_DECAY_TIME: Duration = Duration::from_millis(200);
@@ -22,6 +26,8 @@ pub(crate) enum Status {
     Ready,
     /// A probe is overdue.
     Late,
+    /// Ready for less than [`RECOVERY_TIME`] after a long failure.
+    Recovering,
     /// `/readyz` returns an error.
     Unready,
     /// The connection failed, or is silent.
@@ -42,6 +48,7 @@ pub(crate) struct Health {
     /// The last reply to an attempt, or the time at which `in_flight_count` left 0.
     waiting_since: Instant,
     failed_since: Instant,
+    recovering_since: Instant,
     round_trip: Option<Duration>,
     probe: Option<Probe>,
     probe_ended_at: Option<Instant>,
@@ -66,6 +73,7 @@ impl Health {
             refusal_load: 0.0,
             waiting_since: now,
             failed_since: now,
+            recovering_since: now,
             round_trip: None,
             probe: None,
             probe_ended_at: None,
@@ -117,7 +125,7 @@ impl Health {
         self.record_reply(start, now, is_ready);
     }
 
-    /// Sets `status` to [`Status::Unready`] or [`Status::Down`]; returns whether it was neither.
+    /// Sets `status` to [`Status::Unready`] or [`Status::Down`]; returns whether a failure starts.
     pub fn mark_failed(&mut self, now: Instant, status: Status) -> bool {
         let is_new_failure = std::mem::replace(&mut self.status, status) <= Status::Late;
         if is_new_failure {
@@ -140,7 +148,8 @@ impl Health {
         let condition_start = match self.status {
             _ if self.probe.is_some() => return false,
             Status::Unready | Status::Down => self.failed_since,
-            _ if self.is_probe_requested || self.status == Status::Late => now,
+            Status::Late | Status::Recovering => now,
+            _ if self.is_probe_requested => now,
             _ if is_stalled => self.waiting_since,
             _ => return false,
         };
@@ -184,9 +193,16 @@ impl Health {
         if is_success {
             self.last_success_at = Some(now);
         }
-        if is_success || self.status == Status::Late {
-            self.status = Status::Ready;
-        }
+        self.status = match self.status {
+            Status::Ready | Status::Late => Status::Ready,
+            status if !is_success => status,
+            Status::Recovering if now < self.recovering_since + RECOVERY_TIME => Status::Recovering,
+            Status::Unready | Status::Down if now >= self.failed_since + LONG_FAILURE_TIME => {
+                self.recovering_since = now;
+                Status::Recovering
+            }
+            Status::Recovering | Status::Unready | Status::Down => Status::Ready,
+        };
     }
 }
 
@@ -233,6 +249,29 @@ mod tests {
         health.start_attempt(now, true);
         health.request_probe();
         assert_eq!(find_silence_ms(health, now, true), None);
+    }
+
+    #[test]
+    fn only_long_failure_needs_uninterrupted_recovery() {
+        let start = Instant::now();
+        let mut health = Health::new(start);
+        for (time_ms, is_ready, expected) in [
+            (0, false, Status::Unready),
+            (2_000, true, Status::Ready),
+            (3_000, false, Status::Unready),
+            (9_000, true, Status::Recovering),
+            (9_500, false, Status::Unready),
+            (9_600, true, Status::Recovering),
+            (10_500, true, Status::Recovering),
+            (10_600, true, Status::Ready),
+        ] {
+            let now = start + Duration::from_millis(time_ms);
+            health.record_probe_reply(now, now, is_ready);
+            if !is_ready {
+                health.mark_failed(now, Status::Unready);
+            }
+            assert_eq!(health.status, expected, "at {time_ms} ms");
+        }
     }
 
     #[test]

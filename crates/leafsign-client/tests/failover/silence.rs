@@ -1,5 +1,6 @@
 //! Signers that stop replying, alone or by region.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -37,6 +38,18 @@ async fn count_first_attempts(client: &Client, call_count: usize) -> [usize; 12]
     counts
 }
 
+/// Repeats rounds of 400 calls until one uses every endpoint in `indexes`, and returns its counts.
+async fn wait_for_first_attempts(client: &Client, indexes: Range<usize>) -> [usize; 12] {
+    for _ in 0..100 {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let counts = count_first_attempts(client, 400).await;
+        if !counts[indexes.clone()].contains(&0) {
+            return counts;
+        }
+    }
+    panic!("the client did not return to the endpoints {indexes:?}");
+}
+
 /// After a timeout, the second attempt would stay in the region.
 #[tokio::test]
 async fn leaves_silent_region_before_attempt_timeout() {
@@ -56,12 +69,10 @@ async fn limits_share_of_first_recovered_signer() {
     silent_count.store(8, Ordering::SeqCst);
     assert_eq!(client.probe_endpoints().await, 4);
     silent_count.store(7, Ordering::SeqCst);
-    while client.probe_endpoints().await < 5 {}
-    let counts = count_first_attempts(&client, 400).await;
+    let counts = wait_for_first_attempts(&client, 7..8).await;
     assert!((150..=160).contains(&counts[7]), "{counts:?}");
     silent_count.store(0, Ordering::SeqCst);
-    while client.probe_endpoints().await < 12 {}
-    assert_eq!(count_first_attempts(&client, 400).await[..8], [50; 8]);
+    assert_eq!(wait_for_first_attempts(&client, 0..8).await[..8], [50; 8]);
 }
 
 #[tokio::test]
