@@ -54,6 +54,7 @@ pub struct Group {
     commit_progress: CommitProgress<Types>,
     /// The highest leader that sent an append, and when its last one arrived.
     last_contact: Mutex<Option<(Leadership, Instant)>>,
+    has_transferred: AtomicBool,
     is_stopped: Arc<AtomicBool>,
     tasks: Mutex<Vec<AbortHandle>>,
 }
@@ -107,6 +108,7 @@ impl Group {
             requests,
             flush_points: FlushPoints::default(),
             last_contact: Mutex::default(),
+            has_transferred: AtomicBool::new(false),
             is_stopped,
             tasks: Mutex::default(),
         });
@@ -179,6 +181,7 @@ impl Group {
         // The library's own timer only ends a leadership transfer that failed.
         self.raft.runtime_config().elect(is_leading);
         if is_leading {
+            self.has_transferred.store(false, Ordering::Relaxed);
             // The votes answer this heartbeat at once, and the library then accepts writes.
             let _ = self.raft.trigger().heartbeat().await;
         }
@@ -204,7 +207,13 @@ impl Group {
     }
 
     pub async fn transfer_leadership(&self, successor: ReplicaId) {
+        self.has_transferred.store(true, Ordering::Relaxed);
         let _ = self.raft.trigger().transfer_leader(successor).await;
+    }
+
+    /// Returns whether this replica began a transfer when it last led.
+    pub fn has_transferred(&self) -> bool {
+        self.has_transferred.load(Ordering::Relaxed)
     }
 
     /// Appends `tick` unless `leadership` has ended: its elapsed time belongs to that term.

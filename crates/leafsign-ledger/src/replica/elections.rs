@@ -37,15 +37,21 @@ pub async fn run_elections(node: Arc<Node>, group: Arc<Group>) {
         .host
         .get_monotonic_time()
         .saturating_sub(node.config.timing.get_election_timeout() / 2);
-    let mut has_reported_miss = false;
+    let (mut was_leader, mut has_reported_miss) = (false, false);
     loop {
         let view = group.get_view();
         let now = node.host.get_monotonic_time();
         if view.vote != known_vote || view.role != Role::Follower {
             (known_vote, waiting_since) = (view.vote, now);
         }
+        // The candidate that deposed this leader may lose, and then no other replica has the whole log.
+        let is_deposed = was_leader && view.role == Role::Follower && !group.has_transferred();
+        was_leader = view.role == Role::Leader;
+        if is_deposed {
+            waiting_since = now.saturating_sub(node.config.timing.get_election_timeout());
+        }
         let misses_leader = node.misses_leader(&view);
-        if std::mem::replace(&mut has_reported_miss, misses_leader) != misses_leader {
+        if std::mem::replace(&mut has_reported_miss, misses_leader) != misses_leader || is_deposed {
             node.broadcast_heartbeat();
         }
         let silence =

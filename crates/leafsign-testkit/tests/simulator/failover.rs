@@ -181,3 +181,18 @@ fn lagging_central_replica_gets_no_handover() {
         Ok(latencies_ms)
     });
 }
+
+#[test]
+fn leader_that_a_failed_candidate_deposed_campaigns_at_once() {
+    assert_latency([(3, 700), (5, 460)], |world, leader| {
+        // The links recover after one follower has started a campaign, and before the others vote.
+        let (senders, receivers) = (vec![leader], list_replicas(world));
+        world.inject_fault(Fault::CutLinks {
+            senders,
+            receivers,
+            cut: Cut::Hold,
+            duration_ms: 330,
+        });
+        world.measure_max_latencies(ALL_SIGNERS, 1500)
+    });
+}
