@@ -28,16 +28,16 @@ The tests are in `crates/leafsign-ledger/src/replica/tests.rs`. Each failed befo
 | Entries found at startup count as durable. | `following_handler/mod.rs`, `append_entries` | Holds; `start_group` syncs first. |
 | A flush point is the prefix that matches the vote's leader, and is reported after its fsync. | same; `core/io_flush_tracking/sender.rs` | Holds. Only entries of that leader are announced. |
 | A local `append_entries` with a stale vote is harmless. | `core/raft_core.rs`, `handle_append_entries_request` | Holds, narrowly: the library records `leader_commit` even when it rejects the vote. The value must therefore be truly committed, and it is. |
-| A local `append_entries` counts as contact with the leader. | `engine_impl.rs`, `record_leader_contact` | Holds; it is made only on new evidence. |
+| A local transfer from the leader to itself ends the vote lease, and does nothing else. | `raft_core.rs`, `HandleTransferLeader` | Holds. The ledger measures the leader's silence itself ([failover](failover.md)). |
 | Requests reach Raft in the order of their first poll. | `raft/raft_inner.rs`, `send_msg` | Holds: one fair channel. |
 | `shutdown` waits for storage calls in progress. | `raft_core.rs`, `runtime_loop` | Holds: it is noticed only between rounds. |
 | `shutdown` waits for the apply and replication tasks. | `raft/mod.rs`, `try_shutdown` | False, and handled: `is_stopped` fences the first, and the others only read and send. |
 | A follower's answer to a snapshot needs no data and no accepted vote. | `replication/snapshot_transmitter.rs` | Holds. The leader checks only for a higher vote, and the position is already committed. |
 | `stream_append` may drop and merge requests. | `network/stream_append_trait.rs` | Holds if commits still arrive; heartbeats carry them. A stream's first request is never dropped. |
-| A conflict may name the original `prev_log_id` after entries were prepended. | same | Departs from the text, which asks for the rejected one. Sound by log matching: a log that lacks the earlier entry lacks the later one too. |
+| A probe may succeed up to its `prev_log_id` only, and the answer may come from a granted vote. | `progress/inflight/mod.rs`, `ack`; `engine_impl.rs`, `handle_vote_req` | Holds. The response leaves after the vote's fsync, which follows the log's. An earlier leader's entry commits nothing by being matched. |
 | A conflict after a success must be hidden. | `progress/entry/update.rs` | Holds: it would leave `searching_end` below `matching`. |
 | The transport may ignore `RPCOption`'s timeout. | `core/heartbeat/heartbeat_send.rs` | Departs from the text. A late reply still counts, so round trips above 50 ms work. A lost heartbeat pauses that follower's heartbeats for 1 s, during which entries keep the contact. |
-| A leader accepts every write. | `raft_core.rs`, `ensure_writable_leader_handler` | False: it refuses once the last request that a quorum acknowledged is older than `election_timeout_ms`. The refusal is ignored, and origins forward the proposals again. So that timeout must exceed two round trips, as the deployment guide says. |
+| A leader accepts every write. | `raft_core.rs`, `ensure_writable_leader_handler` | False: it refuses once the last request that a quorum acknowledged is older than its own timeout, which is therefore three times `election_timeout_ms`. The leader keeps the refused proposals. |
 | `append_membership` is safe without `change_membership`. | `raft_core.rs`, `append_membership` | Holds. It checks the precondition, a committed entry of this term, a committed predecessor and quorum intersection. |
 | Of two memberships in the log, the first is committed. | `storage/helper.rs`, `get_membership` | False across epochs, and handled: a joiner truncates the conflicting ones. |
 

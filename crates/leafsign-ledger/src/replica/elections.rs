@@ -23,8 +23,6 @@ const CAMPAIGN_DURATION: Duration = Duration::from_millis(320);
 /// A more central replica takes over once it has been more central for this many checks in a row.
 const HANDOVER_CHECK_COUNT: u32 = 6;
 const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Writes pause until the successor has the whole log. The figure includes the age of its heartbeat.
-const MAX_SUCCESSOR_LAG_MS: u64 = 350;
 /// Time for signers to hear that this replica is not ready, and to choose another.
 const DRAIN_NOTICE: Duration = Duration::from_millis(300);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,8 +78,7 @@ pub async fn hand_over_to_central_replica(node: &Node, group: &Group) {
         sleep(HANDOVER_CHECK_INTERVAL).await;
         let own = node.get_peer_status();
         let successor = find_successor(node).filter(|peer| {
-            !is_lagging(peer, &own)
-                && peer.heard_count >= own.heard_count
+            peer.heard_count >= own.heard_count
                 && peer.round_trip_sum_us + 10_000 < own.round_trip_sum_us * 9 / 10
         });
         better_count = if successor.is_some() { better_count + 1 } else { 0 };
@@ -138,14 +135,9 @@ async fn hand_over(group: &Group, successor: ReplicaId) {
     group.transfer_leadership(successor).await;
 }
 
+/// Writes pause until the successor has the whole log, and a replica that lags is not ready.
 fn find_successor(node: &Node) -> Option<PeerStatus> {
-    let own = node.get_peer_status();
-    let ready_peers = node.list_peer_statuses().into_iter().filter(|peer| peer.is_ready);
-    ready_peers.min_by_key(|peer| (is_lagging(peer, &own), get_placement(peer)))
-}
-
-fn is_lagging(peer: &PeerStatus, leader: &PeerStatus) -> bool {
-    peer.entry_time_ms + MAX_SUCCESSOR_LAG_MS < leader.entry_time_ms
+    node.list_peer_statuses().into_iter().filter(|peer| peer.is_ready).min_by_key(get_placement)
 }
 
 /// Returns `None` unless a campaign is due after `silence`, and otherwise whether it needs a pre-vote.

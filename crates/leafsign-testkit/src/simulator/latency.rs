@@ -14,8 +14,11 @@ const PROBE_INTERVAL_MS: u64 = 10;
 const PROBE_TIMEOUT_MS: u64 = 5000;
 
 impl World {
-    /// Assigns the replicas, and then the signers, to central, west and europe in turn.
+    /// With `has_regions`, assigns the replicas, and then the signers, to central, west and europe in turn.
     pub(super) fn place_in_regions(&mut self) {
+        if !self.settings.has_regions {
+            return;
+        }
         let get_region = |node| match node {
             NodeId::Replica(slot) => usize::from(slot.0) % ROUND_TRIPS_MS.len(),
             NodeId::Signer(index) => index % ROUND_TRIPS_MS.len(),
@@ -30,7 +33,7 @@ impl World {
         }
     }
 
-    /// Sets the one-way latency of a link, as a standing queue does.
+    /// Sets the one-way latency of a link, as a standing queue does. With regions, the end of the faults undoes it.
     pub fn set_latency(&mut self, from: NodeId, to: NodeId, latency_ms: u64) {
         self.network.set_latency(from, to, latency_ms);
     }

@@ -75,9 +75,7 @@ pub fn run_scenario(
     scenario: impl FnOnce(&mut World) -> Result<(), Violation>,
 ) -> Report {
     let mut world = World::new(seed, settings);
-    if world.settings.has_regions {
-        world.place_in_regions();
-    }
+    world.place_in_regions();
     let result = trace::catch_panic(seed, || {
         world.set_up_cluster()?;
         scenario(&mut world)?;
