@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -34,29 +33,6 @@ const KEEPALIVE: u32 = u32::MAX;
 const HEADER_LEN: usize = 4;
 /// The plaintext of one full TLS record.
 const BUFFER_LEN: usize = 16 << 10;
-
-const RECEIVE_BUFFER_LEN: usize = 4 << 20;
-
-static ALLOWS_RECEIVE_BUFFER: LazyLock<bool> = LazyLock::new(|| {
-    let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
-    limit.trim().parse().is_ok_and(|limit: usize| limit >= RECEIVE_BUFFER_LEN)
-});
-
-/// Tunes a link's socket for many small frames whose latency matters.
-pub(crate) fn configure_socket(socket: &tokio::net::TcpStream) -> std::io::Result<()> {
-    // BBR, a common default, holds a connection to 4 packets in flight for 200 ms in every 10 s,
-    // which adds a round trip to the 99th percentile. Any process may choose Reno.
-    // See journal/wan-latency.md.
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_congestion(b"reno")?;
-    // After a failover, a link that was idle carries the whole backlog, and the kernel grows its
-    // window by one step per round trip. A fixed size is capped by rmem_max, which may be lower
-    // than what that growth reaches.
-    if *ALLOWS_RECEIVE_BUFFER {
-        socket2::SockRef::from(socket).set_recv_buffer_size(RECEIVE_BUFFER_LEN)?;
-    }
-    socket.set_nodelay(true)
-}
 
 /// Frames that await the writer of one connection.
 pub(crate) struct SendQueue {

@@ -15,6 +15,7 @@ mod link;
 mod listener;
 mod metrics;
 mod server;
+mod socket;
 mod system;
 
 pub use connection::{MAX_CLIENT_FRAME_LEN, MAX_REPLICA_FRAME_LEN};

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use crate::connection::{HANDSHAKE_TIMEOUT, SendQueue, receive_greeting, run_connection};
+use crate::socket::connect_link;
 use crate::{Credentials, Role};
 
 /// Delay after a refused or closed connection; it bounds the time to reach a restarted peer.
@@ -183,8 +184,7 @@ impl Shared {
     }
 
     async fn dial(&self) -> io::Result<TlsStream<TcpStream>> {
-        let socket = TcpStream::connect(&self.resolve_address().await?[..]).await?;
-        crate::connection::configure_socket(&socket)?;
+        let socket = connect_link(&self.resolve_address().await?).await?;
         let server_name = ServerName::try_from(Role::Replica(self.slot).to_dns_name())
             .expect("a role's name is a valid DNS name");
         let connector = TlsConnector::from(self.credentials.get_snapshot().client_config.clone());

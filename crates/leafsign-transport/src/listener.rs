@@ -8,13 +8,22 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
+use crate::socket::create_socket;
+
 const BACKLOG_LEN: u32 = 4096;
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 
 /// Listens on the first address of `listen`. An error names the address.
 pub fn bind_listener(listen: impl ToSocketAddrs) -> io::Result<TcpListener> {
+    listen_on(listen, create_socket)
+}
+
+pub(crate) fn listen_on(
+    listen: impl ToSocketAddrs,
+    create_socket: fn(SocketAddr) -> io::Result<TcpSocket>,
+) -> io::Result<TcpListener> {
     let address = listen.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address).and_then(|()| socket.listen(BACKLOG_LEN)).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))

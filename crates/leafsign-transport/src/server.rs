@@ -16,7 +16,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
 use crate::connection::{HANDSHAKE_TIMEOUT, SendQueue, run_connection};
-use crate::listener::{accept_connections, bind_listener};
+use crate::listener::{accept_connections, listen_on};
+use crate::socket::create_link_socket;
 use crate::{CertificateInfo, Credentials, Role};
 
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -48,7 +49,7 @@ impl Server {
         credentials: Arc<Credentials>,
         on_frame: impl Fn(Address, Bytes) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let listener = bind_listener(listen)?;
+        let listener = listen_on(listen, create_link_socket)?;
         let local_address = listener.local_addr()?;
         let shared = Arc::new(Shared {
             credentials,
@@ -115,7 +116,6 @@ impl Shared {
         &self,
         socket: TcpStream,
     ) -> io::Result<(TlsStream<TcpStream>, CertificateInfo)> {
-        crate::connection::configure_socket(&socket)?;
         let acceptor = TlsAcceptor::from(self.credentials.get_snapshot().server_config.clone());
         let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
         let certificates = stream.get_ref().1.peer_certificates().expect("links use mutual TLS");

@@ -1,0 +1,69 @@
+//! TCP sockets of links, tuned for many small frames whose latency matters.
+//! See journal/wan-latency.md.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::LazyLock;
+
+use tokio::net::{TcpSocket, TcpStream};
+
+const RECEIVE_BUFFER_LEN: u32 = 4 << 20;
+
+/// A fixed size is capped by `rmem_max`, which may be lower than what the kernel's own tuning reaches.
+static ALLOWS_RECEIVE_BUFFER: LazyLock<bool> = LazyLock::new(|| {
+    let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
+    limit.trim().parse().is_ok_and(|limit: u32| limit >= RECEIVE_BUFFER_LEN)
+});
+
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// Returns a socket for a link, or for a listener whose connections inherit its options.
+pub(crate) fn create_link_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = create_socket(address)?;
+    // BBR, a common default, holds a connection to 4 packets in flight for 200 ms in every 10 s,
+    // which adds a round trip to the 99th percentile. Any process may choose Reno.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+    // After a failover, a link that was idle carries the whole backlog. Its receive window grows by
+    // one step per round trip, unless the buffer had its full size before the handshake.
+    if *ALLOWS_RECEIVE_BUFFER {
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_LEN)?;
+    }
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+/// Connects to the first of `addresses` that accepts.
+pub(crate) async fn connect_link(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for &address in addresses {
+        result = async { create_link_socket(address)?.connect(address).await }.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::listener::listen_on;
+
+    #[tokio::test]
+    async fn both_ends_have_the_link_options() {
+        let listener = listen_on("127.0.0.1:0", create_link_socket).unwrap();
+        let closed_address = "127.0.0.1:0".parse().unwrap();
+        let client = connect_link(&[closed_address, listener.local_addr().unwrap()]).await.unwrap();
+        let (server, _) = listener.accept().await.unwrap();
+        for stream in [client, server] {
+            let socket = socket2::SockRef::from(&stream);
+            assert!(socket.tcp_nodelay().unwrap());
+            assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));
+            let has_buffer = socket.recv_buffer_size().unwrap() >= RECEIVE_BUFFER_LEN as usize;
+            assert_eq!(has_buffer, *ALLOWS_RECEIVE_BUFFER);
+        }
+    }
+}
