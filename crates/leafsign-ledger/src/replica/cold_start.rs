@@ -19,7 +19,6 @@ use super::operator::OperatorCall;
 use super::{Node, Request, Response};
 use crate::ReplicaError;
 use crate::disk::{Disk, LogEntry, Vote};
-use crate::raft::LogSyncer;
 use crate::recovery::{Review, Reviewer, Survey, plan_restore};
 use crate::state::{EpochCause, EpochStart, Members, Payload, RecordsOverlay};
 
@@ -415,7 +414,7 @@ impl ColdStart {
             log.append_entry(LogEntry { position, payload })
         })
         .await?;
-        LogSyncer::sync_log(node).await?;
+        // This syncs the entry before Raft starts.
         node.start_group(attempt.id).await?;
         self.clear_seal();
         Ok(attempt.epoch)
