@@ -10,10 +10,6 @@ use sha2::{Digest, Sha256};
 
 use super::{Review, Survey};
 
-/// The margin is this many times `max_clock_error`: once for the clock that stamped the ceiling,
-/// once for the clocks of the restore, and once for the lost history's own.
-const MARGIN_FACTOR: u64 = 3;
-
 /// Returns the restore that starts `epoch` from the reviewed log, or why it is refused.
 pub fn plan_restore(
     survey: &Survey,
@@ -35,7 +31,6 @@ pub fn plan_restore(
 
     let stop_time_ms =
         request.stopped_at_ms.unwrap_or(survey.wall_time_ms).min(survey.wall_time_ms);
-    let horizon_ms = i128::from(stop_time_ms + MARGIN_FACTOR * survey.timing.max_clock_error_ms);
     // If the log contains the earlier restore, its own ceilings already bound all that followed it.
     let contains_earlier =
         state.get_last_restore() == request.earlier_receipt.as_ref().map(|receipt| receipt.epoch);
@@ -60,15 +55,13 @@ pub fn plan_restore(
                     - i128::from(max_rate) * i128::from(line.wall_time_ms),
             );
         }
-        let bound_millis = u128::try_from(intercept + i128::from(max_rate) * horizon_ms)
-            .expect("the horizon is after the wall time of every line");
         let ceiling =
-            key.round_restore_bound(bound_millis.div_ceil(1000).try_into().unwrap_or(u64::MAX));
+            key.get_restore_bound(intercept, stop_time_ms, survey.timing.max_clock_error_ms);
         let capacity = key.leaves.capacity;
         losses.push(KeyLoss {
             name: key.name.to_string(),
             capacity,
-            skipped: key.leaves.get_unspent() - (capacity - ceiling),
+            skipped: key.leaves.count_unspent_below(ceiling),
             remaining_after: capacity - ceiling,
         });
         lines.insert(

@@ -87,11 +87,7 @@ impl Reviewer {
         );
         committed_sessions.get_or_insert_with(|| sessions.keys().copied().collect());
         for key in state.keys.values() {
-            // The highest ceiling that any tick can give this frontier. A backup may come from a
-            // branch that lacks a long tick of the history that went on.
-            let ceiling = key.leaves.frontier + key.leaves.pacing.burst;
-            let intercept = 1000 * i128::from(ceiling)
-                - i128::from(key.leaves.pacing.rate) * i128::from(state.now.wall_time_ms);
+            let intercept = key.get_ceiling_intercept(state.now.wall_time_ms);
             let highest = ceiling_intercepts.entry(key.id).or_insert(intercept);
             *highest = intercept.max(*highest);
         }

@@ -205,3 +205,17 @@ fn refuses_nothing_lost_on_a_later_mark_or_an_emptied_disk() {
     let survey = create_survey(fixture.wall_time_ms, &[(1, Some(fixture.get_mark()))]);
     assert!(survey.check_nothing_lost(&review).unwrap_err().contains("signer-1 has seen"));
 }
+
+#[test]
+fn plans_the_hour_old_restore_cost() {
+    for params in ["h20w8", "h15w8/h10w8", "h10w8"] {
+        let mut fixture = Fixture::new(params, Some(MAX_RATE));
+        let signer = fixture.open_active_session(1);
+        fixture.bind(signer, create_request("a")).unwrap();
+        let cost =
+            fixture.get_key().get_hour_old_restore_cost(Timing::default().max_clock_error_ms);
+        fixture.wall_time_ms += 3_600_000;
+        let plan = plan(&fixture, fixture.entries.len(), None, None).unwrap();
+        assert_eq!(cost, plan.losses[0].skipped, "{params}");
+    }
+}

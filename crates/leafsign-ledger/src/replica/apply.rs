@@ -51,6 +51,9 @@ impl Node {
                 effects.push((proposal.origin, proposal.counter, effect));
             }
         })?;
+        for (_, _, effect) in &mut effects {
+            state.add_restore_costs(effect, self.config.timing.max_clock_error_ms);
+        }
         archive.flush()?;
         #[cfg(feature = "simulation")]
         self.host.observe_entry(super::simulation::AppliedEntry {

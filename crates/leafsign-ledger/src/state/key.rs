@@ -26,6 +26,9 @@ const BUILD_AHEAD_SECONDS: u64 = 6;
 const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
 const MAX_TREES_AHEAD: u64 = 1024;
 const MAX_HINTS_PER_LEASE: usize = 4;
+/// A restore's clock margin is this many times `max_clock_error`: once for the clock that stamped
+/// the ceiling, once for the clocks of the restore, and once for the lost history's own.
+const MARGIN_FACTOR: u64 = 3;
 const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +196,7 @@ impl Key {
         )
     }
 
+    /// `hour_old_restore_cost` is left at 0; see [`super::LedgerState::add_restore_costs`].
     pub fn get_status(&self, now: Now, backup_index: Option<u64>) -> KeyStatus {
         let leaves = &self.leaves;
         let unspent = leaves.get_unspent();
@@ -201,8 +205,6 @@ impl Key {
             .checked_div(leaves_per_hour.into())
             .and_then(|duration_ms| u64::try_from(duration_ms).ok()?.checked_add(now.wall_time_ms));
         let built_leaves = unspent - (leaves.capacity - self.get_usable_end());
-        let restore_bound = self
-            .round_restore_bound(leaves.frontier + leaves.pacing.burst + leaves.pacing.rate * 3600);
         KeyStatus {
             name: self.name.to_string(),
             params: self.params.to_string(),
@@ -228,9 +230,40 @@ impl Key {
             recent_leaves_per_hour: leaves_per_hour,
             exhaustion_forecast_ms: forecast_ms,
             backed_up: backup_index >= Some(self.created_index),
-            hour_old_restore_cost: unspent - (leaves.capacity - restore_bound),
+            hour_old_restore_cost: 0,
             created_at_ms: self.created_at_ms,
         }
+    }
+
+    /// Returns the leaves that a restore of this state would skip an hour later.
+    pub fn get_hour_old_restore_cost(&self, max_clock_error_ms: u64) -> u64 {
+        let bound =
+            self.get_restore_bound(self.get_ceiling_intercept(0), HOUR_MS, max_clock_error_ms);
+        self.leaves.count_unspent_below(bound)
+    }
+
+    /// Returns `1000 * ceiling - max_rate * wall_time_ms` for the highest ceiling that any tick can
+    /// give this frontier. A backup may come from a branch that lacks a long tick of the history
+    /// that went on.
+    pub fn get_ceiling_intercept(&self, wall_time_ms: u64) -> i128 {
+        let pacing = &self.leaves.pacing;
+        1000 * i128::from(self.leaves.frontier + pacing.burst)
+            - i128::from(pacing.rate) * i128::from(wall_time_ms)
+    }
+
+    /// Returns the first leaf that no history with `intercept` can have leased by `stop_time_ms`.
+    pub fn get_restore_bound(
+        &self,
+        intercept: i128,
+        stop_time_ms: u64,
+        max_clock_error_ms: u64,
+    ) -> u64 {
+        let horizon_ms =
+            i128::from(stop_time_ms) + i128::from(MARGIN_FACTOR) * i128::from(max_clock_error_ms);
+        let bound_millis =
+            u128::try_from(intercept + i128::from(self.leaves.pacing.rate) * horizon_ms)
+                .expect("the horizon is after the wall time of the intercept");
+        self.round_restore_bound(bound_millis.div_ceil(1000).try_into().unwrap_or(u64::MAX))
     }
 
     /// Rounds `bound` up to a whole lower tree, whose top leaf no lost history can have used.

@@ -85,6 +85,11 @@ impl Leaves {
         self.get_remaining() + self.leased
     }
 
+    /// `bound` must not be below the frontier.
+    pub fn count_unspent_below(&self, bound: u64) -> u64 {
+        self.get_unspent() - (self.capacity - bound)
+    }
+
     pub fn get_ceiling(&self, now_us: u64) -> u64 {
         self.frontier + self.pacing.get_level(now_us)
     }
@@ -167,7 +172,7 @@ impl Leaves {
             self.frontier,
             self.capacity
         );
-        self.skipped_by_restore += self.get_unspent() - (self.capacity - bound);
+        self.skipped_by_restore += self.count_unspent_below(bound);
         self.leases.clear();
         self.leased = 0;
         self.returned = RangeQueue::default();

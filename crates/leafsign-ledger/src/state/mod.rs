@@ -131,6 +131,21 @@ impl LedgerState {
         key.get_status(self.now, self.last_backup.map(|(index, _)| index))
     }
 
+    /// Fills in the restore cost of each key in `effect`. It depends on the replica's configuration,
+    /// which applying an entry must not read: the state keeps some replies.
+    pub fn add_restore_costs(&self, effect: &mut Effect, max_clock_error_ms: u64) {
+        let Effect::Reply(Outcome::Admin { result: Ok(reply), .. }) = effect else { return };
+        let statuses = match reply {
+            AdminReply::Key(status) => std::slice::from_mut(&mut **status),
+            AdminReply::Keys(page) => &mut page.keys,
+            _ => return,
+        };
+        for status in statuses {
+            let key = &self.keys[&self.key_ids_by_name[status.name.as_str()]];
+            status.hour_old_restore_cost = key.get_hour_old_restore_cost(max_clock_error_ms);
+        }
+    }
+
     pub fn get_last_restore(&self) -> Option<Epoch> {
         self.receipt.as_ref().map(|receipt| receipt.epoch)
     }
