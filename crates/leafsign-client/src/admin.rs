@@ -10,7 +10,7 @@ use leafsign_protocol::admin::{KeyPage, KeyStatus, TeamSpec, TeamStatus, TeamUpd
 use leafsign_protocol::http::{
     CreateKeyBody, CreateTokenBody, DEFAULT_PARAMS, NewToken, TeamList, TokenList,
 };
-use leafsign_protocol::{ErrorCode, Refusal};
+use leafsign_protocol::{ErrorCode, Refusal, TokenHash, format_token};
 use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
@@ -109,19 +109,37 @@ impl Client {
         Ok(self.send_change::<TeamList>(Request::new(Method::POST, path)).await?.teams)
     }
 
-    /// Creates a token. A lost reply leaves an additional token whose secret nobody holds.
+    /// Creates a token. Its secret is drawn here, so that every attempt names the same token.
     pub async fn create_token(
         &self,
         team: &str,
         expires_in_seconds: Option<u64>,
     ) -> Result<NewToken, Error> {
         let path = format_path("team", team, "/tokens")?;
-        self.send_change(create_json_request(
-            Method::POST,
-            path,
-            &CreateTokenBody { expires_in_seconds },
-        ))
-        .await
+        let secret: [u8; 32] = rand::random();
+        let token = format_token(&secret);
+        let id = TokenHash::from_token(&token).to_token_id();
+        let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)) };
+        let request = create_json_request(Method::POST, path, &body);
+        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
+        let get_token = async {
+            if is_refused_retry(&exchange, ErrorCode::AlreadyExists)
+                && let Some(status) =
+                    self.list_tokens(team).await?.iter().find(|status| status.id == id)
+            {
+                return Ok(NewToken { id: id.clone(), token, expires_at_ms: status.expires_at_ms });
+            }
+            parse_reply(exchange)
+        };
+        get_token.await.map_err(|mut error| {
+            if let Error::Unavailable { cause, .. } = &mut error {
+                *cause += &format!(
+                    "; if `leafsign token list {team}` shows token {id}, nobody holds its secret: \
+                     run `leafsign token revoke {team} {id}`"
+                );
+            }
+            error
+        })
     }
 
     pub async fn list_tokens(&self, team: &str) -> Result<Vec<TokenStatus>, Error> {

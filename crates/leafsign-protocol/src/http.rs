@@ -84,11 +84,24 @@ pub struct TeamList {
     pub teams: Vec<TeamStatus>,
 }
 
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateTokenBody {
     /// The token never expires if this is absent.
     pub expires_in_seconds: Option<u64>,
+    /// 32 random bytes in hexadecimal, which become the token; by default the signer draws them.
+    /// A retry with the same secret gets 409, and creates no second token.
+    pub secret: Option<String>,
+}
+
+impl CreateTokenBody {
+    /// Decodes `secret`. The error does not quote it.
+    pub fn decode_secret(&self) -> Result<Option<[u8; 32]>, Refusal> {
+        let bytes = self.secret.as_ref().map(hex::FromHex::from_hex).transpose();
+        bytes.map_err(|_| {
+            Refusal::InvalidRequest("secret is invalid: use 64 hexadecimal digits".into())
+        })
+    }
 }
 
 /// A token with its secret, which is shown only once.

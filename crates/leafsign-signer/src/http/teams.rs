@@ -120,8 +120,9 @@ async fn create_token(
     Path(team): Path<String>,
     body: Body,
 ) -> ApiResult<impl IntoResponse> {
-    let CreateTokenBody { expires_in_seconds } = receive_json(&mut caller, body).await?;
-    let token = format_token(&generate_random_bytes());
+    let body: CreateTokenBody = receive_json(&mut caller, body).await?;
+    let expires_in_seconds = body.expires_in_seconds;
+    let token = format_token(&body.decode_secret()?.unwrap_or_else(generate_random_bytes));
     let token_hash = TokenHash::from_token(&token);
     let status = call_ledger!(
         caller,

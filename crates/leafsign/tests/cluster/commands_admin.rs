@@ -2,11 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use leafsign_client::BatchRequest;
+use leafsign_client::{BatchRequest, Client, ClientConfig};
 use leafsign_protocol::ErrorCode;
+use leafsign_testkit::cluster::wait_until;
+use leafsign_testkit::faults::proxy::Network;
 use serde_json::{Value, json};
 
-use crate::signing_fixture::Fixture;
+use crate::signing_fixture::{Fixture, create_builder};
 
 /// Creates a team and returns a command prefix that runs `leafsign` with its token.
 fn create_team(fixture: &Fixture, team: &str, arguments: &str) -> String {
@@ -148,7 +150,7 @@ fn freeze_stops_new_signatures_on_every_signer() {
 fn status_shows_capacity_and_forecast() {
     let fixture = Fixture::start("h5w4");
     fixture.sign_batch_on(0, "first", 8);
-    let text = leafsign_testkit::cluster::wait_until("the status has a forecast", || {
+    let text = wait_until("the status has a forecast", || {
         Some(fixture.run_shell("leafsign key status key"))
             .filter(|text| text.contains("at the recent rate"))
     });
@@ -230,4 +232,49 @@ fn audit_verify_accepts_export_and_detects_changes() {
     ] {
         fixture.assert_failure(&format!("leafsign audit verify {arguments}"), 1, text);
     }
+}
+
+#[test]
+fn restore_cost_includes_the_configured_clock_margin() {
+    let builder = create_builder().ledger_toml("timing.max_clock_error_ms = 20000");
+    let fixture = Fixture::start_with_key(builder, "--params h15w1 --max-rate 2");
+    let expected_cost = 1024 + 2 * (3600 + 3 * 20);
+    assert_eq!(fixture.get_status().hour_old_restore_cost, expected_cost);
+    let keys = fixture.runtime.block_on(fixture.client.list_keys()).unwrap();
+    assert_eq!(keys[0].hour_old_restore_cost, expected_cost);
+}
+
+#[test]
+fn lost_reply_creates_no_second_token() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("leafsign team create boot");
+    let (runtime, network) = (&fixture.runtime, Network::default());
+    let endpoints = ["first", "second"].map(|name| {
+        let target = fixture.cluster.get_signer(0).address;
+        format!("https://{}", network.add_link(runtime, "client", name, target, Duration::ZERO))
+    });
+    let config = ClientConfig::new(
+        endpoints.to_vec(),
+        fixture.cluster.get_ca_path(),
+        fixture.cluster.admin_token(),
+    );
+    let client = Client::new(config.clone()).unwrap();
+    network.isolate_nodes(&["second"]);
+    runtime.block_on(client.get_team("boot")).unwrap();
+
+    // The request passes the first link, and only its retry gets a reply.
+    network.set_cuts(|sender, _| sender != "client");
+    let creation = runtime.spawn(async move { client.create_token("boot", Some(3600)).await });
+    let list_tokens = || runtime.block_on(fixture.client.list_tokens("boot")).unwrap();
+    let first = wait_until("the token exists", || list_tokens().pop());
+    network.isolate_nodes(&["first"]);
+    let token = runtime.block_on(creation).unwrap().unwrap();
+    assert_eq!((&token.id, token.expires_at_ms), (&first.id, first.expires_at_ms));
+    assert_eq!(list_tokens().len(), 1);
+    fixture.run_shell(&format!("LEAFSIGN_TOKEN={} leafsign key list", token.token));
+
+    network.isolate_nodes(&["client"]);
+    let config = ClientConfig { timeout_ms: 100, ..config };
+    let result = runtime.block_on(Client::new(config).unwrap().create_token("boot", None));
+    assert!(result.err().unwrap().to_string().contains("run `leafsign token revoke boot "));
 }
