@@ -66,3 +66,12 @@ This review is model-made, by a model that wrote neither edit. It read the code 
   But the lease growth above also took leaves from other leases in a shortage, so the wait can hide such a bug. The scenario has no recorded run with 4a0014f and without the wait.
 
 Before and after both edits, leaves that were already in the `returned` queue at the freeze can count as the frozen signer's, so the printed "at least" figure can be too high. The checks for reuse and skipped leaves do not depend on it.
+
+## The freeze without the wait
+The scenario again freezes the signer as soon as it holds its lease, shortage or not, with every assertion but the one on the lease's size.
+That one cannot hold for such a freeze: no request is refused while a leaf is idle, so in a shortage the ledger must take leaves from the largest lease.
+If the signer held fewer than 50,000, a second freeze follows, which waits for 20,000 free built leaves and asserts the size.
+
+The lease growth above is now checked directly. During the first 3 s of load, the other signers may lease at most two subtrees each, plus 8 leaves per signature.
+With 4a0014f reverted this failed in 1 of 3 runs (1,149 leaves after 117 signatures), so the unit test remains the reliable check. With the fix, 4 of 4 runs passed;
+the three whose output was read needed no second freeze. These edits have had no second review.

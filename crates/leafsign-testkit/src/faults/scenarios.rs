@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use leafsign_bench::report::Report;
+use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::signer::Readiness;
@@ -16,8 +17,11 @@ use super::{FaultRun, RunConfig};
 use crate::cluster::{Node, copy_directory, wait_until};
 
 pub const MIN_FROZEN_LEAVES: u64 = 50_000;
-/// Built and unleased leaves at the freeze. With none, the ledger takes half of the lease back.
+/// Built and unleased leaves at a second freeze. With none, the ledger takes half of the lease back.
 const MIN_FREE_LEAVES: u64 = 20_000;
+/// A lease's target is at most this multiple of the leaves that its signer has spent.
+const MAX_LEASED_PER_SPENT_LEAF: u64 = 8;
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SNAPSHOT_AGE: Duration = Duration::from_secs(2 * 3600);
 /// Load before and after each fault.
 const STEADY_TIME: Duration = Duration::from_secs(3);
@@ -37,20 +41,37 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     run.cluster.wait_until_ready();
     run.start_load();
     let signer = run.cluster.get_signer(0);
+    // The large lease takes every built leaf at first. No other lease may grow for that reason.
+    let steady_end = run.start.elapsed() + STEADY_TIME;
+    while run.start.elapsed() < steady_end {
+        run.check_other_leases(&signer.name);
+        sleep(LEASE_POLL_INTERVAL);
+    }
+    // The first freeze may come during a shortage, in which the ledger rightly halves the lease.
+    if freeze_signer(&run, signer, freeze_time, 0) < MIN_FROZEN_LEAVES {
+        let held_count = freeze_signer(&run, signer, freeze_time, MIN_FREE_LEAVES);
+        assert!(held_count >= MIN_FROZEN_LEAVES, "the frozen signer held only {held_count} leaves");
+    }
     sleep(STEADY_TIME);
-    // The key is read before the freeze, since a call through the signers can outlast the lease.
-    let spent_count = wait_until("the signer holds its lease, and free leaves remain", || {
-        let key = run.list_keys().remove(0);
-        let is_stable = key.built_leaves >= key.leased + MIN_FREE_LEAVES
-            && run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10;
-        is_stable.then_some(key.spent)
-    });
+    run.finish()
+}
 
+/// Freezes `signer` once it has its lease and `free_count` other leaves are built and unleased.
+/// Returns the leaves that it held while frozen.
+fn freeze_signer(run: &FaultRun, signer: &Node, freeze_time: Duration, free_count: u64) -> u64 {
+    // The key is read before the freeze, since a call through the signers can outlast the lease.
+    let spent_count = wait_until("the signer holds its lease", || {
+        let key = run.list_keys().remove(0);
+        let is_due = key.built_leaves >= key.leased + free_count
+            && run.count_leased_leaves(&signer.name) > MIN_FROZEN_LEAVES * 11 / 10;
+        is_due.then_some(key.spent)
+    });
+    let mut frozen_count = 0;
     run.record_fault("frozen signer", &[], || {
         let wake_time = run.start.elapsed() + freeze_time;
         signer.pause();
         let (held_count, others_count) = run.split_leased_leaves(&signer.name);
-        assert!(held_count >= MIN_FROZEN_LEAVES, "the frozen signer holds only {held_count} leaves");
+        frozen_count = held_count;
         wait_until("the lease has ended", || (run.count_leased_leaves(&signer.name) == 0).then_some(()));
         // At most the frontier at the freeze; the others held only `others_count` leaves below it.
         let frontier = spent_count + held_count + others_count;
@@ -65,8 +86,7 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     wait_until("the woken signer has a new lease", || {
         (run.count_leased_leaves(&signer.name) > 0).then_some(())
     });
-    sleep(STEADY_TIME);
-    run.finish()
+    frozen_count
 }
 
 /// Snapshots of a signer boot beside the original, after its leaves have gone to others: from its
@@ -135,6 +155,20 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
 }
 
 impl FaultRun {
+    /// Asserts that the leases of all signers but `signer_name` are in proportion to the traffic.
+    fn check_other_leases(&self, signer_name: &str) {
+        let params = KeyParams::parse(&self.config.params, HashFamily::Sha256).unwrap();
+        // A lease is at least one subtree, and exceeds its target by less than another.
+        let base_count =
+            2 * u64::from(params.bottom().subtree_leaf_count()) * self.config.signers as u64;
+        let leased_count = self.split_leased_leaves(signer_name).1;
+        let spent_count = self.list_keys()[0].spent;
+        assert!(
+            leased_count <= base_count + MAX_LEASED_PER_SPENT_LEAF * spent_count,
+            "the other signers lease {leased_count} leaves after only {spent_count} signatures"
+        );
+    }
+
     fn count_leased_leaves(&self, signer_name: &str) -> u64 {
         self.split_leased_leaves(signer_name).0
     }
