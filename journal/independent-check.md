@@ -94,3 +94,22 @@ were never committed, so it compares the checks with their descriptions under [F
 
 ## Rerun after the last fixes
 Seed 11 passed on a release build of cbdf191, and the checker rejected 28 of 28 edited histories.
+
+## The exemption, narrowed
+A voided binding keeps its audit record, and counts as spent until a retry replaces it. So the counts never needed an exemption.
+
+| rule after a restore | before | now |
+|---|---|---|
+| `P4-final` | a range, as wide as the last second's bindings | `spent` equals the number of recorded requests |
+| `P2-unrecorded`, `P4-spent-lost`, `P4-stale` | everything up to 1 s before the copy | everything up to the copy |
+| `P3-different`, `P3-refused`, `P3-replayed-flag` | the same | everything that the copy's log must have witnessed, and at least up to 1 s before the copy |
+| `P3-rebound` | a second record, only within 1 s of the last binding | unchanged |
+
+A signer shows the mark of an answered request with its next one. If clients saw both end before the copy, the copy witnesses every
+binding that was returned before the first began. With seed 11 this left 21, 28, 41, 59, 79 and 207 ms of the six copies exempt from P3.
+
+It cannot be exact. No interface lists the voided leaves, heartbeats witness bindings too, and the manual's 0.2 s is "normally", not a bound:
+it grows with any stall of the signers. `P3-rebound` alone covers bindings whose reply no client received, for which there is no evidence but the time.
+Three new edits of the restore history test the boundaries. Seed 11 passed the `restores` scenario and rejected all three. Seed 12 passed `dev-a` and showed no violation in `restores`,
+but one edit went undetected: it selected a record by a leaf index that the reply lacked, and so changed nothing. It now selects by request, and that same history rejects all three.
+These edits have had no second review.

@@ -23,7 +23,7 @@ from cluster import Cluster
 from faults import run_faults
 from history import Finding, History
 from interface import run_interface
-from mutants import check_mutants
+from mutants import check_mutants, check_restore_mutants
 from restores import run_false_assertion, run_restores
 
 SCENARIOS = ("dev-a", "dev-b", "five-a", "five-b", "restores", "interface", "control")
@@ -79,8 +79,8 @@ def check_scenario(name: str, binary: Path, seed: int, directory: Path) -> int:
         findings = [finding for finding in findings if finding.rule != "P1-reuse"]
         if not reuse_count:
             findings.append(Finding("checker", "no reuse was detected after a false --nothing-lost"))
-    elif name == "dev-a" and not findings:
-        mutant_count, findings = check_mutants(history)
+    elif name in ("dev-a", "restores") and not findings:
+        mutant_count, findings = (check_mutants if name == "dev-a" else check_restore_mutants)(history)
         lines.append(f"edited histories that the checker rejects: {mutant_count - len(findings)} of {mutant_count}")
     for rule, count in Counter(finding.rule for finding in findings).items():
         details = [finding.detail for finding in findings if finding.rule == rule]

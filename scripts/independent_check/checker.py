@@ -122,11 +122,12 @@ class Checker:
                 yield Finding("pacing", f"{describe_attempt(attempt)}, above the ceiling {ceiling:.0f}")
 
     def check_retries(self) -> Iterator[Finding]:
+        cutoffs = {r.copy_time: self.history.find_witnessed_time(r.copy_time) for r in self.history.restores}
         for attempts in self.by_scope.values():
             successes = [attempt for attempt in attempts if attempt.status == 200]
             for later in attempts:
                 for earlier in successes:
-                    if earlier is later or not self.history.is_retained(earlier, later.start, later.end):
+                    if earlier is later or not self.history.is_retained(earlier, later.start, later.end, cutoffs):
                         continue
                     if rule := self._compare_retry(earlier, later):
                         yield Finding(rule, f"{describe_attempt(earlier)}; {describe_attempt(later)}")
@@ -200,16 +201,13 @@ class Checker:
         rebound = [b for b in bindings if b is not last_bindings[b.team, b.key, b.request_id]]
         yield from (Finding("P3-rebound", str(binding)) for binding in rebound if not binding.is_voidable)
         for key in self.history.keys:
-            # A voided binding keeps its record, but its leaf counts as skipped.
-            min_spent = sum(b.key == key and not b.is_voidable for b in bindings)
-            max_spent = sum(b.key == key for b in last_bindings.values())
+            # A voided binding keeps its record, and counts as spent until a retry replaces it.
+            request_count = sum(b.key == key for b in last_bindings.values())
             sample, signature_count = self.history.final_samples.get(key), len(self.first_returns[key])
             if not (
-                sample
-                and min_spent <= sample.spent <= max_spent
-                and (self.history.restores or sample.spent == signature_count)
+                sample and sample.spent == request_count and (self.history.restores or sample.spent == signature_count)
             ):
-                yield Finding("P4-final", f"{sample}: {min_spent} to {max_spent} records, {signature_count} signatures")
+                yield Finding("P4-final", f"{sample}: {request_count} recorded requests, {signature_count} signatures")
 
     @staticmethod
     def _compare_retry(earlier: Attempt, later: Attempt) -> str | None:
@@ -243,8 +241,12 @@ class Checker:
                     yield Finding("P4-skipped", f"{sample} without a restore")
                 if sample.spent > bisect_left(starts, sample.end):
                     yield Finding("P3-spent", f"{sample} after {bisect_left(starts, sample.end)} request IDs")
-            elif sample.spent < sum(
-                self.history.is_retained(a, sample.start, sample.end) for a in returns[:return_count]
+            elif sample.spent < len(
+                {
+                    a.request.scope
+                    for a in returns[:return_count]
+                    if self.history.is_retained(a, sample.start, sample.end)
+                }
             ):
                 yield Finding("P4-spent-lost", str(sample))
             if earlier_count := bisect_left(sample_ends, sample.start):

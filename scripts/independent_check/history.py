@@ -7,7 +7,8 @@ from bisect import bisect_right
 from dataclasses import dataclass, field
 from math import inf
 
-# The docs let a restore void the bindings of a copy's last "0.2 s or so".
+# A restore voids the bindings that its log does not show a signer to have seen. That is "normally"
+# the last 0.2 s. The checker allows at most this much, and less where clients saw the evidence.
 VOIDED_INTERVAL_S = 1.0
 
 
@@ -128,8 +129,13 @@ class History:
     def count_restores(self, time: float) -> int:
         return bisect_right([restore.time for restore in self.restores], time)
 
-    def is_retained(self, earlier: Attempt | StatusSample, start: float, end: float) -> bool:
-        """Whether what `earlier` saw must be in the ledger that served from `start` to `end`."""
+    def is_retained(
+        self, earlier: Attempt | StatusSample, start: float, end: float, cutoffs: dict[float, float] | None = None
+    ) -> bool:
+        """Whether what `earlier` saw must be in the ledger that served from `start` to `end`.
+
+        A voided binding is in it too. `cutoffs` maps each `copy_time` to an earlier time to use instead.
+        """
         branch = self.count_restores(end)
         earlier_branch = self.count_restores(earlier.end)
         if (self.count_restores(start), self.count_restores(earlier.start)) != (branch, earlier_branch):
@@ -137,5 +143,18 @@ class History:
         cutoff = inf
         while branch > earlier_branch:
             copy_time = self.restores[branch - 1].copy_time
-            branch, cutoff = self.count_restores(copy_time), copy_time - VOIDED_INTERVAL_S
+            branch, cutoff = self.count_restores(copy_time), cutoffs[copy_time] if cutoffs else copy_time
         return branch == earlier_branch and earlier.end < cutoff
+
+    def find_witnessed_time(self, copy_time: float) -> float:
+        """Returns a time such that a restore of this copy may void no binding that was returned before it.
+
+        A signer that has answered one request shows that request's mark with each later one. So if both
+        ended before the copy, its log witnesses every binding that was returned before the first began.
+        """
+        branch = self.count_restores(copy_time)
+        signed = [
+            a for a in self.attempts if a.status == 200 and a.end < copy_time and self.count_restores(a.start) == branch
+        ]
+        last_starts = {a.signer: a.start for a in sorted(signed, key=lambda a: a.start)}
+        return max([copy_time - VOIDED_INTERVAL_S, *(a.start for a in signed if a.end < last_starts[a.signer])])

@@ -1,18 +1,44 @@
 """Shows that the checker can fail: each edit of a clean history must be reported under its own rule."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from math import inf
 
-from checker import check_history
+from checker import Checker, check_history
 from history import Attempt, Finding, History, Request, Restriction, StatusSample
 
 
 def check_mutants(history: History) -> tuple[int, list[Finding]]:
     """Returns the number of edited histories, and a finding for each one that the checker accepts."""
     mutants = list(create_mutants(history))
-    undetected = [rule for rule, mutant in mutants if all(finding.rule != rule for finding in check_history(mutant))]
-    return len(mutants), [Finding("checker", f"the edit for rule {rule} was not detected") for rule in undetected]
+    return len(mutants), list_undetected((rule, check_history(mutant)) for rule, mutant in mutants)
+
+
+def check_restore_mutants(history: History) -> tuple[int, list[Finding]]:
+    """Like `check_mutants`, with edits of the last moments that the last restore must keep."""
+    copy_time = history.restores[-1].copy_time
+    signed = sorted((attempt for attempt in history.attempts if attempt.status == 200), key=lambda a: a.end)
+    last = [attempt for attempt in signed if attempt.end < copy_time][-1]
+    witnessed_time = history.find_witnessed_time(copy_time)
+    witnessed = [attempt for attempt in signed if attempt.end < witnessed_time][-1]
+    key, now = last.request.key, signed[-1].end + 1
+    final = history.final_samples[key]
+    audit = [b for b in history.audit or () if (b.team, b.key, b.request_id) != last.request.scope]
+    retry = replace(witnessed, start=now, end=now + 1, status=429, code="rate_limited")
+    # Without the request's other attempts, only `witnessed` can contradict the refusal.
+    others = [attempt for attempt in history.attempts if attempt.request.scope != witnessed.request.scope]
+    final_samples = {**history.final_samples, key: replace(final, spent=final.spent - 1)}
+    checks: dict[str, Iterable[Finding]] = {
+        "P2-unrecorded": Checker(replace(history, audit=audit)).check_audit(),
+        "P3-refused": Checker(replace(history, attempts=[*others, witnessed, retry])).check_retries(),
+        "P4-final": Checker(replace(history, final_samples=final_samples)).check_audit(),
+    }
+    return len(checks), list_undetected(checks.items())
+
+
+def list_undetected(checks: Iterable[tuple[str, Iterable[Finding]]]) -> list[Finding]:
+    undetected = [rule for rule, findings in checks if all(finding.rule != rule for finding in findings)]
+    return [Finding("checker", f"the edit for rule {rule} was not detected") for rule in undetected]
 
 
 def create_mutants(history: History) -> Iterator[tuple[str, History]]:
