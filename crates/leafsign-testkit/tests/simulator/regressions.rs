@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::{Slot, TokenHash};
 use leafsign_testkit::simulator::{
-    Answer, Cut, Fault, MAIN_KEY, NodeId, Noise, Request, Settings, Stop, TEAM,
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Noise, Request, Settings, Stop, TEAM, World,
 };
 
 use crate::script::*;
@@ -38,6 +38,38 @@ fn finishes_a_catch_up_while_the_leader_purges_eagerly() {
         let follower = NodeId::Replica(rank_slots(world)[1]);
         world.inject_fault(Fault::EraseDisks(vec![follower]));
         Ok(())
+    });
+}
+
+#[test]
+fn rejoins_after_a_graceful_stop_during_a_catch_up() {
+    let mut settings =
+        Settings { log_retention_len: 0, max_latency_ms: 40, max_rate: 1000, ..create_settings() };
+    settings.timing.checkpoint_interval_ms = 100;
+    assert_passes(&settings, |world| {
+        world.run_for(3000)?;
+        let slot = rank_slots(world)[2];
+        let nodes = vec![NodeId::Replica(slot)];
+        let get_progress = |world: &World| {
+            let status = world.list_statuses().find(|status| status.id.slot == slot)?;
+            Some((status.applied, status.archive_len))
+        };
+        isolate(world, nodes.clone(), 9000);
+        // The missed records take several round trips to copy.
+        for _ in 0..5 {
+            send_burst(world, 400)?;
+        }
+        let (mark, archive_len) = get_progress(world).unwrap();
+        let is_copying = |world: &World| get_progress(world).unwrap().1 > archive_len;
+        assert!(world.run_until(5000, is_copying)?, "the catch-up did not start");
+        assert_eq!(get_progress(world).unwrap().0, mark, "the catch-up has already ended");
+
+        world.inject_fault(Fault::Stop { nodes, how: Stop::Terminate, downtime_ms: 0 });
+        assert!(world.run_until(5000, |world| get_progress(world).is_none())?);
+        assert!(world.run_until(5000, |world| get_progress(world).is_some())?);
+        assert_eq!(get_progress(world), Some((mark, archive_len)), "copied records were kept");
+        world.wait_for_recovery()?;
+        sign(world, MAIN_KEY)
     });
 }
 
