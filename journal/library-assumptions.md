@@ -69,6 +69,7 @@ The tests are in `crates/leafsign-ledger/src/replica/tests.rs`. Each failed befo
 ## Left as it is
 
 - After a failed catch-up, the archive's index is reloaded under the state's lock. That can block the replica's runtime
-  threads for as long as a start takes. The replica is not serving then.
+  threads for as long as a start takes. The replica is not serving then: both callers stop Raft first, so it is not ready, and
+  neither votes nor confirms a joiner.
 - A replica's certificate is trusted: a malformed command or Raft request from it can abort its peers. No such input was
   found for a signer or an HTTP client; the search was by reading, and did not cover the signer's `core` or `leafsign-lms`.
