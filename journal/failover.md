@@ -45,6 +45,8 @@ Not measured alone: silence counts from the leader's last append, no longer from
 - **One library timeout had two jobs:** how long a follower refuses candidates, which must be short, and how old a quorum's
   answer may be for a write, which must be long. The ledger now does the first itself, and ends the library's lease when it admits a
   candidate. No read uses a lease. The cost: by the library's source, a handover whose successor dies can pause for 960 ms; that was not measured.
+- **The longer library timeout had a side effect.** Its refusal of writes was what silenced a leader that can send but not receive,
+  so that fault took 1,495 ms with 3 replicas. The leader now stops by itself after 400 ms without a commit or a majority's heartbeats: 997 ms.
 - **Stalls of all the leader's links** were a surprise. One of 290 to 350 ms cost about 1 s, more than one of 500 ms. A follower
   campaigned, the others heard the leader again and refused, and the new term deposed the leader, which then waited a whole timeout.
   A stall or a reset of one link starts no election, before or after.

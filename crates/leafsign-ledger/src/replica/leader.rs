@@ -72,13 +72,19 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             )
         };
         let applied_index = applied_mark.map_or(0, |mark| mark.position.index);
+        let stall = if next_index > applied_index + 1 {
+            node.host.get_monotonic_time().saturating_sub(progress_at)
+        } else {
+            Duration::ZERO
+        };
         // Without a majority, or once sealed, the log stops growing, so that a cold start can compare logs.
-        let is_stalled = next_index > applied_index + 1
-            && node.host.get_monotonic_time().saturating_sub(progress_at)
-                > node.config.timing.get_commit_timeout();
+        let is_stalled = stall > node.config.timing.get_commit_timeout();
         // A leader that can send but not receive must fall silent, or nobody replaces it.
-        group.set_heartbeats(!is_stalled || hears_quorum(node, group));
-        if is_sealed || is_stalled || next_index > applied_index + MAX_UNAPPLIED_COUNT {
+        let max_silence = node.config.timing.get_election_timeout() * 5 / 4;
+        let is_cut_off = stall > max_silence && !hears_quorum(node, group, max_silence);
+        group.set_heartbeats(!is_cut_off);
+        let is_blocked = is_sealed || is_stalled || is_cut_off;
+        if is_blocked || next_index > applied_index + MAX_UNAPPLIED_COUNT {
             sleep(BLOCKED_POLL_INTERVAL).await;
             continue;
         }
@@ -106,10 +112,13 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
     }
 }
 
-fn hears_quorum(node: &Node, group: &Group) -> bool {
-    let peers = node.list_peer_statuses();
-    group
-        .get_view()
-        .members
-        .has_quorum(|id| id == group.id || peers.iter().any(|peer| peer.id == id))
+fn hears_quorum(node: &Node, group: &Group, max_silence: Duration) -> bool {
+    let (members, now) = (group.get_view().members, node.host.get_monotonic_time());
+    let peers = node.peers.lock();
+    members.has_quorum(|id| {
+        id == group.id
+            || peers
+                .list_answering(now)
+                .any(|peer| peer.heartbeat.status.id == id && peer.get_silence(now) < max_silence)
+    })
 }

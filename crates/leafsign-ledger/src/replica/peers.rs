@@ -66,7 +66,11 @@ impl Peer {
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
-        now.saturating_sub(self.heard_at) < PEER_TIMEOUT
+        self.get_silence(now) < PEER_TIMEOUT
+    }
+
+    pub fn get_silence(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.heard_at)
     }
 
     pub fn get_round_trip_us(&self) -> Option<u64> {

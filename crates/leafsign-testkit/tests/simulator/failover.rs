@@ -196,3 +196,17 @@ fn leader_that_a_failed_candidate_deposed_campaigns_at_once() {
         world.measure_max_latencies(ALL_SIGNERS, 1500)
     });
 }
+
+#[test]
+fn leader_that_cannot_receive_stops_appending() {
+    assert_latency([(3, 1100), (5, 950)], |world, leader| {
+        let (senders, receivers) = (world.list_nodes(), vec![leader]);
+        world.inject_fault(Fault::CutLinks {
+            senders,
+            receivers,
+            cut: Cut::Drop,
+            duration_ms: 3000,
+        });
+        world.measure_max_latencies(&[1, 2], 2000)
+    });
+}
