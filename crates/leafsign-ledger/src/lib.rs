@@ -20,7 +20,9 @@ mod host;
 mod raft;
 mod recovery;
 mod replica;
-mod state;
+// Public only for `benches/apply.rs`.
+#[doc(hidden)]
+pub mod state;
 pub mod storage;
 pub mod transfer;
 mod vault;
