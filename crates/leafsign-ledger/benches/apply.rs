@@ -229,6 +229,7 @@ impl Ledger {
         let index = self.state.history.get_next_index();
         let start = Instant::now();
         let mut entry = DecodedEntry::new(LogPosition { index, ..Default::default() }, payload);
+        entry.replying_slot = Some(Slot(0));
         let decoded = start.elapsed();
         let mut outcomes = Vec::new();
         let result = self.state.apply_entry(&mut entry, &mut self.archive, |proposal, effect| {

@@ -72,11 +72,12 @@ pub struct AuditHead {
 impl AuditHead {
     /// Sets `hash` to SHA-256(`hash` || postcard encoding of `record`).
     pub fn append_record(&mut self, record: &AuditRecord) {
-        let mut input = Vec::with_capacity(256);
-        input.extend_from_slice(&self.hash);
-        let input =
-            postcard::to_extend(record, input).expect("audit records have a postcard encoding");
-        self.hash = Sha256::digest(input).into();
+        let mut hasher = Sha256::new_with_prefix(self.hash);
+        match postcard::to_slice(record, &mut [0; 256]) {
+            Ok(encoding) => hasher.update(encoding),
+            Err(_) => hasher.update(crate::encode(record)),
+        }
+        self.hash = hasher.finalize().into();
         self.record_count += 1;
     }
 }
@@ -98,6 +99,25 @@ mod hex_or_bytes {
             hex::deserialize(deserializer)
         } else {
             <&[u8]>::deserialize(deserializer)?.try_into().map_err(serde::de::Error::custom)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodes_and_hashes_records_of_any_length() {
+        let mut head = AuditHead::default();
+        for len in 0..5000 {
+            let record =
+                AuditRecord::Admin { time_ms: 1, actor: "ledger".into(), action: "a".repeat(len) };
+            let encoding = postcard::to_stdvec(&record).unwrap();
+            assert_eq!(crate::encode(&record), encoding);
+            let expected: [u8; 32] = Sha256::digest([&head.hash[..], &encoding].concat()).into();
+            head.append_record(&record);
+            assert_eq!(head.hash, expected);
         }
     }
 }

@@ -30,6 +30,9 @@ pub const WIRE_VERSION: u32 = 1;
 /// The built-in team of admin tokens.
 pub const ADMIN_TEAM: &str = "admin";
 
+/// A frame of up to this many bytes takes one allocation, of its exact length.
+const STACK_BUFFER_LEN: usize = 2048;
+
 /// A frame that is not a valid encoding of the expected message type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
@@ -37,7 +40,12 @@ pub struct DecodeError(#[from] postcard::Error);
 
 /// Encodes `message` as one frame.
 pub fn encode<T: Serialize>(message: &T) -> Bytes {
-    postcard::to_stdvec(message).expect("every message type has a postcard encoding").into()
+    match postcard::to_slice(message, &mut [0; STACK_BUFFER_LEN]) {
+        Ok(frame) => Bytes::copy_from_slice(frame),
+        Err(_) => postcard::to_io(message, Vec::with_capacity(2 * STACK_BUFFER_LEN))
+            .expect("every message type has a postcard encoding")
+            .into(),
+    }
 }
 
 /// Decodes one frame.

@@ -45,6 +45,7 @@ impl Node {
     ) -> Result<(), ReplicaError> {
         let Machine { state, archive } = &mut *machine;
         check_leader_history(&state.history, &entry.payload)?;
+        entry.replying_slot = Some(self.config.slot);
         let mut effects = Vec::new();
         let mark = state.apply_entry(&mut entry, archive, |proposal, effect| {
             if proposal.origin.slot == self.config.slot {

@@ -290,8 +290,7 @@ impl LedgerState {
         let start = after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
         let mut key_ids = self
             .key_ids_by_name
-            .range::<str, _>((start, Bound::Unbounded))
-            .map(|(_, key_id)| key_id)
+            .list_values_from(start)
             .filter(|key_id| self.teams.is_granted(team_id, **key_id));
         let page = key_ids.by_ref().take(limit.clamp(1, MAX_PAGE_LEN) as usize);
         let keys: Vec<_> = page.map(|key_id| self.get_key_status(&self.keys[key_id])).collect();

@@ -31,6 +31,8 @@ pub struct DecodedEntry {
     pub(super) payload_digest: [u8; 32],
     /// The command of each proposal.
     pub(super) commands: Vec<Command>,
+    /// If set, the batches that other slots proposed have no reply, which saves building it.
+    pub replying_slot: Option<Slot>,
 }
 
 /// The leader's clocks, and the commands that it collected since its previous entry.
@@ -154,6 +156,7 @@ impl DecodedEntry {
             payload_digest: Sha256::digest(encode(&payload)).into(),
             payload,
             commands,
+            replying_slot: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! One key: its identity, its trees and its status.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -270,6 +271,13 @@ impl Key {
     pub fn round_restore_bound(&self, bound: u64) -> u64 {
         let unit = if self.params.lower().is_some() { self.get_tree_len() } else { 1 };
         bound.min(self.leaves.capacity).next_multiple_of(unit)
+    }
+
+    /// Reads the fields that a binding uses, which span several cache lines.
+    pub(super) fn prefetch_fields(&self) {
+        let counts =
+            (self.leaves.get_unspent(), self.leaves.spent, self.rate.get_unsampled_count());
+        black_box((counts, self.get_usable_end(), self.id, self.name.len(), self.is_frozen));
     }
 
     pub(super) fn list_lease_hints(

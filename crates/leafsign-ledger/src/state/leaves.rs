@@ -2,12 +2,13 @@
 //!
 //! Every leaf below the frontier is in exactly one of: spent, skipped, one lease, `returned`.
 
-use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::ops::Range;
 
 use leafsign_protocol::SessionId;
 use serde::{Deserialize, Serialize};
 
+use super::hashed_map::HashedMap;
 use super::ranges::RangeQueue;
 use super::rate::{MICROS_PER_SECOND, TokenBucket};
 
@@ -35,7 +36,7 @@ pub struct Leaves {
     /// The smallest lease: a whole subtree if the key can afford one per signer, else one leaf.
     granule_len: u64,
     returned: RangeQueue,
-    leases: BTreeMap<SessionId, Lease>,
+    leases: HashedMap<SessionId, Lease>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,7 +69,7 @@ impl Leaves {
             pacing,
             granule_len: if affords_subtrees { subtree_len } else { 1 },
             returned: RangeQueue::default(),
-            leases: BTreeMap::new(),
+            leases: HashedMap::default(),
         }
     }
 
@@ -98,21 +99,31 @@ impl Leaves {
         self.leases.get(&session_id).map(|lease| &lease.ranges)
     }
 
+    /// Reads the fields of the session's lease that a binding uses.
+    pub fn prefetch_lease(&self, session_id: SessionId) {
+        if let Some(lease) = self.leases.get(&session_id) {
+            black_box((lease.ranges.get_leaf_count(), lease.used_us));
+        }
+    }
+
     pub fn list_lease_lens(&self) -> impl Iterator<Item = (SessionId, u64)> {
         self.leases.iter().map(|(session_id, lease)| (*session_id, lease.ranges.get_leaf_count()))
     }
 
     /// Spends the next leaf of the lessee's lease. `usable_end` is the end of the certified trees.
     pub fn spend_leaf(&mut self, lessee: Lessee, usable_end: u64) -> Option<u64> {
-        if self.get_lease(lessee.session_id).is_none_or(|ranges| ranges.get_leaf_count() == 0) {
-            if self.returned.get_leaf_count() == 0
-                && self.frontier >= usable_end.min(self.get_ceiling(lessee.now_us))
-            {
-                self.reclaim_largest_lease()?;
+        let lease = match self.leases.get_mut(&lessee.session_id) {
+            Some(lease) if lease.ranges.get_leaf_count() > 0 => lease,
+            _ => {
+                if self.returned.get_leaf_count() == 0
+                    && self.frontier >= usable_end.min(self.get_ceiling(lessee.now_us))
+                {
+                    self.reclaim_largest_lease()?;
+                }
+                self.refill_lease(lessee, usable_end);
+                self.leases.get_mut(&lessee.session_id).expect("the lease was just refilled")
             }
-            self.refill_lease(lessee, usable_end);
-        }
-        let lease = self.leases.get_mut(&lessee.session_id).expect("the lease was just refilled");
+        };
         let leaf = lease.ranges.pop_front(1).expect("the lease was just refilled").start;
         lease.spent_since_refill += 1;
         lease.used_us = lessee.now_us;
@@ -138,23 +149,30 @@ impl Leaves {
 
     pub fn expire_idle_leases(&mut self, now_us: u64) {
         let returned_before = self.returned.get_leaf_count();
-        self.leases.retain(|_, lease| {
-            let idle_us = now_us - lease.used_us;
-            let kept_count = if idle_us > IDLE_TIMEOUT_US { 0 } else { self.granule_len };
-            if idle_us > SHRINK_TIMEOUT_US && lease.ranges.get_leaf_count() > kept_count {
-                lease.ranges.move_tail(kept_count, &mut self.returned);
+        let is_expired = |lease: &Lease| now_us - lease.used_us > IDLE_TIMEOUT_US;
+        let is_oversized = |lease: &Lease| {
+            now_us - lease.used_us > SHRINK_TIMEOUT_US
+                && lease.ranges.get_leaf_count() > self.granule_len
+        };
+        for session_id in self.leases.select_keys(|lease| is_expired(lease) || is_oversized(lease))
+        {
+            let lease = self.leases.get_mut(&session_id).expect("a selected lease exists");
+            if is_expired(lease) {
+                lease.ranges.move_tail(0, &mut self.returned);
+                self.leases.remove(&session_id);
+            } else {
+                lease.ranges.move_tail(self.granule_len, &mut self.returned);
                 lease.target_len = self.granule_len;
             }
-            idle_us <= IDLE_TIMEOUT_US
-        });
+        }
         self.leased -= self.returned.get_leaf_count() - returned_before;
         self.check_counters();
     }
 
     /// Skips the unspent leaves of a range that starts below the frontier.
     pub fn skip_faulty(&mut self, range: &Range<u64>, now_us: u64) {
-        let leased_count: u64 =
-            self.leases.values_mut().map(|lease| lease.ranges.remove_range(range)).sum();
+        let mut leased_count = 0;
+        self.leases.update_values(|lease| leased_count += lease.ranges.remove_range(range));
         let unleased_count = range.end.saturating_sub(self.frontier);
         self.leased -= leased_count;
         self.frontier += unleased_count;
@@ -173,7 +191,7 @@ impl Leaves {
             self.capacity
         );
         self.skipped_by_restore += self.count_unspent_below(bound);
-        self.leases.clear();
+        self.leases = HashedMap::default();
         self.leased = 0;
         self.returned = RangeQueue::default();
         self.frontier = bound;
@@ -184,7 +202,7 @@ impl Leaves {
     fn refill_lease(&mut self, lessee: Lessee, usable_end: u64) {
         let max_len = self.pacing.burst.min(self.get_remaining()) / MAX_LEASE_DIVISOR;
         let limit = usable_end.min(self.get_ceiling(lessee.now_us));
-        let lease = self.leases.entry(lessee.session_id).or_default();
+        let lease = self.leases.get_or_insert_default(lessee.session_id);
         let elapsed_us = lessee.now_us - lease.refilled_us;
         // A refill that found no leaves repeats at every batch, so growth needs use as well as a rate.
         let max_target_len = (lease.spent_since_refill * MAX_TARGET_PER_SPENT_LEAF)

@@ -5,9 +5,11 @@
 
 mod admin;
 mod entry;
+mod hashed_map;
 mod history;
 mod key;
 mod leaves;
+mod prefetch;
 mod ranges;
 mod rate;
 mod records;
@@ -35,6 +37,7 @@ pub use self::entry::{
     Command, DecodedEntry, EpochCause, EpochStart, KeyRequest, Members, NewKey, Payload, Proposal,
     Tick,
 };
+use self::hashed_map::HashedMap;
 pub use self::history::History;
 pub use self::key::{Key, Now, Tree};
 use self::rate::MICROS_PER_SECOND;
@@ -60,7 +63,7 @@ pub struct LedgerState {
     pub missing_mark: Option<Mark>,
     /// The receipt of the latest restore in this history.
     pub receipt: Option<Receipt>,
-    pub keys: BTreeMap<KeyId, Key>,
+    pub keys: HashedMap<KeyId, Key>,
     pub sessions: Sessions,
     pub unwitnessed: UnwitnessedBindings,
     pub teams: Teams,
@@ -69,7 +72,7 @@ pub struct LedgerState {
     pub last_backup: Option<(u64, u64)>,
     /// The epoch of the latest cold start.
     pub epoch: Epoch,
-    key_ids_by_name: BTreeMap<CompactString, KeyId>,
+    key_ids_by_name: HashedMap<CompactString, KeyId>,
     /// Per slot, the nonce of the last proposing incarnation and its last counter.
     last_proposals: BTreeMap<Slot, (u64, u64)>,
     recent_operations: VecDeque<((u128, TokenHash), AdminReply)>,
@@ -110,7 +113,13 @@ impl LedgerState {
         }
         if let Some(tick) = &payload.tick {
             self.advance_clocks(tick);
-            for (proposal, command) in tick.proposals.iter().zip(entry.commands.drain(..)) {
+            let mut commands = entry.commands.drain(..);
+            let mut prefetched_count = 0;
+            for (index, proposal) in tick.proposals.iter().enumerate() {
+                if index == prefetched_count {
+                    prefetched_count += self.prefetch_commands(commands.as_slice(), records);
+                }
+                let command = commands.next().expect("each proposal has a command");
                 if self.is_first_copy(proposal) {
                     // A deposed leader forwards its expiries, but the new one has its own timers (R3).
                     let is_outdated = matches!(command, Command::ExpireSession { .. })
@@ -118,7 +127,9 @@ impl LedgerState {
                     let effect = if is_outdated {
                         Effect::None
                     } else {
-                        self.apply_command(command, records)?
+                        let needs_reply =
+                            entry.replying_slot.is_none_or(|slot| slot == proposal.origin.slot);
+                        self.apply_command(command, needs_reply, records)?
                     };
                     on_effect(proposal, effect);
                 }
@@ -161,10 +172,10 @@ impl LedgerState {
         let unswept_us = self.now.elapsed_us - self.last_sweep_us;
         if unswept_us >= MICROS_PER_SECOND {
             self.last_sweep_us = self.now.elapsed_us;
-            for key in self.keys.values_mut() {
+            self.keys.update_values(|key| {
                 key.rate.take_sample(unswept_us);
                 key.leaves.expire_idle_leases(self.now.elapsed_us);
-            }
+            });
         }
     }
 
@@ -180,6 +191,7 @@ impl LedgerState {
     fn apply_command(
         &mut self,
         command: Command,
+        needs_reply: bool,
         records: &mut dyn Records,
     ) -> Result<Effect, StorageError> {
         match &command {
@@ -199,7 +211,7 @@ impl LedgerState {
         }
         match command {
             Command::Signer(submission) => {
-                return self.apply_signer_command(submission.command, records);
+                return self.apply_signer_command(submission.command, needs_reply, records);
             }
             Command::CreateKey(new_key) => return self.apply_new_key(&new_key, records),
             Command::StoreSlice { tree_id, slice_index, slice } => {
@@ -254,6 +266,7 @@ impl LedgerState {
     fn apply_signer_command(
         &mut self,
         command: SignerCommand,
+        needs_reply: bool,
         records: &mut dyn Records,
     ) -> Result<Effect, StorageError> {
         Ok(Effect::Reply(match command {
@@ -268,7 +281,7 @@ impl LedgerState {
                 Outcome::SessionClosed
             }
             SignerCommand::Sign { session_id, fencing_token, requests } => {
-                self.bind_batch(session_id, fencing_token, requests, records)?
+                return self.bind_batch(session_id, fencing_token, requests, needs_reply, records);
             }
             SignerCommand::Admin { operation_id, token_hash, request } => {
                 return self.apply_admin_request(operation_id, token_hash, request, records);
@@ -293,7 +306,7 @@ impl LedgerState {
 
     fn close_session(&mut self, session_id: SessionId) {
         self.sessions.close(session_id);
-        self.keys.values_mut().for_each(|key| key.leaves.end_lease(session_id));
+        self.keys.update_values(|key| key.leaves.end_lease(session_id));
     }
 
     /// Only a bootstrap and a restore set the wall time: a cold start changes no (ceiling, time) pair (R2).
@@ -339,9 +352,9 @@ impl LedgerState {
         session_ids.into_iter().for_each(|session_id| self.sessions.close(session_id));
         let ceilings: BTreeMap<_, _> =
             receipt.keys.iter().map(|line| (&line.public_key, line.ceiling)).collect();
-        for key in self.keys.values_mut() {
+        self.keys.update_values(|key| {
             key.skip_below(ceilings[&hex::encode(&key.public_key)], self.now.elapsed_us);
-        }
+        });
         for (key_id, leaves) in self.unwitnessed.take_leaves() {
             if !is_mutant!(ReplaysUnwitnessedBinding) {
                 self.keys.get_mut(&key_id).expect("a bound key exists").void_bindings(leaves);

@@ -3,12 +3,20 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RangeQueue {
-    ranges: VecDeque<Range<u64>>,
+    ranges: Ranges,
     leaf_count: u64,
+}
+
+/// Non-empty ranges, encoded as one sequence. The first is inline, so spending a leaf reads no heap memory.
+#[derive(Clone, Debug, Default)]
+struct Ranges {
+    /// Empty only if `rest` is empty too.
+    first: Range<u64>,
+    rest: VecDeque<Range<u64>>,
 }
 
 impl RangeQueue {
@@ -25,18 +33,25 @@ impl RangeQueue {
             return;
         }
         self.leaf_count += range.end - range.start;
-        match self.ranges.back_mut() {
-            Some(last) if last.end == range.start => last.end = range.end,
-            _ => self.ranges.push_back(range),
+        let Ranges { first, rest } = &mut self.ranges;
+        match rest.back_mut().unwrap_or(first) {
+            last if last.start == last.end => *last = range,
+            last if last.end == range.start => last.end = range.end,
+            _ => rest.push_back(range),
         }
     }
 
     /// Removes and returns the first leaves, at most `max_len`, if any.
     pub fn pop_front(&mut self, max_len: u64) -> Option<Range<u64>> {
-        let first = self.ranges.front_mut()?;
+        let Ranges { first, rest } = &mut self.ranges;
+        if first.start == first.end {
+            return None;
+        }
         let taken = first.start..first.end.min(first.start + max_len);
         first.start = taken.end;
-        self.ranges.pop_front_if(|first| first.is_empty());
+        if first.start == first.end {
+            *first = rest.pop_front().unwrap_or_default();
+        }
         self.leaf_count -= taken.end - taken.start;
         Some(taken)
     }
@@ -49,16 +64,54 @@ impl RangeQueue {
         {
             self.push_range(range);
         }
-        source.ranges.into_iter().for_each(|range| target.push_range(range));
+        source.iter().for_each(|range| target.push_range(range.clone()));
     }
 
     /// Removes the leaves in `removed` and returns their count.
     pub fn remove_range(&mut self, removed: &Range<u64>) -> u64 {
         let source = std::mem::take(self);
-        for range in source.ranges {
+        for range in source.iter() {
             self.push_range(range.start..range.end.min(removed.start));
             self.push_range(range.start.max(removed.end)..range.end);
         }
         source.leaf_count - self.leaf_count
+    }
+}
+
+impl Ranges {
+    fn iter(&self) -> impl Iterator<Item = &Range<u64>> {
+        (!self.first.is_empty()).then_some(&self.first).into_iter().chain(&self.rest)
+    }
+}
+
+impl Serialize for Ranges {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for Ranges {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut rest = VecDeque::deserialize(deserializer)?;
+        Ok(Self { first: rest.pop_front().unwrap_or_default(), rest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn encodes_as_sequence_of_ranges_and_leaf_count() {
+        let mut queue = RangeQueue::default();
+        [0..2, 2..3, 7..9, 9..10, 4..5].into_iter().for_each(|range| queue.push_range(range));
+        let expected = [0..3u64, 7..10, 4..5];
+        for (index, leaf_count) in [7u64, 4, 1, 0].into_iter().enumerate() {
+            assert_eq!(encode(&queue), encode(&(&expected[index..], leaf_count)));
+            queue = decode(&encode(&queue)).unwrap();
+            assert_eq!(queue.pop_front(100).as_ref(), expected.get(index));
+        }
     }
 }

@@ -63,6 +63,10 @@ impl RateEstimate {
         self.unsampled_count += 1;
     }
 
+    pub fn get_unsampled_count(&self) -> u64 {
+        self.unsampled_count
+    }
+
     pub fn take_sample(&mut self, elapsed_us: u64) {
         let count_micros = u128::from(self.unsampled_count) * u128::from(MICROS_PER_SECOND);
         let decay =

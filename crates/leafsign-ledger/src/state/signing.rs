@@ -7,7 +7,7 @@ use leafsign_protocol::{FencingToken, KeyId, Refusal, SessionId, TeamId, is_muta
 
 use super::leaves::Lessee;
 use super::records::Records;
-use super::{ApplyError, LedgerState, split_refusal};
+use super::{ApplyError, Effect, LedgerState, split_refusal};
 use crate::storage::{BindingRecord, StorageError};
 
 impl LedgerState {
@@ -16,15 +16,16 @@ impl LedgerState {
         session_id: SessionId,
         fencing_token: FencingToken,
         requests: Vec<SignRequest>,
+        needs_reply: bool,
         records: &mut dyn Records,
-    ) -> Result<Outcome, StorageError> {
+    ) -> Result<Effect, StorageError> {
         let Some(session) = self.sessions.get(session_id).filter(|session| {
             session.fencing_token == fencing_token || is_mutant!(SkipsFencingCheck)
         }) else {
-            return Ok(Outcome::StaleFencingToken);
+            return Ok(Effect::Reply(Outcome::StaleFencingToken));
         };
         if !self.sessions.can_bind(session) {
-            return Ok(Outcome::SessionPending);
+            return Ok(Effect::Reply(Outcome::SessionPending));
         }
         let lessee = Lessee {
             session_id,
@@ -32,37 +33,36 @@ impl LedgerState {
             now_us: self.now.elapsed_us,
         };
 
-        let grants: Vec<_> =
-            requests.iter().map(|request| self.authorize_request(request)).collect();
-        records.prefetch_bindings(&mut requests.iter().zip(&grants).filter_map(
-            |(request, grant)| {
-                let (team_id, key_id) = grant.as_ref().ok()?;
-                Some((team_id.0, key_id.0, request.request_id.as_str()))
-            },
-        ));
-
-        let mut results = Vec::with_capacity(requests.len());
+        let mut results = Vec::with_capacity(if needs_reply { requests.len() } else { 0 });
         let mut used_keys = Vec::with_capacity(requests.len());
-        for (request, grant) in requests.into_iter().zip(grants) {
-            let result = match grant {
+        for request in requests {
+            let result = match self.authorize_request(&request) {
                 Ok(grant) => split_refusal(self.bind_request(lessee, grant, &request, records))?,
                 Err(refusal) => Err(refusal),
             };
             used_keys.extend(
                 result.iter().filter(|leaf| !leaf.is_replayed).map(|leaf| leaf.tree_id.key_id),
             );
-            results.push(SignResult { request, result });
+            if needs_reply {
+                results.push(SignResult { request, result });
+            }
         }
 
         used_keys.sort_unstable();
         used_keys.dedup();
-        let mut leases = Vec::new();
+        let mut leases = Vec::with_capacity(if needs_reply { 2 * used_keys.len() } else { 0 });
         for key_id in used_keys {
             let key = self.keys.get_mut(&key_id).expect("a bound key exists");
             key.leaves.extend_lease(lessee, key.get_usable_end());
-            leases.extend(key.list_lease_hints(session_id));
+            if needs_reply {
+                leases.extend(key.list_lease_hints(session_id));
+            }
         }
-        Ok(Outcome::Signed { results, leases })
+        Ok(if needs_reply {
+            Effect::Reply(Outcome::Signed { results, leases })
+        } else {
+            Effect::None
+        })
     }
 
     fn authorize_request(&self, request: &SignRequest) -> Result<(TeamId, KeyId), Refusal> {

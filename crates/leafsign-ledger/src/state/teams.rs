@@ -7,6 +7,7 @@ use leafsign_protocol::admin::TokenStatus;
 use leafsign_protocol::{ADMIN_TEAM, KeyId, Refusal, TeamId, TokenHash};
 use serde::{Deserialize, Serialize};
 
+use super::hashed_map::HashedMap;
 use super::rate::TokenBucket;
 
 pub const ADMIN_TEAM_ID: TeamId = TeamId(0);
@@ -16,7 +17,7 @@ pub struct Teams {
     /// Indexed by [`TeamId`]; a team is never removed.
     teams: Vec<Team>,
     ids_by_name: BTreeMap<CompactString, TeamId>,
-    pub(super) tokens: BTreeMap<TokenHash, Token>,
+    pub(super) tokens: HashedMap<TokenHash, Token>,
     /// Kept so that a signer that resumes from a snapshot cannot create one of them again.
     pub(super) revoked_tokens: BTreeSet<TokenHash>,
 }
@@ -43,7 +44,7 @@ impl Default for Teams {
         let mut teams = Self {
             teams: Vec::new(),
             ids_by_name: BTreeMap::new(),
-            tokens: BTreeMap::new(),
+            tokens: HashedMap::default(),
             revoked_tokens: BTreeSet::new(),
         };
         teams.add_team(Team { name: ADMIN_TEAM.into(), ..Team::default() });
@@ -132,7 +133,9 @@ impl Teams {
 
     /// Makes `token_hash` the only admin token.
     pub(super) fn replace_admin_tokens(&mut self, token_hash: TokenHash, created_at_ms: u64) {
-        self.tokens.retain(|_, token| token.team_id != ADMIN_TEAM_ID);
+        for replaced_hash in self.tokens.select_keys(|token| token.team_id == ADMIN_TEAM_ID) {
+            self.tokens.remove(&replaced_hash);
+        }
         self.tokens.insert(
             token_hash,
             Token { team_id: ADMIN_TEAM_ID, created_at_ms, expires_at_ms: None },
