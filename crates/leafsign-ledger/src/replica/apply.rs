@@ -17,6 +17,8 @@ use crate::state::{DecodedEntry, Effect, History, Members, Payload};
 /// to another thread: applying is serial, and limits the ledger's rate.
 const MIN_OFFLOADED_LEN: usize = 32 << 10;
 
+type OwnEffect = (ReplicaId, u64, Effect);
+
 #[derive(Clone, Debug, Default)]
 pub struct Applied {
     pub mark: Option<Mark>,
@@ -38,34 +40,14 @@ impl Node {
         }
         self.host.run_blocking(move || DecodedEntry::new(position, payload)).await
     }
+
     pub fn apply_entry(
         self: &Arc<Self>,
         mut machine: MutexGuard<'_, Machine>,
         mut entry: DecodedEntry,
     ) -> Result<(), ReplicaError> {
-        let Machine { state, archive } = &mut *machine;
-        check_leader_history(&state.history, &entry.payload)?;
-        entry.replying_slot = Some(self.config.slot);
-        let mut effects = Vec::new();
-        let mark = state.apply_entry(&mut entry, archive, |proposal, effect| {
-            if proposal.origin.slot == self.config.slot {
-                effects.push((proposal.origin, proposal.counter, effect));
-            }
-        })?;
-        for (_, _, effect) in &mut effects {
-            state.add_restore_costs(effect, self.config.timing.max_clock_error_ms);
-        }
-        archive.flush()?;
-        #[cfg(feature = "simulation")]
-        self.host.observe_entry(super::simulation::AppliedEntry {
-            mark,
-            archive_len: archive.len(),
-            parent: { self.applied.lock().mark },
-            payload: &entry.payload,
-            state,
-        });
-        self.publish_state(&machine)?;
-        self.applied.lock().applied_at = Some(self.host.get_monotonic_time());
+        let (mark, effects) =
+            self.update_machine(&mut machine, |machine| self.advance_state(machine, &mut entry))?;
         MutexGuard::unlock_fair(machine);
 
         let find_waiter = |(origin, counter, effect)| {
@@ -85,6 +67,38 @@ impl Node {
             handle_effects(self)
         }
         Ok(())
+    }
+
+    /// Returns the mark of `entry`, and the origin, counter and effect of this slot's proposals.
+    fn advance_state(
+        &self,
+        machine: &mut Machine,
+        entry: &mut DecodedEntry,
+    ) -> Result<(Mark, Vec<OwnEffect>), ReplicaError> {
+        let Machine { state, archive } = &mut *machine;
+        check_leader_history(&state.history, &entry.payload)?;
+        entry.replying_slot = Some(self.config.slot);
+        let mut effects = Vec::new();
+        let mark = state.apply_entry(entry, archive, |proposal, effect| {
+            if proposal.origin.slot == self.config.slot {
+                effects.push((proposal.origin, proposal.counter, effect));
+            }
+        })?;
+        for (_, _, effect) in &mut effects {
+            state.add_restore_costs(effect, self.config.timing.max_clock_error_ms);
+        }
+        archive.flush()?;
+        #[cfg(feature = "simulation")]
+        self.host.observe_entry(super::simulation::AppliedEntry {
+            mark,
+            archive_len: archive.len(),
+            parent: { self.applied.lock().mark },
+            payload: &entry.payload,
+            state,
+        });
+        self.publish_state(machine)?;
+        self.applied.lock().applied_at = Some(self.host.get_monotonic_time());
+        Ok((mark, effects))
     }
 
     /// Updates [`Node::applied`]; call it after every change of the state.

@@ -18,6 +18,7 @@ mod identity;
 mod lag;
 mod leader;
 mod lifecycle;
+mod machine_reads;
 mod maintenance;
 mod membership;
 mod messages;

@@ -20,6 +20,7 @@ use super::cold_start::Seal;
 use super::exports::Exports;
 use super::identity::Identity;
 use super::lifecycle::Task;
+use super::machine_reads::DeferredReads;
 use super::messages::PeerFrame;
 use super::outbox::Outbox;
 use super::peers::Peers;
@@ -44,6 +45,7 @@ pub struct Node {
     pub(super) exports: Exports,
     /// A summary of the applied state that can be read without waiting for an entry being applied.
     pub applied: Mutex<Applied>,
+    pub(super) deferred_reads: DeferredReads,
     pub(super) group: Mutex<Option<Arc<Group>>>,
     pub(super) calls: Mutex<Calls>,
     pub(super) peers: Mutex<Peers>,
@@ -76,6 +78,7 @@ impl Node {
             checkpoints,
             exports: Exports::new(),
             applied: Mutex::default(),
+            deferred_reads: DeferredReads::default(),
             group: Mutex::default(),
             calls: Mutex::new(Calls::new(host.get_random_u64())),
             peers: Mutex::default(),

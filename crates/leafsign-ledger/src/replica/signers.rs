@@ -11,6 +11,7 @@ use leafsign_protocol::{ConnectionId, Epoch, Mark, ReplicaId, SessionId};
 
 use super::Node;
 use super::proposals::Waiter;
+use crate::disk::Machine;
 use crate::recovery::{Evidence, SurveyedSigner};
 use crate::state::Command;
 
@@ -100,7 +101,7 @@ impl Node {
                 self.answer_heartbeat(id, wall_time_ms, connection, heartbeat)
             }
             SignerMessage::FetchTree { tree_id, claim } => {
-                self.send_tree(id, connection, tree_id, &claim)
+                self.send_tree(id, connection, tree_id, claim)
             }
             SignerMessage::FetchLeaves { tree_id, subtrees } => {
                 self.send_leaves(id, connection, tree_id, subtrees)
@@ -127,42 +128,52 @@ impl Node {
     ) {
         let SignerHeartbeat { counter, evidence, jobs, job_capacity } = heartbeat;
         let readiness = self.get_readiness(id);
-        let reply = {
-            let state = &self.disk.machine.lock().state;
+        let (signer_mark, session_id) = (evidence.mark, evidence.session_id);
+        let tree_job_count = jobs.len() as u32;
+        let create_reply = move |node: &Arc<Self>, machine: &Machine| {
+            let state = &machine.state;
             let is_ready = readiness == Readiness::Ready;
             // Raising the signer's mark would erase the evidence that this history lacks it.
             let is_confirmed =
-                is_ready && evidence.mark.is_none_or(|mark| state.history.accepts(&mark));
+                is_ready && signer_mark.is_none_or(|mark| state.history.accepts(&mark));
             HeartbeatReply {
                 counter,
                 readiness,
                 mark: state.history.get_mark().filter(|_| is_confirmed),
                 last_restore: state.get_last_restore(),
-                is_session_open: state.sessions.get(evidence.session_id).is_some(),
-                new_jobs: self.assign_tree_jobs(
+                is_session_open: state.sessions.get(session_id).is_some(),
+                new_jobs: node.assign_tree_jobs(
                     state,
                     &jobs,
                     if is_ready { job_capacity } else { 0 },
                 ),
             }
         };
-        let signer = self.survey_signer(wall_time_ms, evidence);
-        {
-            let mut signers = self.signers.lock();
-            let earlier = signers.connections.remove(&connection);
-            let heard_at = self.host.get_monotonic_time();
-            let mark_changed_at = earlier
-                .as_ref()
-                .filter(|earlier| earlier.signer.evidence.mark == signer.evidence.mark)
-                .map_or(heard_at, |earlier| earlier.mark_changed_at);
-            let vouch = earlier.and_then(|earlier| earlier.vouch);
-            let tree_job_count = jobs.len() as u32;
-            signers.connections.insert(
-                connection,
-                Connection { signer, tree_job_count, vouch, heard_at, mark_changed_at },
-            );
-        }
-        self.send_to_signer(id, connection, ReplicaMessage::Heartbeat(reply));
+        self.read_machine(create_reply, move |node, reply| {
+            let signer = node.survey_signer(wall_time_ms, evidence);
+            node.record_signer_heartbeat(connection, signer, tree_job_count);
+            node.send_to_signer(id, connection, ReplicaMessage::Heartbeat(reply));
+        });
+    }
+
+    fn record_signer_heartbeat(
+        &self,
+        connection: ConnectionId,
+        signer: SurveyedSigner,
+        tree_job_count: u32,
+    ) {
+        let mut signers = self.signers.lock();
+        let earlier = signers.connections.remove(&connection);
+        let heard_at = self.host.get_monotonic_time();
+        let mark_changed_at = earlier
+            .as_ref()
+            .filter(|earlier| earlier.signer.evidence.mark == signer.evidence.mark)
+            .map_or(heard_at, |earlier| earlier.mark_changed_at);
+        let vouch = earlier.and_then(|earlier| earlier.vouch);
+        signers.connections.insert(
+            connection,
+            Connection { signer, tree_job_count, vouch, heard_at, mark_changed_at },
+        );
     }
 
     fn survey_signer(&self, wall_time_ms: u64, evidence: SignerEvidence) -> SurveyedSigner {

@@ -240,3 +240,29 @@ async fn chunk_read_stays_within_an_exported_checkpoint() {
     assert_eq!(read_chunk(Part::Archive, 1, 5), None);
     node.check_health().unwrap();
 }
+
+#[tokio::test]
+async fn runs_a_read_that_arrives_during_an_update_only_after_its_success() {
+    let node = Pair::start().await.replica.node;
+    let (sender, mut values) = mpsc::unbounded_channel();
+    let read_last_backup = || {
+        let sender = sender.clone();
+        node.read_machine(
+            |_, machine| machine.state.last_backup,
+            move |_, value| sender.send(value).unwrap(),
+        );
+    };
+    for (index, expected) in [(1, Err(())), (2, Ok(()))] {
+        let result = node.update_machine(&mut node.disk.machine.lock(), |machine| {
+            read_last_backup();
+            machine.state.last_backup = Some((index, 0));
+            expected
+        });
+        assert_eq!(result, expected);
+    }
+    assert_eq!(values.recv().await, Some(Some((2, 0))));
+    read_last_backup();
+    assert_eq!(values.try_recv(), Ok(Some((2, 0))));
+    drop(sender);
+    assert_eq!(values.recv().await, None);
+}

@@ -139,25 +139,23 @@ impl Node {
         id: ReplicaId,
         to: ConnectionId,
         tree_id: TreeId,
-        claim: &TreeClaim,
+        claim: TreeClaim,
     ) {
-        let machine = self.disk.machine.lock();
-        let Some(key) = machine.state.keys.get(&tree_id.key_id) else { return };
-        let is_claim_valid = match claim {
-            TreeClaim::Lease(session_id) => {
-                key.list_leased_ranges(*session_id).any(|range| range.tree_id == tree_id)
-            }
-            TreeClaim::Binding { team_id, request_id } => self
-                .unwrap_or_fail(machine.archive.find_binding(team_id.0, key.id.0, request_id))
-                .flatten()
-                .filter(|binding| !key.is_voided(binding.leaf_index))
-                .is_some_and(|binding| key.locate_leaf(binding.leaf_index).0 == tree_id),
+        let find_claimed_tree = move |node: &Arc<Self>, machine: &Machine| {
+            let key = machine.state.keys.get(&tree_id.key_id)?;
+            let is_claim_valid = match &claim {
+                TreeClaim::Lease(session_id) => {
+                    key.list_leased_ranges(*session_id).any(|range| range.tree_id == tree_id)
+                }
+                TreeClaim::Binding { team_id, request_id } => node
+                    .unwrap_or_fail(machine.archive.find_binding(team_id.0, key.id.0, request_id))
+                    .flatten()
+                    .filter(|binding| !key.is_voided(binding.leaf_index))
+                    .is_some_and(|binding| key.locate_leaf(binding.leaf_index).0 == tree_id),
+            };
+            StoredTree::find(machine, tree_id).filter(|_| is_claim_valid)
         };
-        let Some(tree) = StoredTree::find(&machine, tree_id).filter(|_| is_claim_valid) else {
-            return;
-        };
-        drop(machine);
-        self.spawn_blocking(move |node| {
+        self.read_tree(find_claimed_tree, move |node, tree| {
             if let Some(material) = node.unwrap_or_fail(tree.read_material(node)) {
                 node.send_to_signer(id, to, ReplicaMessage::Tree(material));
             }
@@ -171,8 +169,8 @@ impl Node {
         tree_id: TreeId,
         subtrees: Range<u32>,
     ) {
-        let Some(tree) = StoredTree::find(&self.disk.machine.lock(), tree_id) else { return };
-        self.spawn_blocking(move |node| {
+        let find_tree = move |_: &Arc<Self>, machine: &Machine| StoredTree::find(machine, tree_id);
+        self.read_tree(find_tree, move |node, tree| {
             let first_subtree = subtrees.start;
             if let Some(hashes) = node.unwrap_or_fail(tree.read_leaf_hashes(subtrees)) {
                 let leaf_hashes = hashes.into();
@@ -215,6 +213,19 @@ impl Node {
                 to,
                 ReplicaMessage::SubtreeVerdict { tree_id, subtree_index, is_ledger_correct },
             );
+        });
+    }
+
+    /// Runs `job` on a blocking thread, if `find_tree` returns a tree.
+    fn read_tree(
+        self: &Arc<Self>,
+        find_tree: impl FnOnce(&Arc<Self>, &Machine) -> Option<StoredTree> + Send + 'static,
+        job: impl FnOnce(&Arc<Self>, StoredTree) + Send + 'static,
+    ) {
+        self.read_machine(find_tree, |node, tree| {
+            if let Some(tree) = tree {
+                node.spawn_blocking(move |node| job(node, tree));
+            }
         });
     }
 

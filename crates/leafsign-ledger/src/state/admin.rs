@@ -212,8 +212,8 @@ impl LedgerState {
         let find_keys = |names: &[String]| {
             names.iter().map(|name| self.find_key(name)).collect::<Result<BTreeSet<_>, _>>()
         };
-        team.keys =
-            &(&team.keys | &find_keys(&update.grant_keys)?) - &find_keys(&update.revoke_keys)?;
+        find_keys(&update.grant_keys)?.into_iter().for_each(|key_id| team.keys.insert(key_id, ()));
+        find_keys(&update.revoke_keys)?.iter().for_each(|key_id| team.keys.remove(key_id));
         let new_rate_limit =
             update.rate_limit.map(|rate| TokenBucket::new(rate, rate, self.now.elapsed_us));
         team.rate_limit = new_rate_limit.or(team.rate_limit.filter(|_| !update.remove_rate_limit));
@@ -325,7 +325,7 @@ impl LedgerState {
     fn describe_team(&self, team_id: TeamId) -> TeamStatus {
         let team = self.teams.get(team_id);
         let mut keys: Vec<_> =
-            team.keys.iter().map(|key_id| self.keys[key_id].name.to_string()).collect();
+            team.keys.iter().map(|(key_id, ())| self.keys[key_id].name.to_string()).collect();
         keys.sort_unstable();
         TeamStatus {
             name: team.name.to_string(),

@@ -44,6 +44,10 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
         })
     }
 
+    pub fn get_len(&self) -> usize {
+        self.values.len()
+    }
+
     pub fn contains_key(&self, key: &K) -> bool {
         self.values.contains_key(key)
     }
@@ -72,7 +76,7 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
         K: Borrow<Q>,
     {
         let keys = self.sorted_keys.range::<Q, _>((start, Bound::Unbounded));
-        keys.map(|key| &self[key])
+        keys.map(|key| self.values.get::<K>(key).expect("every sorted key has a value"))
     }
 
     /// Returns the sorted keys of the values that satisfy `is_selected`. It scans contiguous
@@ -92,10 +96,16 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
     }
 }
 
-impl<K: Eq + Hash, V> Index<&K> for HashedMap<K, V> {
+impl<K: Clone + Hash + Ord, V> From<BTreeMap<K, V>> for HashedMap<K, V> {
+    fn from(map: BTreeMap<K, V>) -> Self {
+        Self { sorted_keys: map.keys().cloned().collect(), values: map.into_iter().collect() }
+    }
+}
+
+impl<K: Borrow<Q> + Eq + Hash, Q: Eq + Hash + ?Sized, V> Index<&Q> for HashedMap<K, V> {
     type Output = V;
 
-    fn index(&self, key: &K) -> &V {
+    fn index(&self, key: &Q) -> &V {
         &self.values[key]
     }
 }
@@ -115,8 +125,7 @@ where
     V: Deserialize<'de>,
 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let map = BTreeMap::<K, V>::deserialize(deserializer)?;
-        Ok(Self { sorted_keys: map.keys().cloned().collect(), values: map.into_iter().collect() })
+        BTreeMap::deserialize(deserializer).map(Self::from)
     }
 }
 

@@ -1,10 +1,12 @@
 //! Signer sessions, their fencing tokens, and the acknowledgements that let them bind.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use compact_str::CompactString;
 use leafsign_protocol::{Epoch, FencingToken, SessionId, is_mutant};
 use serde::{Deserialize, Serialize};
+
+use super::hashed_map::HashedMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Session {
@@ -19,7 +21,7 @@ pub struct Session {
 /// list as open. That signer's mark then contradicts the rolled-back log, and it does not vouch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sessions {
-    open: BTreeMap<SessionId, Session>,
+    open: HashedMap<SessionId, Session>,
     /// Sessions that are not active yet, in opening order. All active sessions are older (R3).
     pending: VecDeque<SessionId>,
     /// Vouchers that have not acknowledged the epoch's first entry (R1).
@@ -107,7 +109,7 @@ impl Sessions {
     }
 
     fn ensure_active_session(&mut self) {
-        if self.pending.len() == self.open.len() || is_mutant!(ActivatesSessionAtOnce) {
+        if self.pending.len() == self.open.get_len() || is_mutant!(ActivatesSessionAtOnce) {
             self.activate_next();
         }
     }

@@ -25,7 +25,8 @@ pub struct Teams {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Team {
     pub name: CompactString,
-    pub(super) keys: BTreeSet<KeyId>,
+    /// The granted keys; encoded like a set.
+    pub(super) keys: HashedMap<KeyId, ()>,
     pub(super) is_suspended: bool,
     pub(super) rate_limit: Option<TokenBucket>,
     pub(super) leaf_quota: Option<u64>,
@@ -111,7 +112,7 @@ impl Teams {
     }
 
     pub(super) fn is_granted(&self, team_id: TeamId, key_id: KeyId) -> bool {
-        team_id == ADMIN_TEAM_ID || self.get(team_id).keys.contains(&key_id)
+        team_id == ADMIN_TEAM_ID || self.get(team_id).keys.contains_key(&key_id)
     }
 
     pub(super) fn get_token_status(&self, token_hash: &TokenHash) -> TokenStatus {

@@ -3,13 +3,13 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use leafsign_protocol::admin::KeyState;
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
-use leafsign_protocol::{MessageDigest, Refusal, SessionId, TreeId, decode, encode};
+use leafsign_protocol::{MessageDigest, Refusal, SessionId, Slot, TreeId, decode, encode};
 use proptest::prelude::*;
 
 use super::fixture::{Fixture, KEY_ID, create_request};
 use crate::state::leaves::{Leaves, Lessee};
 use crate::state::rate::TokenBucket;
-use crate::state::{Command, LedgerState};
+use crate::state::{Command, DecodedEntry, Effect, LedgerState};
 
 #[test]
 fn sizes_a_lease_by_its_use_after_a_shortage_of_built_leaves() {
@@ -171,4 +171,38 @@ proptest! {
         prop_assert_eq!(&encode(&decode::<LedgerState>(&checkpoint).unwrap()), &checkpoint);
         prop_assert_eq!(encode(&Fixture::replay(&fixture.entries).state), checkpoint);
     }
+}
+
+#[test]
+fn returns_expired_leases_in_session_order() {
+    let mut leaves = Leaves::new(1 << 30, 32, TokenBucket::new(250_000, 2_500_000, 0));
+    let create_lessee =
+        |number, now_us| Lessee { session_id: SessionId(number), min_lease_len: 0, now_us };
+    for number in (0..20).rev() {
+        leaves.spend_leaf(create_lessee(number, 0), 1 << 20).unwrap();
+    }
+    let now_us = 121_000_000;
+    leaves.expire_idle_leases(now_us);
+    let lessee = create_lessee(20, now_us);
+    let spent: Vec<_> = (0..20 * 31).map(|_| leaves.spend_leaf(lessee, 1 << 20).unwrap()).collect();
+    let expected = (0..20).rev().flat_map(|index| 32 * index + 1..32 * (index + 1));
+    assert_eq!(spent, expected.collect::<Vec<_>>());
+}
+
+#[test]
+fn reaches_the_same_state_without_the_replies_of_other_slots() {
+    let mut fixture = Fixture::new("h15w8/h15w8", None);
+    let signer = fixture.open_active_session(1);
+    let mut other = Fixture::replay(&fixture.entries);
+    fixture.bind_batch(signer, (0..1000).map(create_request).collect());
+    let last = fixture.entries.pop().unwrap();
+    let mut entry = DecodedEntry::new(last.position, last.payload);
+    entry.replying_slot = Some(Slot(1));
+    let mut effects = Vec::new();
+    other
+        .state
+        .apply_entry(&mut entry, &mut other.archive, |_, effect| effects.push(effect))
+        .unwrap();
+    assert!(matches!(effects[..], [Effect::None]), "{effects:?}");
+    assert_eq!(encode(&other.state), encode(&fixture.state));
 }
