@@ -41,12 +41,13 @@ compare the start with the final version, which also has sessions and grants in 
 |---|---|---|
 | as above | 3,126, 3,830, 4,040 | 1,954, 2,467, 2,994 |
 | the same without eviction, run alternately on any core | 2,902, 2,367, 1,849 | 1,174, 1,163, 1,068 |
+| the same, at a load average of 12 | 1,934, 1,895, 1,795 | 1,179, 1,095, 1,033 |
 | 12,000/s (`--batch-len 1 --batch-count 13`) | 4,684, 4,729, 7,091 | 2,806, 2,520, 4,367 |
 | peak (`--key-count 4 --batch-len 200 --batch-count 4`, no eviction) | 1,460, 1,055, 1,074 | 1,429, 1,045, 1,043 |
 
-That is 26% to 37% less with evicted caches, short of the goal of half, and 42% to 60% less in the alternating runs, during
-which the machine's load fell. Encoding a checkpoint went from 18 to 30 ms to 14 to 15 ms, still under the lock. The remaining profile is flat; its largest parts are the two SHA-256 chains
-and the cache misses of the request ID index and the leases.
+That is 39% to 42% less on the quieter machine and 26% to 37% less with evicted caches, short of the goal of half. Encoding a
+checkpoint went from 19 to 23 ms to 14 to 15 ms, still under the lock. The remaining profile is flat; its largest parts are the
+two SHA-256 chains and the cache misses of the request ID index and the leases.
 
 Rejected: decoding 17 kB entries on another thread. Waking that thread cost the sender 340 to 400 ns per request (about 50 µs
 per entry), and decoding in place cost 270 to 280 ns.
