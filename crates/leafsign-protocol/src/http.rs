@@ -1,5 +1,7 @@
 //! JSON bodies of the HTTP API that the ledger never sees. docs/api.md lists the routes.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -84,6 +86,9 @@ pub struct TeamList {
     pub teams: Vec<TeamStatus>,
 }
 
+/// Catches placeholders only. 32 random bytes have fewer distinct values with probability 2^-51.
+const MIN_DISTINCT_SECRET_BYTE_COUNT: usize = 16;
+
 #[derive(Clone, Default, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateTokenBody {
@@ -97,10 +102,17 @@ pub struct CreateTokenBody {
 impl CreateTokenBody {
     /// Decodes `secret`. The error does not quote it.
     pub fn decode_secret(&self) -> Result<Option<[u8; 32]>, Refusal> {
-        let bytes = self.secret.as_ref().map(hex::FromHex::from_hex).transpose();
-        bytes.map_err(|_| {
-            Refusal::InvalidRequest("secret is invalid: use 64 hexadecimal digits".into())
-        })
+        let Some(text) = &self.secret else { return Ok(None) };
+        let create_refusal = |advice| Refusal::InvalidRequest(format!("secret is {advice}"));
+        // The token is in lower case, and a caller whose reply is lost derives it from `text`.
+        let secret = <[u8; 32] as hex::FromHex>::from_hex(text)
+            .ok()
+            .filter(|secret| hex::encode(secret) == *text)
+            .ok_or_else(|| create_refusal("invalid: use 64 hexadecimal digits in lower case"))?;
+        if BTreeSet::from(secret).len() < MIN_DISTINCT_SECRET_BYTE_COUNT {
+            return Err(create_refusal("not random: use the output of `openssl rand -hex 32`"));
+        }
+        Ok(Some(secret))
     }
 }
 
@@ -115,4 +127,23 @@ pub struct NewToken {
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<TokenStatus>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_a_secret_in_lower_case_that_is_no_placeholder() {
+        let decode_secret = |text: String| {
+            CreateTokenBody { expires_in_seconds: None, secret: Some(text) }.decode_secret()
+        };
+        let secret: [u8; 32] = std::array::from_fn(|index| 7 * index as u8);
+        assert_eq!(decode_secret(hex::encode(secret)), Ok(Some(secret)));
+        let placeholders = ["0".repeat(64), "0123456789abcdef".repeat(4)];
+        let malformed = [hex::encode_upper(secret), hex::encode(&secret[1..])];
+        for text in [placeholders, malformed].concat() {
+            assert!(!decode_secret(text.clone()).unwrap_err().to_string().contains(&text));
+        }
+    }
 }

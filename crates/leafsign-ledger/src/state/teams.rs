@@ -18,7 +18,8 @@ pub struct Teams {
     teams: Vec<Team>,
     ids_by_name: BTreeMap<CompactString, TeamId>,
     pub(super) tokens: HashedMap<TokenHash, Token>,
-    /// Kept so that a signer that resumes from a snapshot cannot create one of them again.
+    /// Kept so that neither a reused secret nor a signer that resumes from a snapshot can create
+    /// one of them again.
     pub(super) revoked_tokens: BTreeSet<TokenHash>,
 }
 
@@ -136,6 +137,7 @@ impl Teams {
     pub(super) fn replace_admin_tokens(&mut self, token_hash: TokenHash, created_at_ms: u64) {
         for replaced_hash in self.tokens.select_keys(|token| token.team_id == ADMIN_TEAM_ID) {
             self.tokens.remove(&replaced_hash);
+            self.revoked_tokens.insert(replaced_hash);
         }
         self.tokens.insert(
             token_hash,

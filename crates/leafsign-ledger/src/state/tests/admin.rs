@@ -80,6 +80,25 @@ fn keeps_the_last_admin_token() {
 }
 
 #[test]
+fn refuses_the_secret_of_an_existing_revoked_or_replaced_token() {
+    let (mut fixture, _) = create_team(None, None);
+    let new_admin_token = TokenHash([3; 32]);
+    fixture.state.teams.replace_admin_tokens(new_admin_token, fixture.wall_time_ms);
+    let assert_refused = |fixture: &mut Fixture, token_hash| {
+        let team = ADMIN_TEAM.into();
+        let request = AdminRequest::CreateToken { team, token_hash, expires_in_seconds: None };
+        let result = fixture.run_admin(new_admin_token, request);
+        assert!(matches!(result, Err(Refusal::AlreadyExists(_))), "{result:?}");
+    };
+    assert_refused(&mut fixture, TEAM_TOKEN);
+    let team = fixture.state.teams.get_token_status(&TEAM_TOKEN).team;
+    let request = AdminRequest::RevokeToken { team, id: TEAM_TOKEN.to_token_id() };
+    fixture.run_admin(new_admin_token, request).unwrap();
+    assert_refused(&mut fixture, TEAM_TOKEN);
+    assert_refused(&mut fixture, ADMIN_TOKEN);
+}
+
+#[test]
 fn ignores_a_late_copy_of_an_operation() {
     let (mut fixture, signer) = create_team(None, None);
     let set_frozen = |is_frozen| AdminRequest::SetKeyFrozen { name: KEY_NAME.into(), is_frozen };
