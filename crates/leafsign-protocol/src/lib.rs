@@ -25,7 +25,7 @@ pub use ids::*;
 pub use refusal::{ErrorCode, Refusal};
 
 /// Version of all node-to-node messages; links negotiate it before the first frame.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 
 /// The built-in team of admin tokens.
 pub const ADMIN_TEAM: &str = "admin";
