@@ -102,6 +102,22 @@ fn keeps_an_overloaded_ledger_busy_and_its_queue_short() {
 }
 
 #[test]
+fn sheds_a_single_request_that_waits_100_ms_behind_a_full_window() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(2, 3000);
+    let call_ids = ledger.next_call_id..ledger.next_call_id + 1000;
+    call_ids.clone().for_each(|id| ledger.harness.request(1, id..id + 1));
+    ledger.harness.advance_ms(99);
+    assert!(call_ids.clone().all(|id| !ledger.harness.problems.contains_key(&id)));
+
+    // With no answer from the ledger, the next heartbeat sheds them.
+    ledger.harness.advance_ms(101);
+    let problem = ledger.harness.problems.get(&(call_ids.end - 1)).expect("the request is shed");
+    assert_eq!(problem.status, 503);
+    assert!(problem.detail.contains("the ledger is overloaded"), "{}", problem.detail);
+}
+
+#[test]
 fn sheds_nothing_during_or_after_a_stall() {
     let mut ledger = QueueingLedger::new(100_000, 65);
     ledger.run_load(1, 1000);
