@@ -233,7 +233,6 @@ impl World {
         self.schedule = None;
         self.faulty_job_percent = 0;
         self.network.heal();
-        self.place_in_regions();
         self.clock_corrections.values_mut().for_each(|correction_ms| *correction_ms = 0);
         for slot in self.list_slots() {
             if self.get_replica(slot).truth.is_disk_failing {

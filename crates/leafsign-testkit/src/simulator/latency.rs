@@ -15,7 +15,7 @@ const PROBE_TIMEOUT_MS: u64 = 5000;
 
 impl World {
     /// With `has_regions`, assigns the replicas, and then the signers, to central, west and europe in turn.
-    pub(super) fn place_in_regions(&mut self) {
+    pub fn place_in_regions(&mut self) {
         if !self.settings.has_regions {
             return;
         }
@@ -33,7 +33,7 @@ impl World {
         }
     }
 
-    /// Sets the one-way latency of a link, as a standing queue does. With regions, the end of the faults undoes it.
+    /// Sets the one-way latency of a link, as a standing queue does. [`Self::place_in_regions`] undoes it.
     pub fn set_latency(&mut self, from: NodeId, to: NodeId, latency_ms: u64) {
         self.network.set_latency(from, to, latency_ms);
     }

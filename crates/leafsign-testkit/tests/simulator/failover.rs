@@ -178,6 +178,8 @@ fn lagging_central_replica_gets_no_handover() {
         }
         let latencies_ms = world.measure_max_latencies(&[1, 2], 5000)?;
         assert!(!is_leader_central(world), "a lagging replica leads");
+        // The final check needs every replica ready, and one that lags is not.
+        world.place_in_regions();
         Ok(latencies_ms)
     });
 }
