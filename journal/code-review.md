@@ -71,3 +71,47 @@ saved chain value. Each is the usual term in its field, so both stay.
 - A backup test expected advice that the error message lacked. The message now gives it.
 - The test of a frozen signer failed once in four runs. `Process::pause` returned before SIGSTOP had stopped every thread,
   which is the probable cause; it now waits.
+
+# Model-made review of the changes after 70ad4ab
+
+A model that wrote none of them read the elections, the hashed state, deferred reads, transfers, token secrets, the signer's
+window and the client's retries, and openraft's handling of votes, transfers and commits. It found no way to spend a leaf twice.
+
+## Defects, all fixed
+
+| defect | evidence |
+|---|---|
+| The wire version stayed 1, though 0.1.0 cannot decode `ReadChunk` or `PartialCheckpoint`. | A new `cluster backup` of an old cluster hung until it was interrupted after 20 s. Catch-up sends the same request. With version 2 the handshake fails. |
+| `recover --replace-admin-tokens` did not list the replaced tokens as revoked, so an admin could register one again as a `secret`. | `refuses_the_secret_of_an_existing_revoked_or_replaced_token` fails without the fix. Tokens that 0.1.0 replaced, and revocations that a restore lost, are not in that list. |
+| A `secret` of 64 zeros was accepted. One in upper case gave a token other than the text that the caller sent. | `accepts_only_a_secret_in_lower_case_that_is_no_placeholder`. No check can show that a secret is random. |
+
+The second fix changes what a restore entry does to the state. Replicas would differ if one had checkpointed that entry under
+0.1.0 and another applied it again, hence the first step of the upgrade in the changelog.
+
+## Changed tests
+
+| change | verdict |
+|---|---|
+| `congestion.rs` replaced a test of shedding | Looser: with `must_shed` always false, all four tests passed. A fifth now fails. |
+| b593bf7 ended standing queues before every final check | Looser than needed. Only the test of a lagging replica fails without it, rightly, since such a replica is not ready. That test now ends its own queue. |
+| 55848f7, the frozen signer | Stricter, by reading: it keeps every assertion and adds one. It was not run again. |
+| b51ce9a, the counts after a restore | Stricter. `P4-spent-lost` now counts requests instead of signatures, as `spent` does. |
+
+## Data of 70ad4ab
+
+A `dev` cluster of that commit signed 210 files with three keys, under a team's token, and was backed up. The new binary opened its
+directories with the same teams, tokens and audit records, extended the backup, and restored the original into empty directories.
+All 210 retries gave the same bytes both times, and a revoked token stayed refused. The old client worked with the new signers.
+
+## Checked without a finding
+
+- A vote response leaves after the log's sync and the vote's. A ballot acknowledges only an earlier leader's entry, which
+  `try_commit_quorum_accepted` ignores, and followers count only `Flushed` messages. The local transfer only ends the lease.
+- Every iteration and encoding of a `HashedMap` is sorted. Only admins and signers choose its keys.
+- Chunks are addressed by mark, and a replaced history clears the exports. A damaged length buffers 16 MiB at most.
+- `duplicates` reported eight pairs, none of them logic. The request path in the architecture page names existing functions.
+
+## Left as it is
+
+- Deferred reads and waiting chunk reads have no limit of their own. Only authenticated nodes and operators send them.
+- A congested signer resends nothing, so a batch that a live replica loses holds its part of the window for 5 s.
