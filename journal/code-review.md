@@ -95,7 +95,7 @@ The second fix changes what a restore entry does to the state. Replicas would di
 | `congestion.rs` replaced a test of shedding | Looser: with `must_shed` always false, all four tests passed. A fifth now fails. |
 | b593bf7 ended standing queues before every final check | Looser than needed. Only the test of a lagging replica fails without it, rightly, since such a replica is not ready. That test now ends its own queue. |
 | 55848f7, the frozen signer | Stricter, by reading: it keeps every assertion and adds one. It was not run again. |
-| b51ce9a, the counts after a restore | Stricter. `P4-spent-lost` now counts requests instead of signatures, as `spent` does. |
+| b51ce9a, the counts after a restore | Stricter. `P4-spent-lost` now counts requests instead of signatures, as `spent` does. Seed 21 passed `restores`, and the checker rejected all three edited histories. |
 
 ## Data of 70ad4ab
 
