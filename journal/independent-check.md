@@ -113,3 +113,44 @@ it grows with any stall of the signers. `P3-rebound` alone covers bindings whose
 Three new edits of the restore history test the boundaries. Seed 11 passed the `restores` scenario and rejected all three. Seed 12 passed `dev-a` and showed no violation in `restores`,
 but one edit went undetected: it selected a record by a leaf index that the reply lacked, and so changed nothing. It now selects by request, and that same history rejects all three.
 These edits have had no second review.
+
+## Overload
+A second model-made round, by a model that wrote none of the service, on a release build of 10d10eb. The limits in `overload.LIMITS` were set before the first run.
+
+| promise | rule |
+|---|---|
+| Teams take turns at a congested ledger | `starved`: a quiet call takes at most 3 s, or 8 s in a phase that starts with a fault |
+| Overload does not collapse the service | `collapse`: in every 5 s, goodput is at least 40% of what the links carry, or 10% after a fault |
+| The limit ends after the last late answer | `not-recovered`: from 5 s after the overload no attempt fails, and a quiet call takes at most 1 s |
+| One bad link or one slow follower stops nothing | `starved` and `collapse`, with at least half of the offered load |
+| A catch-up and a backup yield to other traffic | the same rules while they run; the replica must be ready 45 s after the limit ends |
+| Retries of a token's creation make one token | `interface`: 201 and then 409, as many tokens as secrets, and each secret authenticates; also in the fault scenarios |
+
+Not covered: a slow disk (a slow follower's links stand in for it), saturated signer cores, and the Rust client's retry budget and `token create`, since this check has its own client.
+
+**The service collapses when all links fall to 100 kB/s under 1,300 requests a second with IDs of 250 bytes.** With 3 and 5 replicas, goodput is near zero
+for most of the 50 s or more that the limit lasts, and the quiet team gets nothing either. No run violated P1 to P5, and signing resumed within a second of the limit's end.
+At 300 kB/s (one run, 3 replicas, without the safety checks) a quiet call took at most 2.3 s, and goodput was 140 to 475 a second, of about 1,060 that the links carry.
+
+The logs show a change of leader within about a second of the limit, and more after it. With 3 replicas, one leader then stayed for 26 s and bound 11 requests.
+The following causes come from reading the code, and none is confirmed:
+
+- Heartbeats and votes queue behind appends and forwarded proposals. A batch of 100 takes 290 ms on such a link, about the election timeout.
+- Each change of vote forwards all pending proposals again, to a candidate too.
+- A signer's window starts only from late *answers*, and a replica forgets a proposal's waiter after 3 s. Without answers nothing limits the signer.
+  Starting the window after 900 ms without an answer did not end the collapse (one run).
+
+During the collapse, replicas also reported a seal that was not one, and that ended by itself. They blamed a peer's clock, although all share one; its heartbeats were presumably queued.
+In the run with the earlier window, a follower that only lagged logged "the ledger was rolled back" for 16 s, and advised `recover --restored`.
+
+### The longest gaps without overload
+All gaps above 9 s in the fault scenarios of seeds 101 and 102 have the same parts. The longest were 20.9 s (a pause of everything for 11.5 s) and 18.5 s (overlapping faults).
+
+| part | time |
+|---|---|
+| The faults themselves, and about 2 s until the replicas report the seal | up to 14 s |
+| The check waits, and runs `recover --nothing-lost`; a long pause of only a majority needs neither | 2 to 3.5 s |
+| The new epoch elects a leader | 0.2 to 0.5 s |
+| The sessions of dead or paused signers expire (R3) | 5.1 s, or none |
+
+The gaps of 36 and 40 s did not recur, and remain unexplained.

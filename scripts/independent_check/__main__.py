@@ -12,6 +12,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -23,10 +24,12 @@ from cluster import Cluster
 from faults import run_faults
 from history import Finding, History
 from interface import run_interface
-from mutants import check_mutants, check_restore_mutants
+from mutants import check_mutants, check_overload_mutants, check_restore_mutants
+from overload import check_phases, describe_phases, run_overload
 from restores import run_false_assertion, run_restores
 
-SCENARIOS = ("dev-a", "dev-b", "five-a", "five-b", "restores", "interface", "control")
+SCENARIOS = ("dev-a", "dev-b", "five-a", "five-b", "restores", "interface", "control", "overload-3", "overload-5")
+MUTANT_CHECKS = {"dev-a": check_mutants, "restores": check_restore_mutants, "overload-3": check_overload_mutants}
 SCENARIO_TIMEOUT_S = 420
 
 
@@ -71,16 +74,16 @@ def check_scenario(name: str, binary: Path, seed: int, directory: Path) -> int:
     finally:
         signal.alarm(0)
         cluster.close()
-    findings = check_history(history)
-    lines = [f"== {name}", *summarize_history(history)]
+    findings = [*check_history(history), *check_phases(history)]
+    lines = [f"== {name}", *summarize_history(history), *describe_phases(history)]
     if name == "control":
         reuse_count = sum(finding.rule == "P1-reuse" for finding in findings)
         lines.append(f"reused leaves after the false assertion, as expected: {reuse_count}")
         findings = [finding for finding in findings if finding.rule != "P1-reuse"]
         if not reuse_count:
             findings.append(Finding("checker", "no reuse was detected after a false --nothing-lost"))
-    elif name in ("dev-a", "restores") and not findings:
-        mutant_count, findings = (check_mutants if name == "dev-a" else check_restore_mutants)(history)
+    elif name in MUTANT_CHECKS and not findings:
+        mutant_count, findings = MUTANT_CHECKS[name](history)
         lines.append(f"edited histories that the checker rejects: {mutant_count - len(findings)} of {mutant_count}")
     for rule, count in Counter(finding.rule for finding in findings).items():
         details = [finding.detail for finding in findings if finding.rule == rule]
@@ -91,6 +94,9 @@ def check_scenario(name: str, binary: Path, seed: int, directory: Path) -> int:
 
 
 def run_scenario(name: str, cluster: Cluster, seed: int) -> None:
+    if name.startswith("overload"):
+        run_overload(cluster, seed, int(name[-1]))
+        return
     if name in ("dev-a", "dev-b", "interface"):
         cluster.start_dev()
     else:
@@ -110,6 +116,7 @@ def summarize_history(history: History) -> list[str]:
     outcomes = Counter(attempt.code or ("ok" if attempt.status else "no_reply") for attempt in history.attempts)
     ends = sorted(attempt.end for attempt in history.attempts if attempt.status == 200)
     lines = [
+        f"times are monotonic; add {time.time() - time.monotonic():.3f} for Unix time",
         f"{len(history.attempts)} attempts, {len({a.signature for a in history.attempts if a.signature})} distinct signatures",
         f"{len(history.keys)} keys, {len(history.samples)} status reads, {history.expectation_count} direct expectations",
         ", ".join(f"{code} {count}" for code, count in outcomes.most_common()),

@@ -123,8 +123,13 @@ class Cluster:
         running = [node.name for node in self.nodes if not node.has_exited()]
         self.history.expect_equal("nodes that outlive dev", running, [])
 
-    def start_from_spec(self, ledger_count: int, signer_count: int) -> None:
-        """Uses `cluster init`, with lower clock tolerances: they shorten pauses and a restore's margin."""
+    def start_from_spec(
+        self, ledger_count: int, signer_count: int, edit_config: Callable[[int, Path], None] | None = None
+    ) -> None:
+        """Uses `cluster init`, with lower clock tolerances: they shorten pauses and a restore's margin.
+
+        `edit_config` receives each replica's slot and configuration file before the replica starts.
+        """
         self.max_pause_s = 4.0
         ports = range(self.base_port, self.base_port + ledger_count + signer_count)
         ledgers = [f'"127.0.0.1:{port}"' for port in ports[:ledger_count]]
@@ -142,6 +147,9 @@ class Cluster:
         self.run_command(0, "cluster", "init", spec, "--output-directory", self.root)
         self.ledgers = [self._describe_node("ledger", index, None) for index in range(ledger_count)]
         self.signers = [self._describe_node("signer", index, port) for index, port in enumerate(ports[ledger_count:])]
+        if edit_config:
+            for slot, node in enumerate(self.ledgers):
+                edit_config(slot, self.root / node.name / "config.toml")
         (self.root / "logs").mkdir()
         for node in self.nodes:
             node.data_dir.mkdir(mode=0o700, parents=True)

@@ -99,6 +99,16 @@ class AuditBinding:
 
 
 @dataclass(frozen=True)
+class LoadPhase:
+    """An interval of an overload scenario. `kind` selects its limits in `overload.LIMITS`."""
+
+    kind: str
+    name: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
 class Finding:
     rule: str
     detail: str
@@ -113,6 +123,7 @@ class History:
     restrictions: list[Restriction] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
     steps: list[tuple[str, float, float]] = field(default_factory=list)
+    load_phases: list[LoadPhase] = field(default_factory=list)
     # Both are read after every request has been settled.
     audit: list[AuditBinding] | None = None
     final_samples: dict[str, StatusSample] = field(default_factory=dict)

@@ -6,6 +6,7 @@ from math import inf
 
 from checker import Checker, check_history
 from history import Attempt, Finding, History, Request, Restriction, StatusSample
+from overload import check_phases, create_overload_mutants
 
 
 def check_mutants(history: History) -> tuple[int, list[Finding]]:
@@ -34,6 +35,11 @@ def check_restore_mutants(history: History) -> tuple[int, list[Finding]]:
         "P4-final": Checker(replace(history, final_samples=final_samples)).check_audit(),
     }
     return len(checks), list_undetected(checks.items())
+
+
+def check_overload_mutants(history: History) -> tuple[int, list[Finding]]:
+    mutants = list(create_overload_mutants(history))
+    return len(mutants), list_undetected((rule, check_phases(mutant)) for rule, mutant in mutants)
 
 
 def list_undetected(checks: Iterable[tuple[str, Iterable[Finding]]]) -> list[Finding]:

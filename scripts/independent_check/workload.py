@@ -67,15 +67,37 @@ class Workload:
 
     def start_traffic(self) -> None:
         for timeout_s in CLIENT_TIMEOUTS_S:
-            self._start_thread(self._send_requests, timeout_s)
+            self.start_thread(self._send_requests, timeout_s)
         for timeout_s in (1, 20):
-            self._start_thread(self._sample_statuses, timeout_s)
-        self._start_thread(self._saturate_key, 3)
+            self.start_thread(self.sample_statuses, timeout_s)
+        self.start_thread(self._saturate_key, 3)
 
     def start_admin_changes(self) -> None:
         """Not for scenarios with restores, which undo such changes."""
         for task in (self._revoke_tokens, self._freeze_keys, self._exhaust_keys):
-            self._start_thread(task, 8)
+            self.start_thread(task, 8)
+        self.start_thread(self.create_tokens, 0.2)
+
+    def create_tokens(self, client: Client, generator: random.Random) -> None:
+        """However many attempts carry one secret, they must create one token, which that secret authenticates."""
+        retry_client = Client(self.cluster.service, self.history, 8)
+        retry_client.call_admin("POST", "/v1/teams", {"name": "tokens"})
+        path, secrets = "/v1/teams/tokens/tokens", []
+        while not self._stopping.wait(0.5):
+            secrets.append(generator.randbytes(32).hex())
+            body = {"secret": secrets[-1]}
+            status = client.send_request(client.choose_signer(), "POST", path, client.service.admin, body).status
+            reply = retry_client.call_admin("POST", path, body)[0]
+            if status not in UNKNOWN_OUTCOME:
+                self.history.expect_equal("token creation and its retry", (status, reply.status), (201, 409))
+            elif reply.status != 409:
+                self.history.expect_equal("retry of a token creation", reply.status, 201)
+        token_count = len(retry_client.call_admin("GET", path)[0].parse_json()["tokens"])
+        self.history.expect_equal("tokens of the team `tokens`", token_count, len(secrets))
+        for secret in secrets:
+            token = Token("", f"leafsign_{secret}")
+            reply = retry_client.send_request(client.choose_signer(), "GET", "/v1/keys", token)
+            self.history.expect_equal("listing keys with a token from a chosen secret", reply.status, 200)
 
     def revoke_token(self, client: Client, token: Token) -> None:
         restriction = Restriction("revoked", token.id, time.monotonic())
@@ -128,7 +150,7 @@ class Workload:
 
         wait_until(f"known outcome of a batch for key {requests[0].key}", retry_requests)
 
-    def _start_thread(self, task: Callable[[Client, random.Random], None], timeout_s: float) -> None:
+    def start_thread(self, task: Callable[[Client, random.Random], None], timeout_s: float) -> None:
         generator = random.Random(f"{self._seed}-{len(self._threads)}")
 
         def run_task() -> None:
@@ -181,7 +203,7 @@ class Workload:
                 if client.sign_request(signer, token, request, generator.random() < 0.7).status not in UNKNOWN_OUTCOME:
                     break
 
-    def _sample_statuses(self, client: Client, generator: random.Random) -> None:
+    def sample_statuses(self, client: Client, generator: random.Random) -> None:
         while not self._stopping.wait(0.05):
             client.sample_status(generator.choice(client.signers), generator.choice(list(self.key_weights)))
 
