@@ -129,7 +129,8 @@ A second model-made round, by a model that wrote none of the service, on a relea
 Not covered: a slow disk (a slow follower's links stand in for it), saturated signer cores, and the Rust client's retry budget and `token create`, since this check has its own client.
 
 **The service collapses when all links fall to 100 kB/s under 1,300 requests a second with IDs of 250 bytes.** With 3 and 5 replicas, goodput is near zero
-for most of the 50 s or more that the limit lasts, and the quiet team gets nothing either. No run violated P1 to P5, and signing resumed within a second of the limit's end.
+for most of the 50 s or more that the limit lasts, and the quiet team gets nothing either. No run violated P1 to P5, and the quiet team was served within a second of the limit's end, or once after about 5 s.
+Seeds 101, 102 and 103 agree. Twice, a few attempts also failed in a phase without a limit, at a load average above 50 on 32 cores.
 At 300 kB/s (one run, 3 replicas, without the safety checks) a quiet call took at most 2.3 s, and goodput was 140 to 475 a second, of about 1,060 that the links carry.
 
 The logs show a change of leader within about a second of the limit, and more after it. With 3 replicas, one leader then stayed for 26 s and bound 11 requests.
@@ -141,10 +142,11 @@ The following causes come from reading the code, and none is confirmed:
   Starting the window after 900 ms without an answer did not end the collapse (one run).
 
 During the collapse, replicas also reported a seal that was not one, and that ended by itself. They blamed a peer's clock, although all share one; its heartbeats were presumably queued.
-In the run with the earlier window, a follower that only lagged logged "the ledger was rolled back" for 16 s, and advised `recover --restored`.
+With seed 102 and in the run with the earlier window, a follower logged "the ledger was rolled back" and advised `recover --restored`, although two of the three disks were intact.
+The three edited histories of `overload-3` are checked only after a passing run, so they have not run yet.
 
 ### The longest gaps without overload
-All gaps above 9 s in the fault scenarios of seeds 101 and 102 have the same parts. The longest were 20.9 s (a pause of everything for 11.5 s) and 18.5 s (overlapping faults).
+All gaps above 9 s in the fault scenarios of seeds 101 to 103 have the same parts. The longest were 21.0 s (a pause of everything for 11.5 s) and 18.5 s (overlapping faults).
 
 | part | time |
 |---|---|
@@ -153,4 +155,7 @@ All gaps above 9 s in the fault scenarios of seeds 101 and 102 have the same par
 | The new epoch elects a leader | 0.2 to 0.5 s |
 | The sessions of dead or paused signers expire (R3) | 5.1 s, or none |
 
-The gaps of 36 and 40 s did not recur, and remain unexplained.
+The gaps of 36 and 40 s did not recur, and remain unexplained. Those seeds passed the other seven scenarios.
+
+`fault-run random` with 9 signers at 1,500 requests a second passed with 3 replicas (seed 7301; 403,110 requests) and with 5 (seed 7502; 389,337): no failure, violation or skipped leaf.
+The longest gap was 3.5 s in both, when all replicas restarted. No frozen signer was lost.
