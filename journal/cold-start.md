@@ -37,3 +37,13 @@ considered and rejected: with one other replica down, a long partition would hav
   never waited for by the lost history, so it cannot be the sole voucher.
 
 journal/model.md has the traces.
+
+## A rollback reported without proof
+The independent check (seed 102, `overload-3`) saw "the ledger was rolled back" for 17 s with two intact disks. The survey held a lagging
+follower and an emptied replica. The replica with the entry was missing, because its heartbeats were queued. The founder compared the
+signers' marks with its log before it checked for a majority of counted disks, and without that majority an absent mark proves nothing.
+
+Reading the code showed two more routes to that message: a peer's report that predates the commit, and a seal in a deposed leader's
+uncommitted tail. Now a rollback needs a committed seal, or reports that were created after the conflict was first seen, from a majority
+of counted disks or from every replica. The heartbeat's echo bounds a report's creation time, so no wire type changed.
+Only the messages differ: every conflict still refuses both a vouched start and `--nothing-lost`.

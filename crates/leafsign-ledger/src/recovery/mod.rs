@@ -5,7 +5,8 @@ mod review;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use leafsign_protocol::signer::SignerEvidence;
 use leafsign_protocol::{Epoch, LogPosition, Mark, SessionId, Slot};
@@ -57,6 +58,10 @@ pub struct Survey {
     pub answering_replicas: Vec<Slot>,
     pub skewed_replicas: Vec<Slot>,
     pub signers: Vec<SurveyedSigner>,
+    /// Per slot, a lower bound on when its report was created, by the founder's monotonic clock.
+    pub report_times: BTreeMap<Slot, Duration>,
+    /// When [`Self::find_conflict`] first found a conflict with the reviewed log, by the same clock.
+    pub conflict_time: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -155,11 +160,47 @@ impl Survey {
             ));
         }
         // A seal ends only with a restore, so a non-participant's old seal is void if a restore superseded its mark.
-        let other_seals = self.list_reports().filter_map(|report| report.missing_mark);
-        let mut other_seals =
-            other_seals.filter(|mark| Some(mark.epoch()) >= review.state.get_last_restore());
-        if let Some(mark) = review.state.missing_mark.or_else(|| other_seals.next()) {
-            return Err(describe_rollback("a node", &mark));
+        let mut seals = self.list_reports().filter_map(|report| report.missing_mark);
+        if let Some(mark) = seals.find(|mark| Some(mark.epoch()) >= review.state.get_last_restore())
+        {
+            return Err(describe_seal(&mark));
+        }
+        let missing_replicas = self.describe_missing_replicas();
+        let conflict = self.find_conflict(review);
+        if let Some(conflict) = conflict.as_ref().filter(|_| self.is_conflict_confirmed()) {
+            return Err(describe_rollback(conflict) + &missing_replicas);
+        }
+        let counted_count = self.count_counted_disks();
+        if !is_majority(counted_count, self.replica_count) {
+            let cause = format!(
+                "only {counted_count} of {} replicas answer with a disk that was not emptied, damaged or restored \
+                 from a backup",
+                self.replica_count
+            );
+            return Err(match missing_replicas.is_empty() {
+                true => format!(
+                    "{cause}. Start the others on their own disks, or run {RESTORED_COMMAND}"
+                ),
+                false => format!(
+                    "{cause}, so it is unknown whether any entry is lost.{missing_replicas} Start or reconnect them on \
+                     their own disks. Only if those disks are lost permanently, run {RESTORED_COMMAND}"
+                ),
+            });
+        }
+        conflict.map_or(Ok(()), |conflict| {
+            Err(format!(
+                "{conflict} that the highest reported log lacks, but the other replicas' reports may be \
+                 outdated.{missing_replicas} Check `leafsign cluster status` again; if this persists, repair the \
+                 network between the replicas"
+            ))
+        })
+    }
+
+    /// Describes what a node has seen and the reviewed log lacks. Another replica may still hold it.
+    pub fn find_conflict(&self, review: &Review) -> Option<String> {
+        // An uncommitted entry of a deposed leader can carry its successor's mark.
+        if let Some(mark) = &review.state.missing_mark {
+            return Some(describe_witness("a node", mark));
         }
         let signer_marks = self
             .signers
@@ -172,30 +213,15 @@ impl Survey {
             ]
         });
         for (witness, mark) in signer_marks.chain(replica_marks) {
-            if let Some(mark) = mark.filter(|mark| !history.accepts(mark)) {
-                return Err(describe_rollback(&witness, &mark) + &self.describe_missing_replicas());
+            if let Some(mark) = mark.filter(|mark| !review.state.history.accepts(mark)) {
+                return Some(describe_witness(&witness, &mark));
             }
         }
         // A signer can hear of a restore from a replica that gives it no mark.
         let known_restore = review.state.get_last_restore().max(review.state.origin);
-        if let Some(signer) =
-            self.signers.iter().find(|signer| signer.evidence.last_restore > known_restore)
-        {
-            return Err(format!(
-                "the ledger was rolled back: {} knows of a restore that its history lacks. Run {RESTORED_COMMAND}.",
-                signer.evidence.name
-            ));
-        }
-        let counted_count = self.count_counted_disks();
-        if !is_majority(counted_count, self.replica_count) {
-            return Err(format!(
-                "only {counted_count} of {} replicas have a disk that was not emptied, damaged or restored from a \
-                 backup.{} Start the other replicas on their own disks, or run {RESTORED_COMMAND}",
-                self.replica_count,
-                self.describe_missing_replicas()
-            ));
-        }
-        Ok(())
+        let signer =
+            self.signers.iter().find(|signer| signer.evidence.last_restore > known_restore)?;
+        Some(format!("{} knows of a restore", signer.evidence.name))
     }
 
     /// Returns the sessions that must vouch, if all their signers are among `self.signers` and can.
@@ -230,7 +256,7 @@ impl Survey {
     pub fn describe_missing_replicas(&self) -> String {
         let describe = |slot: &Slot| match self.skewed_replicas.contains(slot) {
             true => format!(
-                "{slot} (its clock differs by more than {} ms)",
+                "{slot} (its clock differs by more than {} ms, or its messages are delayed that long)",
                 self.timing.max_clock_error_ms
             ),
             false => slot.to_string(),
@@ -239,6 +265,23 @@ impl Survey {
             [] => String::new(),
             names => format!(" Missing replicas: {}.", names.join(", ")),
         }
+    }
+
+    /// Returns whether the conflict proves a rollback.
+    ///
+    /// Every majority of counted disks holds every committed entry, but a report shows only the
+    /// entries that were committed before it was created.
+    fn is_conflict_confirmed(&self) -> bool {
+        let Some(conflict_time) = &self.conflict_time else { return false };
+        let later_reports = self
+            .participants
+            .iter()
+            .filter(|report| self.report_times.get(&report.slot) > Some(conflict_time));
+        later_reports.clone().count() == usize::from(self.replica_count)
+            || is_majority(
+                later_reports.filter(|report| report.is_counted).count(),
+                self.replica_count,
+            )
     }
 
     fn count_counted_disks(&self) -> usize {
@@ -255,11 +298,17 @@ pub fn is_majority(count: usize, replica_count: u8) -> bool {
     count > usize::from(replica_count / 2)
 }
 
-/// Explains that `witness` has seen a committed `mark` that the ledger lacks.
-pub fn describe_rollback(witness: &str, mark: &Mark) -> String {
+/// Explains a seal: the ledger committed the fact that its history lacks `missing_mark`.
+pub fn describe_seal(missing_mark: &Mark) -> String {
+    describe_rollback(&describe_witness("a node", missing_mark))
+}
+
+fn describe_rollback(conflict: &str) -> String {
     format!(
-        "the ledger was rolled back: {witness} has seen a committed entry ({}) that its history lacks. \
-         Run {RESTORED_COMMAND}.",
-        mark.position
+        "the ledger was rolled back: {conflict} that its history lacks. Run {RESTORED_COMMAND}."
     )
+}
+
+fn describe_witness(witness: &str, mark: &Mark) -> String {
+    format!("{witness} has seen a committed entry ({})", mark.position)
 }

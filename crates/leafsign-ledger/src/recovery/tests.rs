@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use leafsign_protocol::operator::{Receipt, RestorePlan, RestoreRequest};
 use leafsign_protocol::signer::{SignerCommand, SignerEvidence};
 use leafsign_protocol::{Epoch, Mark, SessionId, Slot};
@@ -8,6 +10,7 @@ use crate::state::EpochCause;
 use crate::state::tests::fixture::{Fixture, create_request};
 
 const MAX_RATE: u64 = 100;
+const ROLLED_BACK: &str = "the ledger was rolled back";
 
 /// Reviews the log of `fixture`, of which the first `applied_count` entries are known to be committed.
 fn review_log(fixture: &Fixture, applied_count: usize) -> Review {
@@ -49,6 +52,8 @@ fn create_survey(wall_time_ms: u64, signers: &[(u128, Option<Mark>)]) -> Survey 
         answering_replicas: vec![Slot(0), Slot(1)],
         skewed_replicas: Vec::new(),
         signers: signers.iter().map(create_signer).collect(),
+        report_times: (0..3).map(|slot| (Slot(slot), Duration::from_secs(2))).collect(),
+        conflict_time: Some(Duration::from_secs(1)),
     }
 }
 
@@ -204,6 +209,46 @@ fn refuses_nothing_lost_on_a_later_mark_or_an_emptied_disk() {
     fixture.advance_time(1);
     let survey = create_survey(fixture.wall_time_ms, &[(1, Some(fixture.get_mark()))]);
     assert!(survey.check_nothing_lost(&review).unwrap_err().contains("signer-1 has seen"));
+}
+
+/// Returns a survey with a signer's mark that the review lacks.
+fn create_conflict() -> (Survey, Review) {
+    let mut fixture = Fixture::new("h10w8", None);
+    let review = review_log(&fixture, 1);
+    fixture.advance_time(1);
+    (create_survey(fixture.wall_time_ms, &[(1, Some(fixture.get_mark()))]), review)
+}
+
+#[test]
+fn reports_no_rollback_while_a_missing_replica_may_hold_the_entry() {
+    let (mut survey, review) = create_conflict();
+    survey.participants[1].is_counted = false;
+    let error = survey.check_nothing_lost(&review).unwrap_err();
+    assert!(!error.contains(ROLLED_BACK), "{error}");
+    assert!(error.contains("unknown") && error.contains("Missing replicas: ledger-2"), "{error}");
+
+    survey.participants.push(DiskReport { slot: Slot(2), ..survey.participants[1].clone() });
+    survey.answering_replicas.push(Slot(2));
+    assert!(survey.check_nothing_lost(&review).unwrap_err().contains(ROLLED_BACK));
+}
+
+#[test]
+fn reports_no_rollback_from_a_report_that_may_precede_the_entry() {
+    let (mut survey, review) = create_conflict();
+    assert!(survey.check_nothing_lost(&review).unwrap_err().contains(ROLLED_BACK));
+    survey.report_times.insert(Slot(1), Duration::from_millis(999));
+    let error = survey.check_nothing_lost(&review).unwrap_err();
+    assert!(error.contains("outdated") && !error.contains("--restored"), "{error}");
+}
+
+#[test]
+fn reports_a_seal_as_a_rollback_only_if_it_is_committed() {
+    let (mut survey, mut review) = create_conflict();
+    review.state.missing_mark = survey.signers.remove(0).evidence.mark;
+    survey.conflict_time = None;
+    assert!(!survey.check_nothing_lost(&review).unwrap_err().contains(ROLLED_BACK));
+    survey.participants[0].missing_mark = review.state.missing_mark;
+    assert!(survey.check_nothing_lost(&review).unwrap_err().contains(ROLLED_BACK));
 }
 
 #[test]

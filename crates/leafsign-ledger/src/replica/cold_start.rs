@@ -41,6 +41,8 @@ pub struct ColdStart {
     node: Arc<Node>,
     stalled_since: Option<Duration>,
     review: Option<(LogVersion, Arc<Review>)>,
+    /// When a survey first conflicted with `review`.
+    conflict_time: Option<Duration>,
     prepared: Option<(Attempt, EpochStart, Duration)>,
 }
 
@@ -73,7 +75,7 @@ impl Seal {
 
 impl ColdStart {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, stalled_since: None, review: None, prepared: None }
+        Self { node, stalled_since: None, review: None, conflict_time: None, prepared: None }
     }
 
     /// Updates the seal, and starts a new epoch if the signers can vouch for the log.
@@ -166,8 +168,8 @@ impl ColdStart {
     }
 
     async fn start_vouched_epoch(&mut self) -> Result<(), Abort> {
-        let survey = self.survey_as_founder(Survey::exclude_uncounted)?;
-        survey.check_vouchers(&*self.review_log().await?).map_err(OperatorError::Refused)?;
+        let (survey, review) = self.survey_and_review_log().await?;
+        survey.check_vouchers(&review).map_err(OperatorError::Refused)?;
         let mut attempt = self.collect_promises(survey).await?;
         let review = self.review_log().await?;
         let vouchers = self.collect_vouches(&mut attempt, &review).await?;
@@ -202,8 +204,8 @@ impl ColdStart {
     }
 
     async fn recover_nothing_lost(&mut self) -> Result<Epoch, Abort> {
-        let survey = self.survey_as_founder(Survey::exclude_uncounted)?;
-        survey.check_nothing_lost(&*self.review_log().await?).map_err(OperatorError::Refused)?;
+        let (survey, review) = self.survey_and_review_log().await?;
+        survey.check_nothing_lost(&review).map_err(OperatorError::Refused)?;
         let attempt = self.collect_promises(survey).await?;
         attempt
             .survey
@@ -279,6 +281,17 @@ impl ColdStart {
             .await?;
         self.node.seal.lock().founded_restore = Some((attempt.id, epoch));
         self.found_epoch(attempt, start).await
+    }
+
+    /// Returns the inputs of a recovery that skips no leaf, and records when they first conflicted.
+    async fn survey_and_review_log(&mut self) -> Result<(Survey, Arc<Review>), Abort> {
+        let mut survey = self.survey_as_founder(Survey::exclude_uncounted)?;
+        let review = self.review_log().await?;
+        let now = self.node.host.get_monotonic_time();
+        self.conflict_time =
+            survey.find_conflict(&review).map(|_| self.conflict_time.unwrap_or(now));
+        survey.conflict_time = self.conflict_time;
+        Ok((survey, review))
     }
 
     /// Surveys the cluster, if the ledger is sealed and this replica would found the next epoch.
@@ -437,6 +450,7 @@ impl ColdStart {
         {
             return Ok(review.clone());
         }
+        self.conflict_time = None;
         match self.node.access_disk(replay_log_tail).await? {
             Some(review) if get_version(&self.node) == version => {
                 Ok(self.review.insert((version, Arc::new(review))).1.clone())

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::operator::{ReplicaStatus, Role, SignerStatus};
@@ -11,7 +12,7 @@ use leafsign_protocol::{ReplicaId, SessionId, is_mutant};
 use super::Node;
 use super::messages::PeerStatus;
 use crate::disk::Damage;
-use crate::recovery::{DiskReport, Evidence, Survey, describe_rollback, is_majority};
+use crate::recovery::{DiskReport, Evidence, Survey, describe_seal, is_majority};
 use crate::state::Key;
 
 /// A replica whose last entry is this much older than the leader's is not ready.
@@ -62,7 +63,7 @@ impl Node {
         let own_seal =
             missing_mark.filter(|_| leader_time_ms.is_none() || self.is_applied_voter(id));
         if let Some(description) =
-            sealed_description.or_else(|| own_seal.map(|mark| describe_rollback("a node", &mark)))
+            sealed_description.or_else(|| own_seal.map(|mark| describe_seal(&mark)))
         {
             return Readiness::Sealed(description);
         }
@@ -166,18 +167,27 @@ impl Node {
             .list_connected(now)
             .map(|(_, connection)| connection.signer.clone())
             .collect();
+        let (id, wall_time_ms) = self.check_clocks();
         let mut survey = Survey {
             replica_count: self.config.replica_count,
             timing: self.config.timing,
-            wall_time_ms: self.check_clocks().1,
+            wall_time_ms,
             participants,
             non_participants: Vec::new(),
             answering_replicas: vec![self.config.slot],
             skewed_replicas: Vec::new(),
             signers,
+            report_times: BTreeMap::from([(self.config.slot, now)]),
+            conflict_time: None,
         };
         for peer in self.peers.lock().list_known() {
             let report = peer.heartbeat.status.disk.clone();
+            // The echo excludes the time in transit, unlike the heartbeat's arrival.
+            if let Some(echo) = peer.heartbeat.echo.filter(|echo| echo.id == id) {
+                survey
+                    .report_times
+                    .insert(report.slot, Duration::from_micros(echo.delayed_sent_us));
+            }
             if peer.is_answering(now) {
                 survey.answering_replicas.push(report.slot);
                 survey.participants.push(report);

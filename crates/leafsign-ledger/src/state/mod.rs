@@ -163,7 +163,7 @@ impl LedgerState {
 
     /// Returns why the state has sealed itself, if it has.
     pub fn describe_seal(&self) -> Option<String> {
-        self.missing_mark.map(|mark| crate::recovery::describe_rollback("a node", &mark))
+        self.missing_mark.map(|mark| crate::recovery::describe_seal(&mark))
     }
 
     fn advance_clocks(&mut self, tick: &Tick) {

@@ -125,6 +125,24 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
 }
 
 #[test]
+fn reports_no_rollback_while_the_only_current_replica_is_missing() {
+    let mut recorded = RecordedCluster::start();
+    recorded.fixture.cluster.get_ledger(0).kill();
+    recorded.sign_round();
+    let cluster = &recorded.fixture.cluster;
+    cluster.ledgers[1..].iter().for_each(Node::kill);
+    cluster.get_ledger(1).wipe_data();
+    cluster.ledgers[..2].iter().for_each(Node::start);
+    recorded.wait_until_sealed("Missing replicas: ledger-2");
+    recorded.assert_failure("leafsign recover --nothing-lost", "unknown whether any entry is lost");
+    assert!(!cluster.get_ledger(0).read_log().contains(ROLLED_BACK));
+
+    cluster.get_ledger(2).start();
+    Runbook::open(MAJORITY_RESTART).run_step(&recorded, "");
+    recorded.assert_nothing_lost();
+}
+
+#[test]
 fn refuses_nothing_lost_when_signers_outlive_a_rollback() {
     let mut recorded = RecordedCluster::start();
     recorded.run_shell("leafsign team create builders --keys key");
