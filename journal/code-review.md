@@ -113,5 +113,5 @@ All 210 retries gave the same bytes both times, and a revoked token stayed refus
 
 ## Left as it is
 
-- Deferred reads and waiting chunk reads have no limit of their own. Only authenticated nodes and operators send them.
+- Deferred reads and waiting chunk reads had no limit of their own. They have since been limited to 16,384 and 4,096; further ones are dropped.
 - A congested signer resends nothing, so a batch that a live replica loses holds its part of the window for 5 s.

@@ -20,6 +20,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_EXPORT_COUNT: usize = 8;
 /// On a slow disk, more reads would take the threads that the log's syncs need.
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
+/// Running and waiting reads: a full transfer window for each export.
+pub(super) const MAX_PENDING_READ_COUNT: usize = 4096;
 const MAX_READ_LEN: usize = 4 << 20;
 
 /// The checkpoints that are being copied. Reading them needs no lock of the applied state.
@@ -27,6 +29,7 @@ pub struct Exports {
     /// With the time of the last use, least recent first.
     exports: Mutex<VecDeque<(Arc<Export>, Duration)>>,
     readers: Semaphore,
+    pending_reads: Arc<Semaphore>,
 }
 
 struct Export {
@@ -36,7 +39,11 @@ struct Export {
 
 impl Exports {
     pub fn new() -> Self {
-        Self { exports: Mutex::default(), readers: Semaphore::new(MAX_CONCURRENT_READ_COUNT) }
+        Self {
+            exports: Mutex::default(),
+            readers: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            pending_reads: Arc::new(Semaphore::new(MAX_PENDING_READ_COUNT)),
+        }
     }
 
     pub fn remove_idle(&self, now: Duration) {
@@ -72,12 +79,17 @@ impl Exports {
 
 impl Node {
     /// Runs the blocking `job` once fewer than [`MAX_CONCURRENT_READ_COUNT`] are running.
+    /// Drops it if [`MAX_PENDING_READ_COUNT`] are pending; its requester times out as after a lost frame.
     pub(super) fn spawn_read(self: &Arc<Self>, job: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        let Ok(pending_permit) = self.exports.pending_reads.clone().try_acquire_owned() else {
+            return;
+        };
         let node = self.clone();
         self.runtime.spawn(async move {
             let _permit = node.exports.readers.acquire().await;
             let reader = node.clone();
             node.host.run_blocking(move || job(&reader)).await;
+            drop(pending_permit);
         });
     }
 

@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 use super::Node;
 use crate::disk::Machine;
 
+/// Bounds the reads that wait for one entry. Signers repeat a read that gets no reply.
+pub(super) const MAX_DEFERRED_READ_COUNT: usize = 16_384;
+
 type Continuation = Box<dyn FnOnce(&Arc<Node>) + Send>;
 type Read = Box<dyn FnOnce(&Arc<Node>, &Machine) -> Continuation + Send>;
 
@@ -20,12 +23,16 @@ pub struct DeferredReads(Mutex<Option<Vec<Read>>>);
 
 impl Node {
     /// Runs `read` between two entries, and passes its result to `finish` without the lock.
+    /// Drops both if [`MAX_DEFERRED_READ_COUNT`] reads are waiting.
     pub(super) fn read_machine<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Arc<Self>, &Machine) -> T + Send + 'static,
         finish: impl FnOnce(&Arc<Self>, T) + Send + 'static,
     ) {
         if let Some(queue) = &mut *self.deferred_reads.0.lock() {
+            if queue.len() == MAX_DEFERRED_READ_COUNT {
+                return;
+            }
             queue.push(Box::new(move |node, machine| {
                 let value = read(node, machine);
                 Box::new(move |node| finish(node, value))

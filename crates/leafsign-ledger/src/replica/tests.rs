@@ -8,6 +8,8 @@ use leafsign_protocol::operator::{Checkpoint, ChunkRequest, MAX_CHUNK_LEN, Part}
 use leafsign_protocol::{Address, Slot, decode, encode};
 use tokio::sync::mpsc;
 
+use super::exports::MAX_PENDING_READ_COUNT;
+use super::machine_reads::MAX_DEFERRED_READ_COUNT;
 use super::messages::PeerFrame;
 use super::{PeerMessage, Replica, Response};
 use crate::disk::{Machine, read_checkpoint};
@@ -265,4 +267,39 @@ async fn runs_a_read_that_arrives_during_an_update_only_after_its_success() {
     assert_eq!(values.try_recv(), Ok(Some((2, 0))));
     drop(sender);
     assert_eq!(values.recv().await, None);
+}
+
+#[tokio::test]
+async fn drops_deferred_reads_above_the_limit() {
+    let node = Pair::start().await.replica.node;
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let result = node.update_machine(&mut node.disk.machine.lock(), |_| {
+        for sender in vec![sender; MAX_DEFERRED_READ_COUNT + 1] {
+            node.read_machine(|_, _| (), move |_, ()| sender.send(()).unwrap());
+        }
+        Ok::<_, ()>(())
+    });
+    assert_eq!(result, Ok(()));
+    assert_eq!(count_messages(receiver).await, MAX_DEFERRED_READ_COUNT);
+}
+
+#[tokio::test]
+async fn drops_pending_reads_above_the_limit_and_accepts_later_ones() {
+    let node = Pair::start().await.replica.node;
+    for (read_count, expected) in [(MAX_PENDING_READ_COUNT + 1, MAX_PENDING_READ_COUNT), (1, 1)] {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        // The runtime has one thread, so no read starts before the next `await`.
+        for sender in vec![sender; read_count] {
+            node.spawn_read(move |_| sender.send(()).unwrap());
+        }
+        assert_eq!(count_messages(receiver).await, expected);
+    }
+}
+
+async fn count_messages(mut receiver: mpsc::UnboundedReceiver<()>) -> usize {
+    let mut message_count = 0;
+    while receiver.recv().await.is_some() {
+        message_count += 1;
+    }
+    message_count
 }
