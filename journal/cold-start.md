@@ -47,3 +47,5 @@ Reading the code showed two more routes to that message: a peer's report that pr
 uncommitted tail. Now a rollback needs a committed seal, or reports that were created after the conflict was first seen, from a majority
 of counted disks or from every replica. The heartbeat's echo bounds a report's creation time, so no wire type changed.
 Only the messages differ: every conflict still refuses both a vouched start and `--nothing-lost`.
+
+A rerun of that scenario reached the same state and logged no rollback. `restores` with seed 102 and 2,000 simulator seeds from 8,810,000 passed.
