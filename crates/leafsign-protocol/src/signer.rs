@@ -162,6 +162,8 @@ pub struct HeartbeatReply {
     /// The heartbeat's `counter`.
     pub counter: u64,
     pub readiness: Readiness,
+    /// Whether other replicas apply entries sooner. It still answers, but late.
+    pub is_lagging: bool,
     /// The replica's committed mark, only if its history contains or supersedes the heartbeat's mark.
     pub mark: Option<Mark>,
     pub last_restore: Option<Epoch>,

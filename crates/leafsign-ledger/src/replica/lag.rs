@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use leafsign_protocol::LogPosition;
 
-/// From this lag on, a signer gets its answers sooner from a replica in another region.
-const MAX_LAG: Duration = Duration::from_millis(250);
+use super::Node;
+
+/// Heartbeats take time, so the real lag is 40 to 170 ms longer. Signers must leave before their
+/// batches take 250 ms, which they would take for congestion of the whole ledger.
+const MAX_LAG: Duration = Duration::from_millis(60);
 const RETENTION: Duration = Duration::from_secs(1);
 
 /// The entries that peers had applied, by the time at which this replica heard of it.
@@ -24,11 +27,18 @@ impl PeerProgress {
         self.reports.push_back((now, applied));
     }
 
-    pub fn is_lagging(&self, now: Duration, own_applied: Option<LogPosition>) -> bool {
+    fn is_lagging(&self, now: Duration, own_applied: Option<LogPosition>) -> bool {
         self.reports.iter().any(|&(heard_at, applied)| {
             (MAX_LAG..RETENTION).contains(&now.saturating_sub(heard_at))
                 && Some(applied) > own_applied
         })
+    }
+}
+
+impl Node {
+    pub(super) fn is_lagging(&self) -> bool {
+        let position = self.applied.lock().mark.map(|mark| mark.position);
+        self.peers.lock().progress.is_lagging(self.host.get_monotonic_time(), position)
     }
 }
 
@@ -48,6 +58,6 @@ mod tests {
 
     #[test]
     fn reports_only_a_lag_above_the_limit() {
-        assert_eq!([0, 240, 360, 4000].map(is_lagging_by), [false, false, true, true]);
+        assert_eq!([0, 60, 160, 4000].map(is_lagging_by), [false, false, true, true]);
     }
 }

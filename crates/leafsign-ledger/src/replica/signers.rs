@@ -127,7 +127,7 @@ impl Node {
         heartbeat: SignerHeartbeat,
     ) {
         let SignerHeartbeat { counter, evidence, jobs, job_capacity } = heartbeat;
-        let readiness = self.get_readiness(id);
+        let (readiness, is_lagging) = (self.get_readiness(id), self.is_lagging());
         let (signer_mark, session_id) = (evidence.mark, evidence.session_id);
         let tree_job_count = jobs.len() as u32;
         let create_reply = move |node: &Arc<Self>, machine: &Machine| {
@@ -139,6 +139,7 @@ impl Node {
             HeartbeatReply {
                 counter,
                 readiness,
+                is_lagging,
                 mark: state.history.get_mark().filter(|_| is_confirmed),
                 last_restore: state.get_last_restore(),
                 is_session_open: state.sessions.get(session_id).is_some(),

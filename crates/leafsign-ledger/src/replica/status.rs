@@ -48,15 +48,15 @@ impl Node {
     }
 
     pub(super) fn get_readiness(&self, id: ReplicaId) -> Readiness {
-        let (missing_mark, entry_time_ms, position) = {
+        let (missing_mark, entry_time_ms) = {
             let applied = self.applied.lock();
-            (applied.missing_mark, applied.entry_time_ms, applied.mark.map(|mark| mark.position))
+            (applied.missing_mark, applied.entry_time_ms)
         };
-        let (leader_time_ms, is_lagging) = {
-            let (peers, now) = (self.peers.lock(), self.host.get_monotonic_time());
-            let leader_time_ms = peers.find_leader(now).map(|leader| leader.entry_time_ms);
-            (leader_time_ms, peers.progress.is_lagging(now, position))
-        };
+        let leader_time_ms = self
+            .peers
+            .lock()
+            .find_leader(self.host.get_monotonic_time())
+            .map(|leader| leader.entry_time_ms);
         let is_serving = self.accepts_submissions(id) && missing_mark.is_none();
         let sealed_description = self.seal.lock().description.clone().filter(|_| !is_serving);
         // With another leader committing, this replica's own seal belongs to a replaced history.
@@ -70,9 +70,8 @@ impl Node {
         let is_ready = is_serving
             && self.disk.get_metadata().is_counted
             && !self.is_draining.load(Ordering::Relaxed)
-            && leader_time_ms.is_none_or(|leader_time_ms| {
-                !is_lagging && entry_time_ms + MAX_READY_LAG_MS >= leader_time_ms
-            });
+            && leader_time_ms
+                .is_none_or(|leader_time_ms| entry_time_ms + MAX_READY_LAG_MS >= leader_time_ms);
         if is_ready { Readiness::Ready } else { Readiness::NotReady }
     }
 

@@ -60,6 +60,7 @@ impl Core {
             self.evidence.raise_mark(context.time.wall_ms, mark, heartbeat.mark);
         }
         self.evidence.saved.last_restore = self.evidence.saved.last_restore.max(reply.last_restore);
+        self.replicas.set_lagging(slot, reply.is_lagging);
         self.set_readiness(now, slot, reply.readiness);
         if self.replicas.get_home() == Some(slot) {
             self.session.handle_hint(now, reply.is_session_open);

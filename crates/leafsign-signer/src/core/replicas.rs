@@ -13,6 +13,8 @@ use super::{Action, Context, HEARTBEAT_INTERVAL};
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A replica replaces a usable home only if it is nearer by a fifth plus this margin.
 const HOME_SWITCH_MARGIN: Duration = Duration::from_millis(3);
+/// A lagging replica counts as this much further away.
+const LAG_PENALTY: Duration = Duration::from_millis(200);
 /// Replies to heartbeats older than this many are ignored.
 const HEARTBEAT_HISTORY_LEN: usize = 32;
 
@@ -35,6 +37,7 @@ pub(super) struct SentHeartbeat {
 #[derive(Clone, Debug)]
 struct Replica {
     readiness: Readiness,
+    is_lagging: bool,
     round_trip: Option<Duration>,
     /// Heartbeats with a lower counter are answered or superseded.
     first_unanswered_counter: u64,
@@ -72,6 +75,7 @@ impl Replicas {
     pub fn new(replica_count: u8, first_counter: u64) -> Self {
         let replica = Replica {
             readiness: Readiness::NotReady,
+            is_lagging: false,
             round_trip: None,
             first_unanswered_counter: first_counter,
             is_clock_lag_reported: false,
@@ -153,17 +157,27 @@ impl Replicas {
         Some(heartbeat)
     }
 
+    fn get_distance(&self, slot: Slot) -> Duration {
+        let is_lagging = self.replicas[usize::from(slot.0)].is_lagging;
+        self.get_round_trip(slot) + if is_lagging { LAG_PENALTY } else { Duration::ZERO }
+    }
+
+    /// Takes effect at the next [`Self::set_readiness`].
+    pub fn set_lagging(&mut self, slot: Slot, is_lagging: bool) {
+        self.replicas[usize::from(slot.0)].is_lagging = is_lagging;
+    }
+
     /// Sets the readiness of `slot`, and chooses the home again.
     pub fn set_readiness(&mut self, slot: Slot, readiness: Readiness) {
         self.replicas[usize::from(slot.0)].readiness = readiness;
         let nearest = self
             .list_slots()
             .filter(|&slot| self.is_ready(slot))
-            .min_by_key(|&slot| self.get_round_trip(slot));
+            .min_by_key(|&slot| self.get_distance(slot));
         self.home = match (self.home.filter(|&home| self.is_ready(home)), nearest) {
             (Some(home), Some(nearest))
-                if self.get_round_trip(nearest) + HOME_SWITCH_MARGIN
-                    >= self.get_round_trip(home) * 4 / 5 =>
+                if self.get_distance(nearest) + HOME_SWITCH_MARGIN
+                    >= self.get_distance(home) * 4 / 5 =>
             {
                 Some(home)
             }

@@ -36,6 +36,23 @@ fn resends_to_the_next_nearest_replica_when_the_home_fails() {
 }
 
 #[test]
+fn leaves_a_lagging_home_without_resending_and_returns_to_it() {
+    let mut harness = Harness::start();
+    harness.request(1, 5..6);
+    let first_batch = harness.take_batch();
+    harness.replicas[0].is_lagging = true;
+    harness.advance_ms(110);
+    harness.request(1, 6..7);
+    assert_eq!(harness.take_batch().slot, Slot(1));
+    harness.bind(&first_batch);
+    assert_eq!(harness.sign_all().len(), 1);
+
+    harness.replicas[0].is_lagging = false;
+    harness.advance_ms(110);
+    assert_eq!(harness.core.get_metrics().home, Some(Slot(0)));
+}
+
+#[test]
 fn a_refusal_after_a_declined_copy_is_definite() {
     let mut harness = Harness::start();
     harness.request(1, 5..6);

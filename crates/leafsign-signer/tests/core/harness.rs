@@ -44,6 +44,7 @@ pub struct Harness {
 pub struct ScriptedReplica {
     /// `None` for a replica that does not answer.
     pub readiness: Option<Readiness>,
+    pub is_lagging: bool,
     pub round_trip: Duration,
     pub clock_lag_ms: u64,
     pub is_session_open: bool,
@@ -134,6 +135,7 @@ impl Harness {
             time,
             replicas: [1, 30, 60].map(|round_trip_ms| ScriptedReplica {
                 readiness: Some(Readiness::Ready),
+                is_lagging: false,
                 round_trip: Duration::from_millis(round_trip_ms),
                 clock_lag_ms: 0,
                 is_session_open: true,
@@ -198,6 +200,7 @@ impl Harness {
                     counter,
                     mark: (readiness == Readiness::Ready).then_some(self.mark),
                     readiness,
+                    is_lagging: replica.is_lagging,
                     last_restore: None,
                     is_session_open: replica.is_session_open,
                     new_jobs: std::mem::take(&mut self.new_jobs),
