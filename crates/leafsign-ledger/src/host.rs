@@ -15,6 +15,11 @@ pub trait Host: Send + Sync + 'static {
     fn fill_random(&self, output: &mut [u8]);
     /// Sends a frame without blocking. The frame may be lost, duplicated or reordered.
     fn send_frame(&self, to: Address, frame: Bytes);
+    /// Like [`Self::send_frame`], for log entries and other data. Its frames must not delay that
+    /// function's, or a slow link would look like a failed replica.
+    fn send_bulk_frame(&self, to: Slot, frame: Bytes) {
+        self.send_frame(Address::Replica(to), frame);
+    }
     /// Returns false while the connection to `peer` is known to be closed. Only speeds elections up.
     fn is_connected(&self, _peer: Slot) -> bool {
         true

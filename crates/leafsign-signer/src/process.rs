@@ -69,7 +69,9 @@ async fn serve(
     let engine = Engine::start(&config, &credentials, state_file.get_state())
         .map_err(SignerError::Thread)?;
     let (follower, config_path) = (engine.clone(), config_path.to_owned());
-    tokio::spawn(async move { follow_ledger_addresses(&config_path, &follower.links).await });
+    tokio::spawn(async move {
+        follow_ledger_addresses(&config_path, follower.links.iter().collect()).await
+    });
     let metrics = Arc::new(Metrics::new(engine.clone(), credentials.clone()));
     if let Some(listen) = &config.metrics_listen {
         let metrics = metrics.clone();

@@ -80,7 +80,7 @@ pub fn check_ledger_addresses(config_path: &Path, addresses: &[String]) -> Resul
 
 /// Keeps `links` pointed at the `ledgers` field of `config_path`, so that a replica can move to
 /// another machine without a restart of the other nodes.
-pub async fn follow_ledger_addresses(config_path: &Path, links: &[Link]) -> Infallible {
+pub async fn follow_ledger_addresses(config_path: &Path, links: Vec<&Link>) -> Infallible {
     #[derive(Deserialize)]
     struct AddressFields {
         ledgers: Vec<String>,
@@ -96,7 +96,7 @@ pub async fn follow_ledger_addresses(config_path: &Path, links: &[Link]) -> Infa
         match tokio::task::spawn_blocking(load).await {
             Ok(Ok(addresses)) => {
                 has_warned = false;
-                for link in links {
+                for link in &links {
                     if let Some(address) = addresses.get(usize::from(link.get_slot().0)) {
                         link.set_address(address);
                     }

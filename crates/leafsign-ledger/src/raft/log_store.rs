@@ -18,8 +18,9 @@ use crate::ReplicaError;
 use crate::disk::LogEntry;
 use crate::replica::Node;
 
-/// Bytes of entries in one replication request, unless a single entry is larger.
-pub const MAX_REQUEST_LEN: usize = 1 << 20;
+/// Bytes of entries in one replication request, unless a single entry is larger. Requests are
+/// pipelined, and small ones show progress on a slow link.
+pub const MAX_REQUEST_LEN: usize = 64 << 10;
 
 /// Group commit: one fsync acknowledges every append that came before it.
 #[derive(Default)]

@@ -260,7 +260,7 @@ impl Group {
 
     /// Queues a request from `from`; it is dropped, like a lost frame, if the queue is full.
     pub fn enqueue_request(&self, from: Slot, call_id: u64, request: RaftRequest) {
-        if let RaftRequest::Append(append) = &request {
+        if let RaftRequest::Append { request: append, .. } = &request {
             let contact = Some((to_vote(&append.vote).into(), Instant::now()));
             let mut last_contact = self.last_contact.lock();
             *last_contact = contact.max(*last_contact);

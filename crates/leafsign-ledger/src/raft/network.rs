@@ -17,8 +17,10 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout_at};
 
 use super::Group;
 use super::ballots::Ballots;
@@ -26,18 +28,25 @@ use super::types::{Types, to_log_id, to_position, to_raft_vote};
 use crate::replica::{Node, Request, Response};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
-/// A timeout sends the whole pipeline again, so it must outlast TCP slow start on a link that was idle.
+/// Counts from the answer to the previous request. A timeout sends the whole pipeline again, which
+/// a link that is only slow cannot afford.
 const APPEND_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Unacknowledged requests and bytes per follower: over 140 ms at 1,000 entries and 100 MB a second.
 const MAX_PIPELINED_COUNT: usize = 512;
 const MAX_PIPELINED_LEN: usize = 16 << 20;
-/// The timeout of a request grows with the bytes ahead of it, as on a link of this speed.
-const MIN_BYTES_PER_MS: usize = 4000;
+/// The timeout of a request grows with its length, as on a link of this speed.
+const MIN_BYTES_PER_MS: usize = 200;
+/// A request fails after this long even if those before it are still being answered.
+const MAX_QUEUEING_TIME: Duration = Duration::from_secs(300);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RaftRequest {
-    Append(AppendEntriesRequest<Types>),
+    /// A heartbeat continues no earlier request, so it may overtake them.
+    Append {
+        request: AppendEntriesRequest<Types>,
+        is_heartbeat: bool,
+    },
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
@@ -96,14 +105,16 @@ pub async fn serve_requests(
 async fn handle_request(node: &Node, group: &Group, request: RaftRequest) -> Option<RaftResponse> {
     let raft = &group.raft;
     Some(match request {
-        RaftRequest::Append(request) if contradicts_committed_entry(node, group, &request) => {
+        RaftRequest::Append { request, .. }
+            if contradicts_committed_entry(node, group, &request) =>
+        {
             // Under a new ID the disk needs the leader's confirmation, and its mark seals the ledger.
             if node.get_current_id() == group.id {
                 node.replace_id("the leader's log lacks an entry that this replica has committed");
             }
             return None;
         }
-        RaftRequest::Append(request) => match raft.append_entries(request).await.ok()? {
+        RaftRequest::Append { request, .. } => match raft.append_entries(request).await.ok()? {
             Ok(log_id) => RaftResponse::Appended(log_id),
             Err(AppendError::HigherVote(vote)) => RaftResponse::HigherVote(vote),
             Err(AppendError::Conflict { log_id, hint }) => {
@@ -190,10 +201,11 @@ impl Network {
     fn call_append(
         &self,
         request: AppendEntriesRequest<Types>,
+        is_first: bool,
         timeout: Duration,
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> + use<> {
-        let target = self.target;
-        let call = self.call(RaftRequest::Append(request), timeout);
+        let (target, is_heartbeat) = (self.target, is_first && request.entries.is_empty());
+        let call = self.call(RaftRequest::Append { request, is_heartbeat }, timeout);
         async move {
             match call.await? {
                 RaftResponse::Appended(log_id) => Ok(Ok(log_id)),
@@ -221,8 +233,10 @@ impl Network {
                 !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
             )
         });
-        let calls = requests.then(move |request| {
-            let window = window.clone();
+        let answered_at = Arc::new(Mutex::new(Instant::now()));
+        let progress = answered_at.clone();
+        let calls = requests.enumerate().then(move |(index, request)| {
+            let (window, progress) = (window.clone(), progress.clone());
             async move {
                 let len = request
                     .entries
@@ -230,11 +244,17 @@ impl Network {
                     .map(|entry| entry.payload.get_command_len())
                     .sum::<usize>()
                     .min(MAX_PIPELINED_LEN);
-                let permit = window.clone().acquire_many_owned(len as u32).await;
-                let queued_len = MAX_PIPELINED_LEN - window.available_permits();
+                let permit = window.acquire_many_owned(len as u32).await;
+                let call = network.call_append(request, index == 0, MAX_QUEUEING_TIME);
                 let timeout =
-                    APPEND_TIMEOUT + Duration::from_millis((queued_len / MIN_BYTES_PER_MS) as u64);
-                (network.call_append(request, timeout), permit)
+                    APPEND_TIMEOUT + Duration::from_millis((len / MIN_BYTES_PER_MS) as u64);
+                let call = wait_while_progressing(call, Instant::now(), timeout, progress);
+                (
+                    call.map(|result| {
+                        result.unwrap_or(Err(create_unreachable_error(network.target)))
+                    }),
+                    permit,
+                )
             }
         });
         let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
@@ -247,6 +267,7 @@ impl Network {
             }
             result => {
                 has_succeeded |= matches!(result, Ok(Ok(_)));
+                *answered_at.lock() = Instant::now();
                 result
             }
         });
@@ -280,7 +301,7 @@ impl RaftNetworkV2<Types> for Network {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.call_append(request, CALL_TIMEOUT).await
+        self.call_append(request, true, CALL_TIMEOUT).await
     }
 
     /// Pipelines the requests; the library's default waits for each response.
@@ -361,6 +382,25 @@ impl RaftNetworkV2<Types> for Network {
         match select(pin!(cancel), pin!(poll_until_caught_up)).await {
             Either::Left((closed, _)) => Err(closed.into()),
             Either::Right((response, _)) => Ok(response),
+        }
+    }
+}
+
+/// Gives `None` once `timeout` has passed since both `sent_at` and `answered_at`.
+async fn wait_while_progressing<T>(
+    call: impl Future<Output = T>,
+    sent_at: Instant,
+    timeout: Duration,
+    answered_at: Arc<Mutex<Instant>>,
+) -> Option<T> {
+    let get_deadline = || sent_at.max(*answered_at.lock()) + timeout;
+    let mut call = pin!(call);
+    loop {
+        if let Ok(output) = timeout_at(get_deadline(), &mut call).await {
+            return Some(output);
+        }
+        if Instant::now() >= get_deadline() {
+            return None;
         }
     }
 }

@@ -78,7 +78,8 @@ pub async fn hand_over_to_central_replica(node: &Node, group: &Group) {
         sleep(HANDOVER_CHECK_INTERVAL).await;
         let own = node.get_peer_status();
         let successor = find_successor(node).filter(|peer| {
-            peer.heard_count >= own.heard_count
+            !peer.is_lagging
+                && peer.heard_count >= own.heard_count
                 && peer.round_trip_sum_us + 10_000 < own.round_trip_sum_us * 9 / 10
         });
         better_count = if successor.is_some() { better_count + 1 } else { 0 };
@@ -135,9 +136,10 @@ async fn hand_over(group: &Group, successor: ReplicaId) {
     group.transfer_leadership(successor).await;
 }
 
-/// Writes pause until the successor has the whole log, and a replica that lags is not ready.
+/// Writes pause until the successor has the whole log, so one that lags comes last.
 fn find_successor(node: &Node) -> Option<PeerStatus> {
-    node.list_peer_statuses().into_iter().filter(|peer| peer.is_ready).min_by_key(get_placement)
+    let ready_peers = node.list_peer_statuses().into_iter().filter(|peer| peer.is_ready);
+    ready_peers.min_by_key(|peer| (peer.is_lagging, get_placement(peer)))
 }
 
 /// Returns `None` unless a campaign is due after `silence`, and otherwise whether it needs a pre-vote.

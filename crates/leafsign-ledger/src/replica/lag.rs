@@ -1,7 +1,4 @@
 //! Whether this replica applies entries much later than its peers.
-//!
-//! Behind a slow link, the leader's heartbeats are as late as its entries, so only the other
-//! followers' heartbeats show the lag.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -34,6 +34,32 @@ pub enum PeerMessage {
     Flushed(LogPosition),
 }
 
+impl PeerMessage {
+    /// Whether the message carries data, or must stay behind one that does.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Forward(_) => true,
+            Self::Request { request: Request::Raft { request, .. }, .. } => {
+                matches!(
+                    request,
+                    RaftRequest::Append { is_heartbeat: false, .. }
+                        | RaftRequest::TransferLeader(_)
+                )
+            }
+            Self::Response { response: Some(response), .. } => {
+                matches!(
+                    response,
+                    Response::Checkpoint(_)
+                        | Response::PartialCheckpoint(_)
+                        | Response::Archive(_)
+                        | Response::Chunk(_)
+                )
+            }
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerHeartbeat {
     pub counter: u64,
@@ -62,6 +88,8 @@ pub struct PeerStatus {
     /// Whether the replica has applied an entry within the commit timeout.
     pub is_committing: bool,
     pub is_ready: bool,
+    /// Whether its peers apply entries sooner.
+    pub is_lagging: bool,
     /// Whether it follows a leader, yet would vote for another.
     pub misses_leader: bool,
     pub origin: Option<Epoch>,

@@ -121,10 +121,12 @@ impl Node {
     /// Sends `message` unless `id` has been given up. Every vote and acknowledgement leaves here.
     pub fn send_to_peer(&self, id: ReplicaId, to: Slot, message: PeerMessage) {
         if let Some(wall_time_ms) = self.check_sender(id) {
-            self.host.send_frame(
-                Address::Replica(to),
-                encode(&PeerFrame { sender: id, wall_time_ms, message }),
-            );
+            let is_bulk = message.is_bulk();
+            let frame = encode(&PeerFrame { sender: id, wall_time_ms, message });
+            match is_bulk {
+                true => self.host.send_bulk_frame(to, frame),
+                false => self.host.send_frame(Address::Replica(to), frame),
+            }
         }
     }
 

@@ -17,8 +17,8 @@ use crate::state::{Command, Proposal};
 const MAX_PENDING_LEN: usize = 32 << 20;
 /// The last proposal is forwarded again if none was applied for this long.
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(600);
-/// By this age the signer has sent the submission again, here or elsewhere.
-const MAX_AGE: Duration = Duration::from_secs(3);
+/// By this age the signer has sent the submission again, or has stopped waiting for it.
+const MAX_AGE: Duration = Duration::from_secs(5);
 
 /// The signer's submission that a proposal answers.
 #[derive(Clone, Copy, Debug)]

@@ -147,6 +147,7 @@ impl Node {
             members: view.map(|view| view.members).unwrap_or_default(),
             is_committing: self.is_committing(),
             is_ready: self.get_readiness(id) == Readiness::Ready,
+            is_lagging: self.is_lagging(),
             origin,
             entry_time_ms,
             disk: self.get_disk_report(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::limits::MAX_BATCH_LEN;
+
 use leafsign_protocol::signer::{SignRequest, SignerCommand, SignerMessage, Submission};
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
@@ -36,9 +36,11 @@ pub(super) struct Submissions {
     pub unsubmitted: Unsubmitted,
     /// Unanswered submissions by sequence number.
     in_flight: BTreeMap<u64, InFlight>,
-    /// Sign requests in `in_flight`.
-    in_flight_count: usize,
+    /// Bytes of the sign requests in `in_flight`.
+    in_flight_len: usize,
     window: Window,
+    /// The sequence number that each replica answered last.
+    answered_sequences: BTreeMap<Slot, u64>,
     /// Whether some entry of `in_flight` has no `slot`.
     has_unsent: bool,
     next_sequence: u64,
@@ -67,8 +69,8 @@ enum Payload {
         requests: Vec<PendingRequest>,
         fencing_token: FencingToken,
         formed_at: Duration,
-        /// Requests in flight at that time, with these.
-        in_flight_count: usize,
+        /// Bytes in flight at that time, with these requests.
+        in_flight_len: usize,
     },
     Admin {
         call: Call,
@@ -85,8 +87,9 @@ impl Submissions {
         Self {
             unsubmitted: Unsubmitted::default(),
             in_flight: BTreeMap::new(),
-            in_flight_count: 0,
+            in_flight_len: 0,
             window: Window::default(),
+            answered_sequences: BTreeMap::new(),
             has_unsent: false,
             next_sequence: first_sequence,
             next_batch_at: Duration::ZERO,
@@ -116,7 +119,7 @@ impl Submissions {
 
     /// Renumbers every unanswered submission, so that no reply to an earlier copy matches.
     pub fn discard_outstanding_replies(&mut self) {
-        self.in_flight_count = 0;
+        self.in_flight_len = 0;
         for entry in std::mem::take(&mut self.in_flight).into_values() {
             self.insert_entry(entry);
         }
@@ -129,23 +132,29 @@ impl Submissions {
             .concat()
     }
 
-    /// Whether a window limits the requests in flight.
     pub fn is_ledger_congested(&self) -> bool {
-        self.window.get_limit().is_some()
+        self.window.is_congested()
     }
 
-    /// Returns how many requests the next batch may have; 0 if none waits, or the window is full.
+    /// Whether a new batch call of `client` would wait behind its earlier ones. Its caller would
+    /// time out after the ledger had bound a part of it, and send all of it again.
+    fn must_shed_batch(&self, client: Client) -> bool {
+        let limit = self.window.get_limit().filter(|_| self.is_ledger_congested());
+        limit.is_some_and(|limit| self.unsubmitted.has_backlog(client, limit / 4))
+    }
+
+    /// Returns how many bytes the next batch may have; 0 if none waits, or the window is full.
     fn get_max_batch_len(&self) -> usize {
         match self.window.get_limit() {
             _ if !self.unsubmitted.has_waiting() => 0,
-            Some(limit) => limit.saturating_sub(self.in_flight_count).min(MAX_BATCH_LEN),
-            None => MAX_BATCH_LEN,
+            Some(limit) => limit.saturating_sub(self.in_flight_len),
+            None => usize::MAX,
         }
     }
 
     fn remove_entry(&mut self, sequence: u64) -> Option<InFlight> {
         let entry = self.in_flight.remove(&sequence)?;
-        self.in_flight_count -= entry.payload.count_sign_requests();
+        self.in_flight_len -= entry.payload.get_sign_len();
         Some(entry)
     }
 
@@ -163,7 +172,7 @@ impl Submissions {
     }
 
     fn insert_entry(&mut self, entry: InFlight) {
-        self.in_flight_count += entry.payload.count_sign_requests();
+        self.in_flight_len += entry.payload.get_sign_len();
         self.in_flight
             .insert(self.next_sequence, InFlight { slot: None, sent_mark: None, ..entry });
         self.next_sequence += 1;
@@ -180,6 +189,15 @@ impl Core {
     ) {
         let now = context.time.monotonic;
         let is_single = calls.len() == 1;
+        if let [(_, request), _, ..] = &calls[..]
+            && self
+                .submissions
+                .must_shed_batch(self.identify_client(connection_id, &request.token_hash))
+        {
+            let problem = create_unavailable_problem(OVERLOAD_CAUSE);
+            let refuse = |(call_id, _)| Action::Refuse { call_id, problem: problem.clone() };
+            return context.actions.extend(calls.into_iter().map(refuse));
+        }
         for (call_id, request) in calls {
             let shed_at = is_single.then_some(now);
             match self.admit_call(connection_id, call_id, &request.token_hash, shed_at) {
@@ -211,6 +229,10 @@ impl Core {
         self.submissions.insert_payload(payload, context.time.monotonic + timeout);
     }
 
+    fn identify_client(&self, connection_id: u64, token_hash: &TokenHash) -> Client {
+        self.find_client(token_hash).unwrap_or(Client::Connection(connection_id))
+    }
+
     /// With `shed_at`, also refuses a call that would queue for too long at that time.
     fn admit_call(
         &mut self,
@@ -220,7 +242,7 @@ impl Core {
         shed_at: Option<Duration>,
     ) -> Result<Call, Problem> {
         self.check_accepting()?;
-        let client = self.find_client(token_hash).unwrap_or(Client::Connection(connection_id));
+        let client = self.identify_client(connection_id, token_hash);
         if shed_at.is_some_and(|now| self.signing.is_congested(now, client)) {
             return Err(create_unavailable_problem("this signer's cores are saturated"));
         }
@@ -274,9 +296,9 @@ impl Core {
             let Some(deadline) = requests.iter().map(|pending| pending.deadline).max() else {
                 break;
             };
-            let in_flight_count = submissions.in_flight_count + requests.len();
+            let in_flight_len = submissions.in_flight_len + get_total_len(&requests);
             submissions.insert_payload(
-                Payload::Sign { requests, fencing_token, formed_at: now, in_flight_count },
+                Payload::Sign { requests, fencing_token, formed_at: now, in_flight_len },
                 deadline,
             );
             let interval = self.config.batch_interval;
@@ -343,15 +365,20 @@ impl Core {
 
         let mut unanswered_calls = Vec::new();
         let is_congested = submissions.is_ledger_congested();
-        submissions.in_flight.retain(|_, entry| {
+        let is_limited = submissions.window.get_limit().is_some();
+        submissions.in_flight.retain(|sequence, entry| {
             if is_expired(entry.deadline) {
                 unanswered_calls.extend(entry.payload.list_calls());
-                submissions.in_flight_count -= entry.payload.count_sign_requests();
+                submissions.in_flight_len -= entry.payload.get_sign_len();
                 return false;
             }
             let may_resend = match entry.payload {
-                // Behind a standing queue, a late batch is not a lost one.
-                Payload::Sign { .. } => !is_congested,
+                // Behind a queue, only the answer to a later batch shows that this one is lost.
+                Payload::Sign { .. } => {
+                    let answered =
+                        entry.slot.and_then(|slot| submissions.answered_sequences.get(&slot));
+                    !is_limited || answered > Some(sequence)
+                }
                 Payload::Admin { .. } => true,
                 Payload::Session(_) => false,
             };
@@ -366,7 +393,7 @@ impl Core {
                 Payload::Sign { formed_at, .. } => Some(formed_at),
                 _ => None,
             });
-        submissions.window.check_recovery(now, oldest_formed_at);
+        submissions.window.check_progress(now, oldest_formed_at, submissions.in_flight_len);
 
         let unsubmitted = &mut submissions.unsubmitted;
         let shed_calls =
@@ -387,10 +414,14 @@ impl Core {
     }
 }
 
+fn get_total_len(requests: &[PendingRequest]) -> usize {
+    requests.iter().map(PendingRequest::get_len).sum()
+}
+
 impl Payload {
-    fn count_sign_requests(&self) -> usize {
+    fn get_sign_len(&self) -> usize {
         match self {
-            Self::Sign { requests, .. } => requests.len(),
+            Self::Sign { requests, .. } => get_total_len(requests),
             Self::Admin { .. } | Self::Session(_) => 0,
         }
     }

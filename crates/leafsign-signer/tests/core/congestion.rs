@@ -140,3 +140,38 @@ fn queues_a_batch_call_behind_a_full_window() {
     assert!(ledger.run_load(2, 3000).max_delay < Duration::from_millis(350));
     assert!(call_ids.into_iter().all(|id| ledger.submitted_ids.contains(&id.to_string())));
 }
+
+#[test]
+fn refuses_a_batch_call_behind_the_same_team_s_backlog() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(2, 3000);
+    ledger.harness.request(3, 1_000_000..1_001_000);
+    ledger.harness.request(3, 1_001_000..1_001_010);
+    ledger.harness.request(4, 1_001_010..1_001_020);
+    assert!(ledger.harness.problems.into_keys().eq(1_001_000..1_001_010));
+}
+
+#[test]
+fn stops_adding_to_a_backlog_that_has_no_answer_yet() {
+    let mut ledger = QueueingLedger::new(100_000, 65);
+    ledger.run_load(1, 1000);
+    ledger.busy_until += Duration::from_secs(3);
+    let submitted_count = ledger.submitted_ids.len();
+    ledger.run_load(1, 2500);
+    assert!(ledger.submitted_ids.len() - submitted_count < 1100);
+    ledger.run_load(1, 2000);
+    assert!(ledger.next_call_id as usize - ledger.submitted_ids.len() < 10);
+}
+
+#[test]
+fn resends_a_batch_that_later_ones_overtook_in_a_congested_ledger() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(2, 3000);
+    let (.., lost_batch) = ledger.batches.pop_back().unwrap();
+    let lost_id = lost_batch.requests[0].request_id.to_string();
+    for request in &lost_batch.requests {
+        ledger.submitted_ids.remove(request.request_id.as_str());
+    }
+    ledger.run_load(2, 1500);
+    assert!(ledger.submitted_ids.contains(&lost_id));
+}

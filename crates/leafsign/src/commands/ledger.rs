@@ -64,12 +64,13 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     }
     tracing::info!(slot = %config.slot, listen = %host.get_local_address(), "replica started");
 
+    let links = host.links.iter().chain(&host.bulk_links).collect();
     tokio::select! {
         error = replica.wait_for_failure() => {
             tracing::error!(%error, "replica failed");
             return Err(error).with_context(name_data_dir);
         }
-        never = follow_ledger_addresses(config_path, &host.links) => match never {},
+        never = follow_ledger_addresses(config_path, links) => match never {},
         () = termination => {}
     }
     tracing::info!("shutting down");

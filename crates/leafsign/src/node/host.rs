@@ -11,11 +11,13 @@ use leafsign_transport::{Credentials, Link, Server, SystemClock};
 
 use super::LedgerConfig;
 
-/// Frames to a replica use this node's own link to it, and frames from it arrive at the server.
+/// Frames to a replica use this node's own links to it, and frames from it arrive at the server.
 pub struct SystemHost {
     server: Server,
-    /// The links to the other replicas.
+    /// The links to the other replicas, for heartbeats, votes and acknowledgements.
     pub links: Vec<Link>,
+    /// A second link to each, for data.
+    pub bulk_links: Vec<Link>,
     replica: Arc<OnceLock<Replica>>,
     runtime: tokio::runtime::Handle,
 }
@@ -31,10 +33,11 @@ impl SystemHost {
             }
         })?;
         let peers = (0..).map(Slot).zip(&config.ledgers).filter(|(slot, _)| *slot != config.slot);
-        let links = peers
-            .map(|(slot, address)| Link::connect(address.clone(), slot, credentials.clone(), drop))
-            .collect();
-        Ok(Self { server, links, replica, runtime: tokio::runtime::Handle::current() })
+        let connect = |(slot, address): (Slot, &String)| {
+            Link::connect(address.clone(), slot, credentials.clone(), drop)
+        };
+        let [links, bulk_links] = [(); 2].map(|()| peers.clone().map(connect).collect());
+        Ok(Self { server, links, bulk_links, replica, runtime: tokio::runtime::Handle::current() })
     }
 
     pub fn attach_replica(&self, replica: Replica) {
@@ -67,6 +70,14 @@ impl Host for SystemHost {
         match self.links.iter().find(|link| to == Address::Replica(link.get_slot())) {
             Some(link) => link.send(frame),
             None => self.server.send(to, frame),
+        }
+    }
+
+    fn send_bulk_frame(&self, to: Slot, frame: Bytes) {
+        // After a peer's restart, either link may be up first.
+        match self.bulk_links.iter().find(|link| link.get_slot() == to && link.is_connected()) {
+            Some(link) => link.send(frame),
+            None => self.send_frame(Address::Replica(to), frame),
         }
     }
 

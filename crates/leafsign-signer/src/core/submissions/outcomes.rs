@@ -20,6 +20,7 @@ impl Core {
     ) {
         let now = context.time.monotonic;
         let Some(entry) = self.submissions.remove_entry(sequence) else { return };
+        self.submissions.answered_sequences.insert(slot, sequence);
         if let Outcome::Sealed(reason) = outcome {
             for call in entry.payload.list_calls() {
                 self.refuse(call, Problem::new(ErrorCode::LedgerSealed, &reason), context);
@@ -38,14 +39,11 @@ impl Core {
 
         let has_other_copies = entry.copy_count > 1;
         match (entry.payload, outcome) {
-            (
-                Payload::Sign { mut requests, fencing_token, formed_at, in_flight_count },
-                outcome,
-            ) => {
+            (Payload::Sign { mut requests, fencing_token, formed_at, in_flight_len }, outcome) => {
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
                     Outcome::Signed { results, leases } => {
-                        self.submissions.window.record_answer(now, formed_at, in_flight_count);
+                        self.submissions.window.record_answer(now, formed_at, in_flight_len);
                         self.handle_sign_results(requests, &results, &mark_raised, context);
                         return self.trees.handle_lease_hints(now, leases);
                     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
+use leafsign_protocol::limits::MAX_BATCH_LEN;
 use leafsign_protocol::signer::SignRequest;
 
 use crate::core::fair_queue::FairQueue;
@@ -53,6 +54,12 @@ impl PendingRequest {
         }
     }
 
+    /// Returns about the bytes that it takes in the log.
+    pub fn get_len(&self) -> usize {
+        let SignRequest { token_hash, key_name, request_id, message_digest } = &self.request;
+        token_hash.0.len() + key_name.len() + request_id.len() + message_digest.0.len()
+    }
+
     /// Whether to refuse it rather than submit it to a congested ledger.
     pub fn must_shed(&self, now: Duration) -> bool {
         self.is_sheddable && now >= self.arrived_at + MAX_WINDOW_WAIT
@@ -64,6 +71,15 @@ impl Unsubmitted {
         !self.waiting.is_empty()
     }
 
+    /// Whether the waiting requests of `client` have more than `max_len` bytes.
+    pub fn has_backlog(&self, client: Client, max_len: usize) -> bool {
+        let mut len = 0;
+        self.waiting.get_queue(client).into_iter().flatten().any(|pending| {
+            len += pending.get_len();
+            len > max_len
+        })
+    }
+
     pub fn get_probe_deadline(&self) -> Option<Duration> {
         (!self.held.is_empty()).then_some(self.next_probe_at)
     }
@@ -72,21 +88,26 @@ impl Unsubmitted {
         self.waiting.push(pending.call.client, pending);
     }
 
-    /// Removes up to `max_len` waiting requests for a batch; the clients take turns. With `shed_at`,
-    /// moves the calls of those that must be shed at that time to `shed_calls`.
+    /// Removes waiting requests for a batch until it has `max_len` bytes; the clients take turns.
+    /// With `shed_at`, moves the calls of those that must be shed at that time to `shed_calls`.
     pub fn take_batch(
         &mut self,
         max_len: usize,
         shed_at: Option<Duration>,
         shed_calls: &mut Vec<Call>,
     ) -> Vec<PendingRequest> {
-        let mut batch = Vec::with_capacity(max_len.min(self.waiting.len()));
-        while batch.len() < max_len
+        let mut batch = Vec::with_capacity(self.waiting.len().min(MAX_BATCH_LEN).min(max_len));
+        let mut len = 0;
+        while len < max_len
+            && batch.len() < MAX_BATCH_LEN
             && let Some(pending) = self.waiting.pop()
         {
             match shed_at {
                 Some(now) if pending.must_shed(now) => shed_calls.push(pending.call),
-                _ => batch.push(PendingRequest { is_sheddable: false, ..pending }),
+                _ => {
+                    len += pending.get_len();
+                    batch.push(PendingRequest { is_sheddable: false, ..pending });
+                }
             }
         }
         batch

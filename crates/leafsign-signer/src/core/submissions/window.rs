@@ -2,71 +2,84 @@
 //!
 //! Every queue between a signer and the commit is first-in, first-out and shared by all signers.
 //! Once it is longer than the callers' timeout they send copies, which lengthen it further. So
-//! behind a standing queue each signer keeps in flight only what the ledger answers within a target
+//! while answers are late, each signer keeps in flight only what the ledger answers within a target
 //! delay. The excess waits in the signer, where it is fair and can be refused.
 //! See journal/ledger-congestion.md.
 
 use std::time::Duration;
 
-/// Half of a caller's timeout, and below the ledger's election timeout.
+/// Half of a caller's timeout.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(250);
-/// Requests in flight beyond the target. Since every signer adds the same count, their rates
-/// converge; it is also the smallest window.
-const EXTRA_REQUEST_COUNT: usize = 32;
-/// The window ends once no batch has been late for this long.
+/// Bytes in flight beyond the target, about 36 requests. Since every signer adds the same amount,
+/// their rates converge; it is also the smallest window.
+const EXTRA_LEN: usize = 4096;
+/// Without any answer for this many target delays, longer than an election, the window stops growing.
+const SILENCE_FACTOR: u32 = 3;
+/// Fewer bytes in flight cannot explain a silence, so they start no window.
+const MIN_SILENT_LEN: usize = 4 * EXTRA_LEN;
+/// Congestion ends once no batch has been late for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Window {
+    /// Most bytes of requests in flight; `None` while the ledger keeps up.
+    limit: Option<usize>,
     /// The delay of the fastest batch of this process.
     lowest_delay: Option<Duration>,
+    last_answer_at: Duration,
     /// Since when every answered batch has been late.
     late_since: Option<Duration>,
-    limit: Option<Limit>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Limit {
-    request_count: usize,
-    last_late_at: Duration,
+    /// While the ledger has a standing queue, when a batch was last late.
+    congested_at: Option<Duration>,
 }
 
 impl Window {
-    /// Returns the most requests that may be in flight; `None` while the ledger keeps up.
     pub fn get_limit(&self) -> Option<usize> {
-        self.limit.map(|limit| limit.request_count)
+        self.limit
     }
 
-    /// Records the answer to a batch that left at `sent_at`, as the last of `in_flight_count`
-    /// requests. The ledger has answered all of them since, which gives this signer's rate.
-    pub fn record_answer(&mut self, now: Duration, sent_at: Duration, in_flight_count: usize) {
+    /// Whether the ledger has a standing queue. An election or a stall is none: its late answers
+    /// come all at once.
+    pub fn is_congested(&self) -> bool {
+        self.congested_at.is_some()
+    }
+
+    /// Records the answer to a batch that left at `sent_at`, as the last of `in_flight_len` bytes.
+    /// The ledger has answered all of them since, which gives this signer's rate.
+    pub fn record_answer(&mut self, now: Duration, sent_at: Duration, in_flight_len: usize) {
         let delay = now.saturating_sub(sent_at).max(Duration::from_millis(1));
         self.lowest_delay = Some(self.lowest_delay.map_or(delay, |lowest| lowest.min(delay)));
+        self.last_answer_at = now;
         let target_delay = self.get_target_delay();
         let is_late = delay > target_delay;
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        // The late answers after an election or a stall come all at once, and start no window.
-        let has_standing_queue = self.late_since.is_some_and(|since| now >= since + target_delay);
-        let last_late_at = match self.limit {
-            Some(limit) if !is_late => limit.last_late_at,
-            None if !has_standing_queue => return,
-            _ => now,
-        };
-        let answered_count = in_flight_count as f64 * target_delay.div_duration_f64(delay);
-        let request_count = answered_count as usize + EXTRA_REQUEST_COUNT;
-        self.limit = Some(Limit { request_count, last_late_at });
+        if self.late_since.is_some_and(|since| self.is_congested() || now >= since + target_delay) {
+            self.congested_at = Some(now);
+        }
+        let answered_len = in_flight_len as f64 * target_delay.div_duration_f64(delay);
+        self.limit = (is_late || self.is_congested()).then_some(answered_len as usize + EXTRA_LEN);
     }
 
     /// Called once per heartbeat, with the time at which the oldest unanswered batch left.
-    pub fn check_recovery(&mut self, now: Duration, oldest_sent_at: Option<Duration>) {
-        let is_late = oldest_sent_at.is_some_and(|at| now > at + self.get_target_delay());
-        match &mut self.limit {
-            Some(limit) if is_late => limit.last_late_at = now,
-            Some(limit) if now >= limit.last_late_at + RECOVERY_TIME => self.limit = None,
-            _ => {}
+    pub fn check_progress(
+        &mut self,
+        now: Duration,
+        oldest_sent_at: Option<Duration>,
+        in_flight_len: usize,
+    ) {
+        let target_delay = self.get_target_delay();
+        if let Some(sent_at) = oldest_sent_at.filter(|sent_at| now > *sent_at + target_delay) {
+            self.congested_at = self.congested_at.and(Some(now));
+            let silence = now.saturating_sub(sent_at.max(self.last_answer_at));
+            if silence >= SILENCE_FACTOR * target_delay && in_flight_len >= MIN_SILENT_LEN {
+                self.limit.get_or_insert(in_flight_len + EXTRA_LEN);
+            }
+            return;
         }
-        if oldest_sent_at.is_none() {
-            self.late_since = None;
+        self.congested_at.take_if(|late_at| now >= *late_at + RECOVERY_TIME);
+        // A window that is always full has late answers, although each new batch is young.
+        if !self.is_congested() && now > self.last_answer_at + RECOVERY_TIME {
+            (self.limit, self.late_since) = (None, None);
         }
     }
 
