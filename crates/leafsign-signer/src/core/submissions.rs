@@ -29,6 +29,8 @@ const MAX_RESEND_TIMEOUT: Duration = Duration::from_secs(10);
 const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
 const BATCH_BURST_LEN: u32 = 16;
+/// A window that left as one batch would have room only once per round trip.
+const BATCHES_PER_WINDOW: usize = 4;
 const OVERLOAD_CAUSE: &str = "the ledger is overloaded";
 
 #[derive(Clone, Debug)]
@@ -140,14 +142,14 @@ impl Submissions {
     /// time out after the ledger had bound a part of it, and send all of it again.
     fn must_shed_batch(&self, client: Client) -> bool {
         let limit = self.window.get_limit().filter(|_| self.is_ledger_congested());
-        limit.is_some_and(|limit| self.unsubmitted.has_backlog(client, limit / 4))
+        limit.is_some_and(|limit| self.unsubmitted.has_backlog(client, limit / BATCHES_PER_WINDOW))
     }
 
     /// Returns how many bytes the next batch may have; 0 if none waits, or the window is full.
     fn get_max_batch_len(&self) -> usize {
         match self.window.get_limit() {
             _ if !self.unsubmitted.has_waiting() => 0,
-            Some(limit) => limit.saturating_sub(self.in_flight_len),
+            Some(limit) => limit.saturating_sub(self.in_flight_len).min(limit / BATCHES_PER_WINDOW),
             None => usize::MAX,
         }
     }
@@ -305,6 +307,10 @@ impl Core {
             let earliest = now.saturating_sub(interval * (BATCH_BURST_LEN - 1));
             submissions.next_batch_at = submissions.next_batch_at.clamp(earliest, now) + interval;
             submissions.batch_count += 1;
+            if shed_at.is_some() {
+                submissions.next_batch_at = now + interval;
+                break;
+            }
         }
         for call in shed_calls {
             self.refuse(call, create_unavailable_problem(OVERLOAD_CAUSE), context);
