@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
@@ -36,6 +37,8 @@ const MAX_PIPELINED_COUNT: usize = 512;
 const MAX_PIPELINED_LEN: usize = 16 << 20;
 /// The timeout of a request grows with its length, as on a link of this speed.
 const MIN_BYTES_PER_MS: usize = 200;
+/// The same after a timeout, so that a long entry crosses a slower link at the second attempt.
+const MIN_RETRY_BYTES_PER_MS: usize = 50;
 /// A request fails after this long even if those before it are still being answered.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(300);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,6 +80,9 @@ pub struct Network {
     ballots: Arc<Ballots>,
     id: ReplicaId,
     target: ReplicaId,
+    /// Whether `target` has answered no request with commands since one timed out. The abandoned
+    /// pipeline may still fill the link, so only one such request is sent at a time.
+    has_timed_out: Arc<AtomicBool>,
 }
 
 /// Passes requests to Raft in arrival order, and answers each as it completes.
@@ -178,7 +184,7 @@ fn contradicts_committed_entry(
 
 impl Network {
     pub fn new(node: Arc<Node>, id: ReplicaId) -> Self {
-        Self { node, ballots: Arc::default(), id, target: id }
+        Self { node, ballots: Arc::default(), id, target: id, has_timed_out: Arc::default() }
     }
 
     /// Sends `request` at once, and returns the future of its response.
@@ -233,8 +239,8 @@ impl Network {
                 !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
             )
         });
-        let answered_at = Arc::new(Mutex::new(Instant::now()));
-        let progress = answered_at.clone();
+        let answers = Arc::new(Mutex::new(Answers { count: 0, last_at: Instant::now() }));
+        let progress = answers.clone();
         let calls = requests.enumerate().then(move |(index, request)| {
             let (window, progress) = (window.clone(), progress.clone());
             async move {
@@ -244,17 +250,22 @@ impl Network {
                     .map(|entry| entry.payload.get_command_len())
                     .sum::<usize>()
                     .min(MAX_PIPELINED_LEN);
-                let permit = window.acquire_many_owned(len as u32).await;
+                let is_retry = len > 0 && network.has_timed_out.load(Ordering::Relaxed);
+                let permit_count = if is_retry { MAX_PIPELINED_LEN } else { len };
+                let permit = window.acquire_many_owned(permit_count as u32).await;
                 let call = network.call_append(request, index == 0, MAX_QUEUEING_TIME);
-                let timeout =
-                    APPEND_TIMEOUT + Duration::from_millis((len / MIN_BYTES_PER_MS) as u64);
-                let call = wait_while_progressing(call, Instant::now(), timeout, progress);
-                (
-                    call.map(|result| {
-                        result.unwrap_or(Err(create_unreachable_error(network.target)))
-                    }),
-                    permit,
-                )
+                let bytes_per_ms = if is_retry { MIN_RETRY_BYTES_PER_MS } else { MIN_BYTES_PER_MS };
+                let timeout = APPEND_TIMEOUT + Duration::from_millis((len / bytes_per_ms) as u64);
+                let call = wait_while_progressing(call, index, Instant::now(), timeout, progress);
+                let call = call.map(move |result| {
+                    if result.is_none() && !network.has_timed_out.swap(true, Ordering::Relaxed) {
+                        tracing::info!(peer = %network.target, len, "an append timed out");
+                    } else if is_retry && matches!(result, Some(Ok(_))) {
+                        network.has_timed_out.store(false, Ordering::Relaxed);
+                    }
+                    result.unwrap_or(Err(create_unreachable_error(network.target)))
+                });
+                (call, permit)
             }
         });
         let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
@@ -267,7 +278,8 @@ impl Network {
             }
             result => {
                 has_succeeded |= matches!(result, Ok(Ok(_)));
-                *answered_at.lock() = Instant::now();
+                let mut answers = answers.lock();
+                *answers = Answers { count: answers.count + 1, last_at: Instant::now() };
                 result
             }
         });
@@ -289,7 +301,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Self;
 
     async fn new_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Self {
-        Self { target, ..self.clone() }
+        Self { target, has_timed_out: Arc::default(), ..self.clone() }
     }
 }
 
@@ -386,21 +398,31 @@ impl RaftNetworkV2<Types> for Network {
     }
 }
 
-/// Gives `None` once `timeout` has passed since both `sent_at` and `answered_at`.
+/// The answered requests of a pipeline.
+#[derive(Clone, Copy)]
+struct Answers {
+    count: usize,
+    last_at: Instant,
+}
+
+/// Gives `None` once `timeout` has passed since both `sent_at` and the answer to request `index - 1`.
 async fn wait_while_progressing<T>(
     call: impl Future<Output = T>,
+    index: usize,
     sent_at: Instant,
     timeout: Duration,
-    answered_at: Arc<Mutex<Instant>>,
+    answers: Arc<Mutex<Answers>>,
 ) -> Option<T> {
-    let get_deadline = || sent_at.max(*answered_at.lock()) + timeout;
     let mut call = pin!(call);
     loop {
-        if let Ok(output) = timeout_at(get_deadline(), &mut call).await {
-            return Some(output);
+        let (answers, now) = (*answers.lock(), Instant::now());
+        // An earlier request may be longer, and have a longer timeout.
+        let start = if answers.count < index { now } else { sent_at.max(answers.last_at) };
+        if now >= start + timeout {
+            return call.now_or_never();
         }
-        if Instant::now() >= get_deadline() {
-            return None;
+        if let Ok(output) = timeout_at(start + timeout, &mut call).await {
+            return Some(output);
         }
     }
 }
@@ -409,4 +431,21 @@ fn create_unreachable_error(target: ReplicaId) -> RPCError<Types> {
     RPCError::Unreachable(Unreachable::new(&AnyError::error(format_args!(
         "{target} did not answer"
     ))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn starts_a_timeout_at_the_answer_to_the_previous_request() {
+        let start = Instant::now();
+        let answers = Arc::new(Mutex::new(Answers { count: 0, last_at: start }));
+        let call = std::future::pending::<()>();
+        let call = wait_while_progressing(call, 1, start, APPEND_TIMEOUT, answers.clone());
+        let call = tokio::spawn(call.map(|_| Instant::now()));
+        tokio::time::sleep(3 * APPEND_TIMEOUT).await;
+        *answers.lock() = Answers { count: 1, last_at: Instant::now() };
+        assert_eq!(call.await.unwrap() - start, 4 * APPEND_TIMEOUT);
+    }
 }
