@@ -27,6 +27,7 @@ pub async fn run_checks(node: &Arc<Node>) {
             continue;
         }
         let now = node.host.get_monotonic_time();
+        term_state.has_delayed_command = node.has_delayed_command();
         let commands = {
             let state = &node.disk.machine.lock().state;
             node.plan_tree_jobs(state, now);
@@ -48,6 +49,7 @@ struct TermState {
     acknowledged_at: BTreeMap<SessionId, Duration>,
     unconfirmed_marks: Vec<Mark>,
     marks_checked_at: Duration,
+    has_delayed_command: bool,
 }
 
 impl TermState {
@@ -76,7 +78,10 @@ impl TermState {
     fn witness_marks(&mut self, node: &Node, state: &LedgerState, now: Duration) -> Vec<Command> {
         let signer_marks = node.signers.lock().list_marks(now);
         let mut commands = self.acknowledge_entries(state, &signer_marks, now);
-        commands.extend(witness_last_bindings(state, &signer_marks));
+        // On a congested link, one entry per check would take bandwidth from the requests.
+        if !self.has_delayed_command {
+            commands.extend(witness_last_bindings(state, &signer_marks));
+        }
         if now.saturating_sub(self.marks_checked_at) >= MARK_CHECK_DELAY {
             commands.extend(self.check_unconfirmed_marks(node, state, &signer_marks));
             self.marks_checked_at = now;

@@ -19,6 +19,8 @@ const MAX_PENDING_LEN: usize = 32 << 20;
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(600);
 /// By this age the signer has sent the submission again, or has stopped waiting for it.
 const MAX_AGE: Duration = Duration::from_secs(5);
+/// A proposal that takes longer than this to be applied has waited in a queue.
+const SLOW_COMMIT_DELAY: Duration = Duration::from_millis(250);
 
 /// The signer's submission that a proposal answers.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,8 @@ pub struct Proposals {
     pending: BTreeMap<u64, Pending>,
     pending_len: usize,
     progress_at: Duration,
+    /// How long the last applied proposal was pending.
+    last_commit_delay: Duration,
 }
 
 #[derive(Clone)]
@@ -89,6 +93,7 @@ impl Node {
         }
         let pending = proposals.pending.remove(&counter)?;
         proposals.pending_len -= pending.command.len();
+        proposals.last_commit_delay = proposals.progress_at.saturating_sub(pending.created_at);
         pending.waiter
     }
 
@@ -132,6 +137,13 @@ impl Node {
 
     pub(super) fn has_waiting_signers(&self) -> bool {
         self.proposals.lock().pending.values().any(|pending| pending.waiter.is_some())
+    }
+
+    /// Whether commits are slow and one of this replica's own commands is still pending.
+    pub(super) fn has_delayed_command(&self) -> bool {
+        let proposals = self.proposals.lock();
+        proposals.last_commit_delay > SLOW_COMMIT_DELAY
+            && proposals.pending.values().any(|pending| pending.waiter.is_none())
     }
 
     /// Runs under the lock of `proposals`, which keeps the counters in order in the outbox.

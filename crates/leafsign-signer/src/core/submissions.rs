@@ -19,7 +19,7 @@ mod unsubmitted;
 mod window;
 
 pub(super) use unsubmitted::PendingRequest;
-use unsubmitted::Unsubmitted;
+use unsubmitted::{Unsubmitted, get_request_len};
 use window::Window;
 
 /// Wait for the answer to the first copy of a submission; it doubles with each copy.
@@ -31,6 +31,8 @@ const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const BATCH_BURST_LEN: u32 = 16;
 /// A window that left as one batch would have room only once per round trip.
 const BATCHES_PER_WINDOW: usize = 4;
+/// Room that a congested window needs for a batch. Smaller batches would spend the link on headers.
+const MIN_CONGESTED_BATCH_LEN: usize = 2048;
 const OVERLOAD_CAUSE: &str = "the ledger is overloaded";
 
 #[derive(Clone, Debug)]
@@ -138,20 +140,32 @@ impl Submissions {
         self.window.is_congested()
     }
 
-    /// Whether a new batch call of `client` would wait behind its earlier ones. Its caller would
-    /// time out after the ledger had bound a part of it, and send all of it again.
-    fn must_shed_batch(&self, client: Client) -> bool {
-        let limit = self.window.get_limit().filter(|_| self.is_ledger_congested());
-        limit.is_some_and(|limit| self.unsubmitted.has_backlog(client, limit / BATCHES_PER_WINDOW))
+    /// Whether a new batch call of `client` with `call_len` bytes would wait behind its earlier ones.
+    /// Its caller would time out after the ledger had bound a part of it, and send all of it again.
+    fn must_shed_batch(&self, client: Client, call_len: usize) -> bool {
+        let Some(limit) = self.window.get_limit().filter(|_| self.is_ledger_congested()) else {
+            return false;
+        };
+        if call_len <= limit {
+            return self.unsubmitted.has_backlog(client, limit / BATCHES_PER_WINDOW);
+        }
+        // A call that takes several round trips has no time to share the window with another.
+        self.unsubmitted.has_backlog(client, 0)
+            || self.in_flight.values().any(|entry| entry.payload.has_batch_call(client))
     }
 
     /// Returns how many bytes the next batch may have; 0 if none waits, or the window is full.
     fn get_max_batch_len(&self) -> usize {
-        match self.window.get_limit() {
-            _ if !self.unsubmitted.has_waiting() => 0,
-            Some(limit) => limit.saturating_sub(self.in_flight_len).min(limit / BATCHES_PER_WINDOW),
-            None => usize::MAX,
+        if !self.unsubmitted.has_waiting() {
+            return 0;
         }
+        let Some(limit) = self.window.get_limit() else { return usize::MAX };
+        let min_len = if self.is_ledger_congested() { MIN_CONGESTED_BATCH_LEN } else { 0 };
+        let free_len = limit.saturating_sub(self.in_flight_len);
+        if free_len < min_len {
+            return 0;
+        }
+        free_len.min((limit / BATCHES_PER_WINDOW).max(2 * min_len))
     }
 
     fn remove_entry(&mut self, sequence: u64) -> Option<InFlight> {
@@ -192,9 +206,10 @@ impl Core {
         let now = context.time.monotonic;
         let is_single = calls.len() == 1;
         if let [(_, request), _, ..] = &calls[..]
-            && self
-                .submissions
-                .must_shed_batch(self.identify_client(connection_id, &request.token_hash))
+            && self.submissions.must_shed_batch(
+                self.identify_client(connection_id, &request.token_hash),
+                calls.iter().map(|(_, request)| get_request_len(request)).sum(),
+            )
         {
             let problem = create_unavailable_problem(OVERLOAD_CAUSE);
             let refuse = |(call_id, _)| Action::Refuse { call_id, problem: problem.clone() };
@@ -430,6 +445,11 @@ impl Payload {
             Self::Sign { requests, .. } => get_total_len(requests),
             Self::Admin { .. } | Self::Session(_) => 0,
         }
+    }
+
+    fn has_batch_call(&self, client: Client) -> bool {
+        let Self::Sign { requests, .. } = self else { return false };
+        requests.iter().any(|pending| pending.call.client == client && !pending.is_single)
     }
 
     fn list_calls(&self) -> Vec<Call> {

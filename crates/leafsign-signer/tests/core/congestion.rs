@@ -152,6 +152,34 @@ fn refuses_a_batch_call_behind_the_same_team_s_backlog() {
 }
 
 #[test]
+fn admits_one_batch_call_larger_than_the_window_per_team() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    // The answer to this request makes the team's token known.
+    ledger.harness.request(3, 999_999..1_000_000);
+    ledger.run_load(2, 3000);
+    ledger.harness.request(3, 1_000_000..1_000_400);
+    let is_submitted = (0..3000).any(|_| {
+        ledger.run_load(2, 1);
+        ledger.submitted_ids.contains("1000399")
+    });
+    assert!(is_submitted);
+    ledger.harness.request(3, 1_001_000..1_001_400);
+    assert_eq!(std::mem::take(&mut ledger.harness.problems).len(), 400);
+
+    ledger.run_load(2, 500);
+    ledger.harness.request(3, 1_002_000..1_002_400);
+    assert!(ledger.harness.problems.is_empty());
+}
+
+#[test]
+fn sends_no_small_batches_to_a_congested_ledger() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(3, 5000);
+    let batch_lens = ledger.batches.iter().map(|(.., batch)| batch.requests.len());
+    assert!(batch_lens.min().is_some_and(|len| len >= 20));
+}
+
+#[test]
 fn stops_adding_to_a_backlog_that_has_no_answer_yet() {
     let mut ledger = QueueingLedger::new(100_000, 65);
     ledger.run_load(1, 1000);

@@ -33,6 +33,7 @@ pub(in crate::core) struct PendingRequest {
     pub request: SignRequest,
     arrived_at: Duration,
     pub deadline: Duration,
+    pub is_single: bool,
     /// Whether it is a single request that was never submitted. Its caller has a short timeout; the
     /// caller of a batch expects to queue.
     is_sheddable: bool,
@@ -48,16 +49,15 @@ impl PendingRequest {
             request,
             arrived_at: now,
             deadline: now + LEDGER_TIMEOUT,
+            is_single,
             is_sheddable: is_single,
             may_be_bound: false,
             is_probe: false,
         }
     }
 
-    /// Returns about the bytes that it takes in the log.
     pub fn get_len(&self) -> usize {
-        let SignRequest { token_hash, key_name, request_id, message_digest } = &self.request;
-        token_hash.0.len() + key_name.len() + request_id.len() + message_digest.0.len()
+        get_request_len(&self.request)
     }
 
     /// Whether to refuse it rather than submit it to a congested ledger.
@@ -153,4 +153,10 @@ impl Unsubmitted {
         });
         calls
     }
+}
+
+/// Returns about the bytes that `request` takes in the log.
+pub(super) fn get_request_len(request: &SignRequest) -> usize {
+    let SignRequest { token_hash, key_name, request_id, message_digest } = request;
+    token_hash.0.len() + key_name.len() + request_id.len() + message_digest.0.len()
 }
