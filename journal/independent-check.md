@@ -128,13 +128,14 @@ A second model-made round, by a model that wrote none of the service, on a relea
 
 Not covered: a slow disk (a slow follower's links stand in for it), saturated signer cores, and the Rust client's retry budget and `token create`, since this check has its own client.
 
-**The service collapses when all links fall to 100 kB/s under 1,300 requests a second with IDs of 250 bytes.** With 3 and 5 replicas, goodput is near zero
-for most of the 50 s or more that the limit lasts, and the quiet team gets nothing either. No run violated P1 to P5, and the quiet team was served within a second of the limit's end, or once after about 5 s.
+### The collapse at 10d10eb
+**The service collapsed when all links fell to 100 kB/s under 1,300 requests a second with IDs of 250 bytes.** With 3 and 5 replicas, goodput was near zero
+for most of the 50 s or more that the limit lasted, and the quiet team got nothing either. No run violated P1 to P5, and the quiet team was served within a second of the limit's end, or once after about 5 s.
 Seeds 101, 102 and 103 agree. Twice, a few attempts also failed in a phase without a limit, at a load average above 50 on 32 cores.
 At 300 kB/s (one run, 3 replicas, without the safety checks) a quiet call took at most 2.3 s, and goodput was 140 to 475 a second, of about 1,060 that the links carry.
 
 The logs show a change of leader within about a second of the limit, and more after it. With 3 replicas, one leader then stayed for 26 s and bound 11 requests.
-The following causes come from reading the code, and none is confirmed:
+The following causes came from reading that commit's code, and this round confirmed none:
 
 - Heartbeats and votes queue behind appends and forwarded proposals. A batch of 100 takes 290 ms on such a link, about the election timeout.
 - Each change of vote forwards all pending proposals again, to a candidate too.
@@ -143,7 +144,7 @@ The following causes come from reading the code, and none is confirmed:
 
 During the collapse, replicas also reported a seal that was not one, and that ended by itself. They blamed a peer's clock, although all share one; its heartbeats were presumably queued.
 With seed 102 and in the run with the earlier window, a follower logged "the ledger was rolled back" and advised `recover --restored`, although two of the three disks were intact.
-The three edited histories of `overload-3` are checked only after a passing run, so they have not run yet.
+[Cold start](cold-start.md#a-rollback-reported-without-proof) has that message's fix, and [the rerun](#rerun-at-3681a50) has the current results.
 
 ### The longest gaps without overload
 All gaps above 9 s in the fault scenarios of seeds 101 to 103 have the same parts. The longest were 21.0 s (a pause of everything for 11.5 s) and 18.5 s (overlapping faults).
@@ -159,3 +160,29 @@ The gaps of 36 and 40 s did not recur, and remain unexplained. Those seeds passe
 
 `fault-run random` with 9 signers at 1,500 requests a second passed with 3 replicas (seed 7301; 403,110 requests) and with 5 (seed 7502; 389,337): no failure, violation or skipped leaf.
 The longest gap was 3.5 s in both, when all replicas restarted. No frozen signer was lost.
+
+## Rerun at 3681a50
+A third model-made round, by a model that wrote none of the service, on a release build. The check is unchanged since 94bd334. Each seed ran once, with all nine scenarios.
+
+**Seed 102 failed: `overload-3` missed two limits.** The other eight scenarios passed, and none violated P1 to P5.
+The checker rejected 28 of 28 and 3 of 3 edited histories, and found the control's 97 reused leaves. The load average was 1 at the start and 4 at the end, on 32 cores.
+
+| phase at 100 kB/s | limits: quiet call, goodput | 3 replicas | 5 replicas |
+|---|---|---|---|
+| All links become slow | 8 s, 35/s | **9.3 s**, 105/s | 2.9 s, 193/s |
+| A backup | 3 s, 142/s | 2.8 s, **112/s** | 1.5 s, 203/s |
+| The leader is killed | 8 s, 35/s | 2.5 s, 198/s | 1.9 s, 194/s |
+| An empty replica starts | 8 s, 35/s | 2.0 s, 238/s | 1.4 s, 199/s |
+| It catches up | 3 s, 142/s | 1.7 s, 197/s | 1.7 s, 217/s |
+
+Each cell has the longest quiet call and the lowest goodput in 5 s. Signing no longer stops, and neither cluster logged a seal or a rollback.
+With 3 replicas, the leader changed 0.3 s after the limit began, and goodput stayed near 110 a second for about 13 s. Whether the election caused that is unconfirmed.
+The longest gap in the fault scenarios was 20.6 s, in the long pause of everything.
+The three edited histories of `overload-3` did not run, since they need a passing run. Applied by hand to the passing history of `overload-5`, all three were rejected.
+
+**Seed 104 failed without a usable result.** The machine's disk filled about 30 s into the run. Replicas exited with `No space left on device`, two of them by SIGABRT,
+and most of the report was lost. `interface` and `control` passed; `restores` aborted and `dev-b` reported the exits. It was not repeated.
+
+A reading of the changes since 0d977bc found nothing that breaks P1 to P5. The second connection only reorders frames, which the protocol already allows.
+Every conflict still refuses a vouched start and `--nothing-lost`. While commits are slow, the leader proposes fewer `Witness` commands, so a restore of a copy from that time
+can void more than the usual 0.2 s of bindings. No scenario restores such a copy.
