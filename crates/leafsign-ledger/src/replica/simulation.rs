@@ -12,7 +12,7 @@ use super::Replica;
 use super::identity::Identity;
 use super::peers::Peers;
 use super::proposals::Proposals;
-use crate::disk::Disk;
+use crate::disk::{Disk, LogEntry};
 use crate::recovery::Evidence;
 pub use crate::state::EpochCause;
 use crate::state::{Command, LedgerState, Payload};
@@ -126,15 +126,26 @@ impl Replica {
 
     /// Returns the sessions that the log's entries after `committed` would expire.
     pub fn list_logged_expiries(&self, committed: LogPosition) -> Vec<SessionId> {
-        let first_index = committed.index + 1;
-        let entries = self.node.disk.log.lock().read_entries(first_index..u64::MAX, usize::MAX);
-        let entries = entries.iter().flatten().filter(|entry| entry.position > committed);
-        let commands = entries.flat_map(|entry| list_commands(&entry.payload));
+        let entries = self.read_entries_after(committed);
+        let commands = entries.iter().flat_map(|entry| list_commands(&entry.payload));
         let expiries = commands.filter_map(|command| match command {
             Command::ExpireSession { session_id, .. } => Some(session_id),
             _ => None,
         });
         expiries.collect()
+    }
+
+    /// Returns whether a log entry after `committed` is a restore, which closes every session.
+    pub fn has_logged_restore(&self, committed: LogPosition) -> bool {
+        let entries = self.read_entries_after(committed);
+        let mut starts = entries.iter().filter_map(|entry| entry.payload.epoch_start.as_ref());
+        starts.any(|start| matches!(start.cause, EpochCause::Restored { .. }))
+    }
+
+    fn read_entries_after(&self, position: LogPosition) -> Vec<LogEntry> {
+        let first_index = position.index + 1;
+        let entries = self.node.disk.log.lock().read_entries(first_index..u64::MAX, usize::MAX);
+        entries.into_iter().flatten().filter(|entry| entry.position > position).collect()
     }
 
     /// Resumes a snapshot with its Raft ID, clock readings and heartbeat counter.

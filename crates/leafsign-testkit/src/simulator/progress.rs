@@ -123,7 +123,13 @@ impl World {
         let has_witness = live_sessions
             .iter()
             .any(|id| !expiries.contains(id) && tail.iter().all(|entry| entry.has_session(*id)));
+        // An uncommitted restore in the highest log closes every session at the end of that log.
+        let founder = self.list_statuses().max_by_key(|status| status.last_log);
+        let has_uncommitted_restore = founder
+            .and_then(|status| self.replicas[usize::from(status.id.slot.0)].get_replica())
+            .is_some_and(|replica| replica.has_logged_restore(committed));
         if has_witness
+            && !has_uncommitted_restore
             && recent_sessions.chain(opening_sessions).all(|id| live_sessions.contains(id))
         {
             Remedy::NoOperator
