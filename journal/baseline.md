@@ -47,7 +47,28 @@ The baseline against cbdf191, which paces tree jobs, on a nearly idle 32-vCPU Ze
 The signers use 35% less CPU, and the median is 1 ms worse. The long tail is absent, but the machine differs too, so pacing is not shown to be the reason.
 One run of `scripts/ledger-throughput run --duration 10` gave 689,000 bindings/s; 447,000 requests first waited for a tree while the paced build rate rose.
 
-## What went wrong in measuring
+## The final code
+The baseline against 3681a50, on an otherwise idle 32-vCPU AMD EPYC VM (family 25, model 1, no AVX-512), on 2027-01-08. Three alternating runs of
+`scripts/dev-load --rate 12000 --duration 25`, with the script copied to the baseline; none had a failed request, a resent attempt or a violation.
+The runs are shorter than the first comparison's, and the saturated signer was not measured again.
+
+| | baseline | 3681a50 |
+|---|---|---|
+| p50, ms | 8.2, 10.3, 9.2 | 10.8, 11.2, 12.4 |
+| p99, ms | 18.9, 27.0, 19.7 | 49.5, 25.4, 24.6 |
+| p99.9, ms | 24, 43, 25 | 128, 154, 43 |
+| maximum, ms | 35, 149, 35 | 218, 285, 180 |
+| the signers' CPU seconds | 290, 325, 287 | 198, 202, 204 |
+| the replicas' CPU seconds | 58, 58, 63 | 45, 45, 46 |
+| peak RSS of a signer, MiB | 58, 59, 57 | 43, 42, 43 |
+| peak RSS of a replica, MiB | 45, 45, 44 | 74, 75, 77 |
+
+By medians, the signers use 30% less CPU and the replicas 22% less. **Latency is still worse than the baseline's:** by 2.0 ms at p50 and 5.7 ms at p99,
+and p99.9 is 128 ms against 25 ms. So pacing tree jobs did not remove the long tail on this kind of machine, and its cause is still not isolated.
+The host delayed the vCPUs by 36 s in total in the baseline's second run, by 12 s in the third run of 3681a50, and by under 5 s in the others,
+so that does not explain the two longest tails. Those totals include a run of the ledger alone, whose results are in [ledger-throughput.md](ledger-throughput.md#after-the-changes-to-replication-and-apply).
+
+## What went wrong in the first measurement
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
   measurement in which the peer has no AVX-512 either.
 - The fill was ended by a 330 s timeout at 1.5x10^8 bindings, with 57 of 76 GiB of disk used; 2x10^8 would have needed about 75 GiB.

@@ -44,6 +44,23 @@ A signer costs the leader under 0.1% of a core and about 30 KB. The p99 with 600
 At 60,000/s, in one run, each second's p99 drifted between 6 and 103 ms with the machine's load. That hides any effect of the checkpoints (every 10 s) and of a 45 MB backup (54 ms in its second).
 Killing a follower and refilling its empty disk did show: 63 and 122 ms in two seconds, against 26 to 43 ms around them. These need a quiet machine.
 
+## After the changes to replication and apply
+Append requests of 64 KiB, a second connection and hash lookups could have changed the peak rate. Three alternating runs of
+`scripts/ledger-throughput run --duration 10 --params h15w2/h15w8`, each commit with its own `ledger-load`,
+on an otherwise idle 32-vCPU AMD EPYC VM (family 25, model 1, no AVX-512), on 2027-01-08:
+
+| | 70ad4ab | 3681a50 |
+|---|---|---|
+| bindings/s | 562,000, 580,000, 504,000 | 707,000, 743,000, 716,000 |
+| p50, ms | 47, 46, 56 | 38, 35, 38 |
+| p99, ms | 119, 120, 96 | 85, 78, 111 |
+| p99.9, ms | 1,209, 155, 677 | 1,439, 498, 457 |
+| requests resubmitted because a tree was not ready | 184,957, 9,284, 112,148 | 22,278, 168,941, 235 |
+| largest RSS at the end, MiB | 279, 265, 259 | 294, 307, 305 |
+
+The median rate is 27% higher, and the ranges do not overlap. The changes were measured only together, and etcd was not run again.
+70ad4ab is slower here than ef28429 was on another VM of this kind (644,000, in [baseline.md](baseline.md)); those two were not run alternately.
+
 ## Wrong guess
 The first stall benchmark timed its backup from the script's start. On a busy machine, creating the keys took 27 s, because top trees are built at low priority, and the backup found almost no data.
 It now waits for the load's twentieth second.
