@@ -11,7 +11,7 @@ use leafsign_lms::{HssPublicKey, HssSignature, SignError, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::operator::{Receipt, ReceiptLine};
 use leafsign_protocol::signer::SignRequest;
-use leafsign_protocol::{Mark, MessageDigest, SessionId, TreeId};
+use leafsign_protocol::{Epoch, Mark, MessageDigest, SessionId, TreeId};
 use leafsign_signer::jobs::{SignJobError, Signature};
 
 use super::history::{Entry, History};
@@ -42,6 +42,10 @@ pub struct Checker {
     revocations: Vec<(String, u64, Mark)>,
     /// The request IDs that were sent for each key name.
     request_ids: BTreeMap<String, BTreeSet<String>>,
+    /// Why a restore's ceilings are too low, by its epoch, if it was first applied after a later
+    /// epoch. The next restore commits such an entry as part of its log, and raises the ceilings.
+    /// It is a violation only if the ledger uses the state between the two restores.
+    stale_restores: BTreeMap<Epoch, String>,
 }
 
 #[derive(Default)]
@@ -109,9 +113,18 @@ impl Checker {
         tracing::info!(position = %mark.position, "{name} is committed");
         self.count_event(name);
         if let EpochCause::Restored { receipt, .. } = &cause {
-            self.check_receipt(receipt, mark)?;
+            let is_stale =
+                self.history.epoch_starts.iter().any(|start| start.epoch() > mark.epoch());
+            match self.check_receipt(receipt, mark) {
+                Err(violation) if is_stale => {
+                    self.count_event("stale_restores");
+                    self.stale_restores.insert(mark.epoch(), violation.description);
+                }
+                result => result?,
+            }
             return Ok(true);
         }
+        self.check_last_restore(mark)?;
         if let EpochCause::Vouched { vouchers } = &cause
             && self.history.has_unrestored_branch
             && (self.history.were_closed_elsewhere(vouchers, mark)
@@ -132,6 +145,9 @@ impl Checker {
         call: &Call,
         answer: &Answer,
     ) -> Result<(), Violation> {
+        if let Answer::Signature(_, mark) | Answer::Admin(_, mark) = answer {
+            self.check_last_restore(*mark)?;
+        }
         match (&call.request, answer) {
             (Request::Sign(request, _), Answer::Signature(signature, mark)) => {
                 for epoch_start in &self.history.epoch_starts {
@@ -301,6 +317,18 @@ impl Checker {
             }
         }
         Ok(())
+    }
+
+    /// Checks that the latest restore at `mark` is not in `stale_restores`.
+    fn check_last_restore(&self, mark: Mark) -> Result<(), Violation> {
+        let last_restore = self.history.get_entry(mark).last_restore;
+        match last_restore.and_then(|epoch| self.stale_restores.get(&epoch)) {
+            Some(cause) => Err(Violation {
+                property: Property::Accounting,
+                description: format!("{cause}; no later restore precedes {}", mark.position),
+            }),
+            None => Ok(()),
+        }
     }
 
     fn check_status(
