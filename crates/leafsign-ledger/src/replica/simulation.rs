@@ -1,5 +1,6 @@
 //! What a simulator needs beyond [`Host`]: a view of committed entries, and memory snapshots.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -96,14 +97,29 @@ impl AppliedEntry<'_> {
     }
 
     /// Returns the marks that active sessions show in this entry.
+    ///
+    /// `state` is the state after the entry. If the entry opened a session, that session was not
+    /// active for the commands before its `OpenSession`, so their marks are excluded.
     pub fn list_witnesses(&self) -> impl Iterator<Item = Mark> {
-        let witnesses = list_commands(self.payload).filter_map(|command| match command {
-            Command::Witness { mark, session_id } => Some((session_id?, mark)),
-            Command::Signer(submission) => match submission.command {
-                SignerCommand::Sign { session_id, .. } => Some((session_id, submission.mark?)),
-                _ => None,
-            },
-            _ => None,
+        let sessions = self.state.sessions.iter();
+        let mut unopened_session_ids: BTreeSet<_> = sessions
+            .filter(|(_, session)| session.opened_index == self.mark.position.index)
+            .map(|(session_id, _)| session_id)
+            .collect();
+        let witnesses = list_commands(self.payload).filter_map(move |command| {
+            let (session_id, mark) = match command {
+                Command::Witness { mark, session_id } => (session_id?, mark),
+                Command::Signer(submission) => match submission.command {
+                    SignerCommand::Sign { session_id, .. } => (session_id, submission.mark?),
+                    SignerCommand::OpenSession { session_id, .. } => {
+                        unopened_session_ids.remove(&session_id);
+                        return None;
+                    }
+                    _ => return None,
+                },
+                _ => return None,
+            };
+            (!unopened_session_ids.contains(&session_id)).then_some((session_id, mark))
         });
         witnesses
             .filter(|(session_id, _)| self.state.sessions.is_active(*session_id))

@@ -13,7 +13,7 @@ pub struct Session {
     pub name: CompactString,
     pub fencing_token: FencingToken,
     pub min_lease_len: u64,
-    opened_index: u64,
+    pub opened_index: u64,
     is_active: bool,
 }
 
