@@ -24,6 +24,8 @@ Separate machines; 5 replicas (2 + 2 + 1), 15 two-core signers, 1,000 requests/s
 It saves 60 ms outside the leader's region and costs one small frame per fsync and follower. It is the default;
 `follower_commit = false` keeps the other design.
 
+With 3 replicas, 60 signers and 12,000 requests/s (3681a50, one run of 30 s each): 76/89, 143/158 and 160/176 ms without it; 76/90, 77/92 and 95/110 ms with it.
+
 ## Not built
 Sending batches straight to the leader while the home replica answers would save half a round trip inside the region:
 2 ms on these machines, and about 0.1 ms on a usual network.

@@ -32,7 +32,7 @@ count for themselves. Both were meant to cut packets (a replica handled 12,000 t
 | a replica's disk full | 165 | 532 | 642 | 460 |
 | a replica's machine destroyed and replaced | 106 | 208 | 545 | 67 |
 
-## 120,000/s on 60 signers: an unsolved collapse
+## 120,000/s on 60 signers: a collapse
 3 replicas, 1,000 keys, load starting at once from idle. Each line is one run.
 
 | attempt | result |
@@ -47,10 +47,19 @@ count for themselves. Both were meant to cut packets (a replica handled 12,000 t
 throughput fell from 15 to 6 MB/s. Hedges after 500 ms then multiply the offered bytes, and nothing sheds them early enough: a replica accepts 32 MiB of
 pending proposals, which is seconds of queue on such a link.
 
-Not tried, in the order that seems most promising:
-1. Bound a signer's bytes in flight by the ledger's measured delay, and refuse at the signer, so that queues between replicas stay under 500 ms.
-2. Shrink a request in the log, about 130 bytes now: the 32-byte token hash and the key name could be indexes.
-3. Replicate leaf hashes on their own connection, and use several connections or CUBIC per peer.
-4. Let a signer leave a home replica that is ready but slow.
+ledger-congestion.md has the cure.
 
-A single 4 MiB read in flight also limits catch-up between regions to about 19 MB/s.
+## The receive buffer was set too late
+With faster elections (failover.md), the leader's power loss still had a gap of 1,057 ms on separate machines with 3 replicas, three round trips more than on loopback.
+The 4 MiB buffer was set after the handshake, so the window began at 65,536 bytes and grew with the traffic. Set before `listen` and `connect`, it begins at 4,190,976 (`ss -ti`, Linux 7.3).
+The next run, which also had two small changes to elections and the client, had a gap of 661 ms. With packets of 1,500 bytes the congestion window would need round trips too; that is not measured.
+
+## Runs that did not count
+- A schedule whose check for "all replicas vote" ran before the empty replica was killed cut the leader's region off with only two voters. Signing stopped for those 40 s, as it must. The rolling restart
+  then sealed the ledger, since a signer restarted at the same time and could not vouch. No promise was violated. A catch-up that fails starts again from zero.
+- In one 5-replica run only central's load generator started.
+- The 5-replica schedule showed 18 violations of the counter checks with `--clock-error-ms 100`. The load machines' clocks were then measured: 45 and 174 ms apart. With 200 there is none.
+- `bench check --ledger` on the 3-replica schedule's 4 million requests gave no result within its 150 s, beside a load of 120,000/s.
+- The first 45 s of a freshly restored 5-replica cluster had a p99 of 325 ms in europe (98 and 104 ms elsewhere). The cause is unknown; the next run's first 30 s had 103 ms over all regions.
+
+An empty replica in the same region as its source now takes 63 to 78 s for 2.4 GB, where the single 4 MiB read took 35 s for 3 GB; from another region 67 to 92 s, where it took 150 s.

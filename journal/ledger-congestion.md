@@ -1,0 +1,50 @@
+# Overload of the ledger
+
+**Problem.** At 120,000/s in three regions, a short stall became a lasting collapse (wan-latency.md). Queues between replicas grew past the clients' 500 ms timeout,
+and the clients' copies, the signers' resends and the leader's own resends kept them full.
+
+**Wrong guess.** We blamed the capacity of one TCP connection, and planned smaller log entries and several connections per peer. Stand-in signers then bound 255,000/s over the same links.
+The links were fine; what was missing was any bound on the queue. Nothing was done about the 170 bytes per request.
+
+## A window at the signer
+The proxy got a bandwidth limit, which reproduced the collapse on one machine: `fault-run --replicas 3 --signers 9 --rate 8000 --keys 4 --params h15w2/h10w4 slow-links --bandwidth 1200000 --seconds 15`. One run each:
+
+| code | signatures/s during the limit | failed | longest gap | elections |
+|---|---|---|---|---|
+| 70ad4ab | 0, from 4 s after its start | 1,180 | 14.2 s | 5 more |
+| a window, and slower tree building | 6,600 to 6,900 | 0 | 0.5 s | none more |
+| the same at 500,000 bytes/s | 1,650 to 4,000 | 1,100 | 1.2 s | 1 more |
+| all of this page, and the client's retry budget | 7,440 to 7,590 | 0 | | |
+
+The window and the slower building were not measured apart. The window is FAST TCP's: bytes in flight, times the target delay over the measured delay, plus a constant.
+Rejected on paper: a target relative to a recent minimum delay, because a standing queue raises that minimum, and a signer that arrives late starves the others; and a fixed window, which is wrong for some round trip.
+The absolute target has a cost: a fixed delay above 250 ms that appears later, as from very slow disks on a majority, limits each signer to about 36 requests per (delay - 250 ms).
+
+## One slow replica
+| rule | result |
+|---|---|
+| none; only europe's links at 800,000 bytes/s | 36,900 extra attempts, p99 1,156 ms |
+| not ready when 250 ms behind its peers | 1,700 extra attempts, p99 346 ms |
+| the same at 120,000/s for 5 minutes, with 12% to 18% steal time on europe's replica | europe's p99 8.3 s, and 1,529 requests failed. The lag stayed below the limit but above the window's target, so its signers throttled and stayed. |
+| not ready at 60 ms, with resends 200 ms later | europe's p99 256 ms, none failed. Not kept: it delayed resends after real failures, and flapped the operator's status. |
+| **a hint to signers at 60 ms, with no resend** | europe's p99 231 ms, none failed |
+
+Steal time differed between those three runs, so they do not prove the gain.
+
+## Links of 100 kB/s
+The independent check (independent-check.md) then collapsed the service in 6 of 6 runs, with batch calls of 33 kB and clients that retry without a budget. It requires 142 signatures/s in every 5 s.
+
+| change | lowest goodput per second, one or two runs each |
+|---|---|
+| none | about 0 |
+| together: a second connection for data; an append's timeout from the previous answer; appends of 64 KiB; a window in bytes, from the first late answer or 750 ms of silence; no batch call behind its team's backlog | 102 to 223 |
+| the window as 4 batches | 62 to 122. Batches had four requests, so headers took a third of the link, and calls just missed their 2 s timeout. |
+| 2 batches; a large call only if nothing waits | 85 to 166 |
+| one large call per team, 2 batches | 202 to 204 |
+| the same, 1 batch | 48 to 222 |
+| **one large call per team, batches of at least 2 KiB, one pending Witness command** | 195 to 222 |
+| the same with 4,000 bytes; with a 16 KiB floor for the window | 197 to 219; 197 |
+
+With the limit starting 5 s after startup, 10 of 18 shortened runs still stopped committing, presumably because each append timeout queued the whole pipeline again. Now the leader sends one request
+at a time after a timeout. Of four such runs afterwards, one fell to 112/s, and one stalled for 30 s after the leader was killed, when the new leader's append of 1.17 MB timed out. **That stall is not fixed.**
+A bound on an entry's length is the next thing to try. The single retry and the Witness limit have no unit test.
