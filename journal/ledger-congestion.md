@@ -48,3 +48,8 @@ The independent check (independent-check.md) then collapsed the service in 6 of 
 With the limit starting 5 s after startup, 10 of 18 shortened runs still stopped committing, presumably because each append timeout queued the whole pipeline again. Now the leader sends one request
 at a time after a timeout. Of four such runs afterwards, one fell to 112/s, and one stalled for 30 s after the leader was killed, when the new leader's append of 1.17 MB timed out. **That stall is not fixed.**
 A bound on an entry's length is the next thing to try. The single retry and the Witness limit have no unit test.
+
+The final independent check (seed 102) passed with 5 replicas and **missed with 3**: a quiet call took 9.3 s at the onset (limit 8 s), and goodput stayed near 110/s for 13 s (limit 142).
+Its log shows an election 0.3 s after the limit began. Unconfirmed reading: the proxy's first read after the switch holds both connections for over 300 ms, and the new leader then gets
+every pending proposal again, although most are already in its log. Forwarding only the last proposal to a new leader, as the forward timeout does, would avoid those copies, but costs a round trip in a real failover;
+it could apply only while commits are slow.
