@@ -35,7 +35,7 @@ in production as well. A test compares a hash of every frame between two runs.
 | P1 | Every level of every returned signature, by tree identifier and leaf. Also every committed certificate, seen by a client or not. |
 | P2 | Every signature verifies. For 4% of the replies, the synced data of each disk is opened and searched for the entry. No cold start without a skip loses a returned signature's entry. |
 | P3 | One signature per request ID. No more spent leaves than request IDs. |
-| P4 | The counters add up and cover the leaves that clients hold. A restore resumes at or above every ceiling of every history, which needs no client that saturates the key. |
+| P4 | The counters add up and cover the leaves that clients hold. A restore whose state is used resumes at or above every ceiling of every history, which needs no client that saturates the key. |
 | P5 | Each accepted batch carried the token of a session open at that entry. |
 | tokens | A request that starts after its token's revocation is not signed. |
 | consensus | Replicas reach the same state at the same mark. The history forks only after a rollback. |
@@ -142,13 +142,26 @@ other clauses of those rules, such as discarding outstanding replies at a vouch,
 - Clock drift, trees above height 10, and false assertions by the operator.
 
 ## Long runs
-Both used the `simulation` profile.
+All used the `simulation` profile.
 
 | commit | seeds | result |
 |---|---|---|
 | ef28429 | 0 to 99,999 | 3 failures: 16870, 26467 and 39468, none a reused leaf. All are fixed. |
 | cbdf191 | 0 to 100,199 | No violation outside the stated limits. |
+| 3681a50 | 0 to 100,199 | 4 failures, all defects of the checker; see below. |
+| 7e7a9a0 | 0 to 99,999 | No violation outside the stated limits; 12.4 million signatures and 48,209 restores. Only the checker differs from 3681a50. |
 
 The second run had 12.4 million signatures, 2.8 million identical retries, 23,140 automatic cold starts, 16,567 by `--nothing-lost` and 48,429 restores.
 Exemptions: `ShortReplicaRevert` 60, `JointRevert` 19 and `CutOffVouchers` 5, in the 2,744 cases that entered one of these limits; 34,610 bindings and 1,429
 revocations that a restore lost, and 2,250 bindings that a restore voided.
+
+The four failures of 3681a50 reused no leaf. Each checker defect appears to predate 70ad4ab, where the seeds were not replayed. A model-made second reading accepted the
+changes for 41419 and 87990; none of the three has a scripted scenario.
+
+- **30884 and 58377.** A founder logged a restore, and died before committing it. That entry closes every session, so the ledger correctly stayed sealed. The checker expected an automatic
+  cold start, and now allows `--nothing-lost`. The seal's message, "no signer had an open session", does not mention the interrupted restore.
+- **41419.** Restore A (ceiling 1184) was logged and never committed. Restore B signed leaves 1280 to 1286. All disks then returned to a copy with A, and restore C, given B's receipt,
+  committed A as a prefix of its own entry, and resumed at leaf 2368. The checker compared A's receipt with B's leaves. Such a shortfall is now a violation only when a reply,
+  or a cold start without a skip, uses that state. No run has triggered that deferred check.
+- **87990.** One entry held an expired session's `Sign`, and then its `OpenSession`. The ledger ignored that mark, so a restore voided the binding, as documented.
+  The checker tested the session after the whole entry, and counted the mark.
