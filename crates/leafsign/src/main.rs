@@ -1,6 +1,16 @@
 //! The `leafsign` binary: the nodes, the operator's commands and the users' commands.
 
 #![forbid(unsafe_code)]
+// These macros of the standard library panic on a write error; use `output` or `eprintln!` below.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
+/// Shadows [`std::eprintln`] in every module, and ignores write errors. A full disk or a closed
+/// pipe on standard error must neither interrupt a command nor change its exit status.
+macro_rules! eprintln {
+    ($($arguments:tt)*) => {
+        $crate::output::print_diagnostic(format_args!("{}\n", format_args!($($arguments)*)))
+    };
+}
 
 mod commands;
 mod deployment;
@@ -12,6 +22,7 @@ mod secrets;
 mod time;
 mod user;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -49,7 +60,9 @@ fn main() -> ExitCode {
     command.run(&options).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         if options.json {
-            println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+            let document = serde_json::json!({ "error": format!("{error:#}") });
+            // Standard output may be what failed; `error` still decides the exit status.
+            let _ = writeln!(std::io::stdout(), "{document}");
         }
         ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
     })

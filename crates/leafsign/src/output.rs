@@ -73,13 +73,34 @@ pub fn write_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     file.commit()
 }
 
-/// Writes to standard output. Ends the process without a message if the reader has gone.
-pub fn print_bytes(bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    let mut stdout = std::io::stdout().lock();
-    match stdout.write_all(bytes.as_ref()).and_then(|()| stdout.flush()) {
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => std::process::exit(1),
-        result => result.context("cannot write to standard output"),
+/// Standard output. If the reader has closed the pipe, a write exits with 1 and no message.
+pub struct StandardOutput;
+
+impl Write for StandardOutput {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        std::io::stdout().write(bytes).inspect_err(exit_on_broken_pipe)
     }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        std::io::stdout().flush().inspect_err(exit_on_broken_pipe)
+    }
+}
+
+fn exit_on_broken_pipe(error: &std::io::Error) {
+    if error.kind() == std::io::ErrorKind::BrokenPipe {
+        std::process::exit(1);
+    }
+}
+
+/// Writes `bytes` to [`StandardOutput`], and flushes it.
+pub fn print_bytes(bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let result = StandardOutput.write_all(bytes.as_ref()).and_then(|()| StandardOutput.flush());
+    result.context("cannot write to standard output")
+}
+
+/// Writes `text` to standard error. A write error is ignored: no stream is left to report it on.
+pub fn print_diagnostic(text: std::fmt::Arguments<'_>) {
+    let _ = std::io::stderr().write_fmt(text);
 }
 
 /// Prints `value` with `--json`, and otherwise the result of `format_text`.
@@ -124,7 +145,7 @@ pub fn quote_path(path: &Path) -> String {
 
 /// Prints `question` to standard error, and returns a line of standard input in lower case.
 pub fn read_answer(question: &str) -> anyhow::Result<String> {
-    eprint!("{question} ");
+    print_diagnostic(format_args!("{question} "));
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;
     Ok(answer.trim().to_lowercase())

@@ -11,7 +11,7 @@ use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord};
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use serde_json::json;
 
-use crate::output::{OutputFile, print_bytes, print_result};
+use crate::output::{OutputFile, StandardOutput, print_bytes, print_result};
 use crate::time::{format_time, parse_time_ms};
 use crate::user::audit_log::{ExportWriter, TrustedHashes, verify_export};
 use crate::user::run_with_client;
@@ -136,7 +136,7 @@ async fn export_log(
 ) -> anyhow::Result<ExitCode> {
     let head = get_head(client).await?;
     let Some(path) = output else {
-        write_export(client, BufWriter::new(std::io::stdout()), head).await?;
+        write_export(client, BufWriter::new(StandardOutput), head).await?;
         eprintln!("{}", format_head(&head));
         return Ok(ExitCode::SUCCESS);
     };

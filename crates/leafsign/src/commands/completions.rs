@@ -1,10 +1,10 @@
 //! `leafsign completions`.
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::CommandFactory;
 
+use crate::output::print_bytes;
 use crate::{Cli, GlobalOptions};
 
 #[derive(clap::Args)]
@@ -17,6 +17,6 @@ pub fn run(args: Args, _options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     // `generate` panics on a write error, such as a closed pipe, so it writes to memory.
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut Cli::command(), "leafsign", &mut script);
-    std::io::stdout().write_all(&script)?;
+    print_bytes(script)?;
     Ok(ExitCode::SUCCESS)
 }

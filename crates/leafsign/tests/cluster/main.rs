@@ -12,6 +12,7 @@ mod faults;
 mod operations;
 mod operations_dev;
 mod operations_files;
+mod output_streams;
 mod recovery;
 mod recovery_fixture;
 mod signing;

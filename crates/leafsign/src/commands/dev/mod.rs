@@ -87,11 +87,6 @@ fn print_line(text: &str) {
     let _ = writeln!(std::io::stdout(), "{text}");
 }
 
-/// Like [`print_line`], for progress on standard error.
-fn print_note(text: &str) {
-    let _ = writeln!(std::io::stderr(), "{text}");
-}
-
 async fn start_service(
     layout: &mut Layout,
     args: &Args,
@@ -137,7 +132,7 @@ async fn unseal_ledger(operator: &Operator, layout: &Layout, args: &Args, option
         }
     }
     let text = format!("sealed: {advice}\nThe nodes keep running; use another terminal.");
-    if options.json { print_note(&text) } else { print_line(&text) }
+    if options.json { eprintln!("{text}") } else { print_line(&text) }
 }
 
 async fn ask_nothing_lost() -> bool {
@@ -164,7 +159,7 @@ async fn wait_for_signers(client: &Client, count: usize, timeout: Duration) -> a
 }
 
 async fn sign_sample(client: &Client) -> anyhow::Result<String> {
-    print_note(&format!("creating the key {DEMO_KEY}..."));
+    eprintln!("creating the key {DEMO_KEY}...");
     let body = CreateKeyBody { name: DEMO_KEY.into(), ..CreateKeyBody::default() };
     let key = client.create_key(&body).await.context("cannot create the sample key")?;
     let signature = client.sign(DEMO_KEY, None, b"leafsign sample".to_vec()).await;

@@ -98,7 +98,7 @@ async fn supervise_child(
     tokio::select! {
         Ok(status) = child.wait() => {
             if !status.success() {
-                super::print_note(&format!("{name} exited ({status}); see {}", log_path.display()));
+                eprintln!("{name} exited ({status}); see {}", log_path.display());
             }
             return;
         }

@@ -1,0 +1,80 @@
+//! Commands whose standard output or standard error is a full device or a closed pipe.
+
+use std::fs::File;
+use std::process::{Command, Stdio};
+
+use crate::signing_fixture::Fixture;
+
+/// Returns a stream on which every write fails with `ENOSPC`.
+fn open_full_device() -> Stdio {
+    File::options().write(true).open("/dev/full").unwrap().into()
+}
+
+/// Returns a stream on which every write fails with `EPIPE`.
+fn open_closed_pipe() -> Stdio {
+    let (_, writer) = std::io::pipe().unwrap();
+    writer.into()
+}
+
+const FAILING_STREAMS: [fn() -> Stdio; 2] = [open_full_device, open_closed_pipe];
+
+#[test]
+fn failed_command_keeps_its_exit_status_when_the_error_cannot_be_written() {
+    let directory = tempfile::tempdir().unwrap();
+    for open_stream in FAILING_STREAMS {
+        for (arguments, expected_code) in [
+            // A node's panic hook turns a panic into SIGABRT.
+            ("ledger --config absent.toml", 1),
+            ("signer --config absent.toml", 1),
+            ("--json ledger --config absent.toml", 1),
+            ("--json key list --config absent.toml", 1),
+            ("ledger", 2),
+            ("no-such-command", 2),
+        ] {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_leafsign"));
+            command.args(arguments.split(' ')).current_dir(&directory).env_clear();
+            let status = command.stdout(open_stream()).stderr(open_stream()).status().unwrap();
+            assert_eq!(status.code(), Some(expected_code), "`{arguments}`: {status}");
+        }
+    }
+}
+
+#[test]
+fn commands_succeed_when_standard_error_fails() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("leafsign team create ci; echo a > a; echo b > b");
+    for open_stream in FAILING_STREAMS {
+        for (script, expected_text) in [
+            ("leafsign token create ci", "\n"),
+            ("leafsign audit export", "head"),
+            ("leafsign audit search --team ci --key key", ""),
+            ("leafsign sign --key key a b; rm a.sig b.sig", ""),
+        ] {
+            let output = fixture.create_shell(script).stderr(open_stream()).output().unwrap();
+            assert!(output.status.success(), "`{script}`: {}", output.status);
+            assert!(String::from_utf8_lossy(&output.stdout).contains(expected_text), "`{script}`");
+        }
+    }
+}
+
+#[test]
+fn commands_exit_with_1_when_standard_output_fails() {
+    let fixture = Fixture::start("h5w4");
+    for script in [
+        "leafsign audit search",
+        "leafsign --json audit search",
+        "leafsign audit export",
+        "leafsign key list",
+        "leafsign --json key status key",
+        "leafsign completions bash",
+    ] {
+        let run = |stdout: Stdio| {
+            let output = fixture.create_shell(script).stdout(stdout).output().unwrap();
+            assert_eq!(output.status.code(), Some(1), "`{script}`: {output:?}");
+            String::from_utf8(output.stderr).unwrap()
+        };
+        let stderr = run(open_full_device());
+        assert!(stderr.contains("No space left on device"), "`{script}`: {stderr}");
+        assert_eq!(run(open_closed_pipe()), "", "`{script}` reported a closed pipe");
+    }
+}
