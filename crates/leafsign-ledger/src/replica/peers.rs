@@ -31,6 +31,8 @@ pub struct Peers {
 pub struct Peer {
     pub heartbeat: PeerHeartbeat,
     is_clock_skewed: bool,
+    /// Whether the heartbeat's time in transit can explain `is_clock_skewed`.
+    pub is_delayed: bool,
     heard_at: Duration,
     round_trips_us: VecDeque<u64>,
 }
@@ -122,7 +124,8 @@ impl Node {
         let is_clock_skewed = self.config.timing.is_clock_skewed(wall_time_ms, frame.wall_time_ms);
         match frame.message {
             PeerMessage::Heartbeat(heartbeat) => {
-                self.record_heartbeat(id, from, *heartbeat, is_clock_skewed)
+                let age_ms = wall_time_ms.checked_sub(frame.wall_time_ms);
+                self.record_heartbeat(id, from, *heartbeat, is_clock_skewed, age_ms)
             }
             _ if is_clock_skewed => {}
             PeerMessage::Request { call_id, request } => {
@@ -183,12 +186,14 @@ impl Node {
         }
     }
 
+    /// `age_ms` is the heartbeat's age by the two wall clocks, unless that is negative.
     fn record_heartbeat(
         &self,
         id: ReplicaId,
         from: Slot,
         heartbeat: PeerHeartbeat,
         is_clock_skewed: bool,
+        age_ms: Option<u64>,
     ) {
         let now = self.host.get_monotonic_time();
         let mut peers = self.peers.lock();
@@ -216,8 +221,13 @@ impl Node {
             round_trips_us
                 .push_front((now.as_micros() as u64).saturating_sub(echo.delayed_sent_us));
         }
-        peers
-            .peers
-            .insert(from, Peer { heartbeat, is_clock_skewed, heard_at: now, round_trips_us });
+        // The round trip bounds the time in transit, and is measured without a wall clock.
+        let max_transit_ms = echo.map_or(u64::MAX, |_| round_trips_us[0].div_ceil(1000));
+        let is_delayed = is_clock_skewed
+            && age_ms.is_some_and(|age_ms| {
+                age_ms.saturating_sub(max_transit_ms) <= self.config.timing.max_clock_error_ms
+            });
+        let peer = Peer { heartbeat, is_clock_skewed, is_delayed, heard_at: now, round_trips_us };
+        peers.peers.insert(from, peer);
     }
 }
