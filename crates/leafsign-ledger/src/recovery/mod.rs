@@ -56,7 +56,10 @@ pub struct Survey {
     /// Other replicas that were heard earlier, or whose clock is skewed. They count only as evidence.
     pub non_participants: Vec<DiskReport>,
     pub answering_replicas: Vec<Slot>,
+    /// Replicas that are ignored because their clock is proven to differ.
     pub skewed_replicas: Vec<Slot>,
+    /// Replicas that are ignored because their frames are too old, which the time in transit can explain.
+    pub delayed_replicas: Vec<Slot>,
     pub signers: Vec<SurveyedSigner>,
     /// Per slot, a lower bound on when its report was created, by the founder's monotonic clock.
     pub report_times: BTreeMap<Slot, Duration>,
@@ -254,12 +257,15 @@ impl Survey {
     }
 
     pub fn describe_missing_replicas(&self) -> String {
-        let describe = |slot: &Slot| match self.skewed_replicas.contains(slot) {
-            true => format!(
-                "{slot} (its clock differs by more than {} ms, or its messages are delayed that long)",
-                self.timing.max_clock_error_ms
-            ),
-            false => slot.to_string(),
+        let tolerance_ms = self.timing.max_clock_error_ms;
+        let describe = |slot: &Slot| {
+            if self.skewed_replicas.contains(slot) {
+                format!("{slot} (its clock differs by more than {tolerance_ms} ms)")
+            } else if self.delayed_replicas.contains(slot) {
+                format!("{slot} (its messages are delayed or lost; check the network)")
+            } else {
+                slot.to_string()
+            }
         };
         match self.list_missing_replicas().iter().map(describe).collect::<Vec<_>>().as_slice() {
             [] => String::new(),

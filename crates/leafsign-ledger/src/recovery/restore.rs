@@ -134,6 +134,12 @@ fn check_clocks(
             "the clock of {slot} differs from the others by more than {tolerance_ms} ms; correct it"
         ));
     }
+    if let Some(slot) = survey.delayed_replicas.first() {
+        return Err(format!(
+            "the messages of {slot} are delayed or lost, so its clock cannot be confirmed within \
+             {tolerance_ms} ms; repair the network between the replicas"
+        ));
+    }
     if survey.timing.is_clock_skewed(now_ms, request.operator_wall_time_ms) {
         return Err(format!(
             "this machine's clock differs from the replicas' by {} ms, more than {tolerance_ms} ms; correct the wrong one",

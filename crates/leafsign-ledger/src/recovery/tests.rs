@@ -51,6 +51,7 @@ fn create_survey(wall_time_ms: u64, signers: &[(u128, Option<Mark>)]) -> Survey 
         non_participants: Vec::new(),
         answering_replicas: vec![Slot(0), Slot(1)],
         skewed_replicas: Vec::new(),
+        delayed_replicas: Vec::new(),
         signers: signers.iter().map(create_signer).collect(),
         report_times: (0..3).map(|slot| (Slot(slot), Duration::from_secs(2))).collect(),
         conflict_time: Some(Duration::from_secs(1)),

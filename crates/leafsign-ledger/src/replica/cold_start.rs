@@ -31,7 +31,7 @@ const PREPARED_TIMEOUT: Duration = Duration::from_secs(30);
 /// What the other tasks need to know about cold starts.
 #[derive(Default)]
 pub struct Seal {
-    /// Set once no group has been able to commit for the hold time.
+    /// Set once no group has been able to commit for the hold time, unless delays can explain that.
     pub description: Option<String>,
     pub is_founder: bool,
     founded_restore: Option<(ReplicaId, Epoch)>,
@@ -39,6 +39,7 @@ pub struct Seal {
 
 pub struct ColdStart {
     node: Arc<Node>,
+    started_at: Duration,
     stalled_since: Option<Duration>,
     review: Option<(LogVersion, Arc<Review>)>,
     /// When a survey first conflicted with `review`.
@@ -75,7 +76,15 @@ impl Seal {
 
 impl ColdStart {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, stalled_since: None, review: None, conflict_time: None, prepared: None }
+        let started_at = node.host.get_monotonic_time();
+        Self {
+            node,
+            started_at,
+            stalled_since: None,
+            review: None,
+            conflict_time: None,
+            prepared: None,
+        }
     }
 
     /// Updates the seal, and starts a new epoch if the signers can vouch for the log.
@@ -91,9 +100,16 @@ impl ColdStart {
         if self.prepared.is_some() {
             return Ok(());
         }
-        let (is_founder, description) = match self.start_vouched_epoch().await {
-            Ok(()) | Err(Abort::Declined(OperatorError::Unavailable(_))) => return Ok(()),
+        let result = self.start_vouched_epoch().await;
+        let uptime = self.node.host.get_monotonic_time().saturating_sub(self.started_at);
+        let (is_founder, description) = match result {
             Err(Abort::Fatal(error)) => return Err(error),
+            // A vouched start costs nothing and need not wait, but a seal calls for an operator.
+            Err(Abort::Declined(_)) if self.node.may_quorum_be_delayed(uptime) => {
+                self.node.seal.lock().description = None;
+                return Ok(());
+            }
+            Ok(()) | Err(Abort::Declined(OperatorError::Unavailable(_))) => return Ok(()),
             Err(Abort::Declined(OperatorError::Refused(seal_cause))) => (true, Some(seal_cause)),
             Err(Abort::Declined(OperatorError::Redirect(slot))) => {
                 let founder =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::operator::{ReplicaStatus, Role, SignerStatus};
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{ReplicaId, SessionId, is_mutant};
+use leafsign_protocol::{ReplicaId, SessionId, Slot, is_mutant};
 
 use super::Node;
 use super::messages::PeerStatus;
@@ -94,6 +94,39 @@ impl Node {
             && !statuses.iter().any(|status| status.is_committing || can_elect(status))
     }
 
+    /// Returns whether voters whose heartbeats may only be delayed would complete a quorum.
+    ///
+    /// A slot that does not answer counts as delayed until it has been silent for `max_pause_ms`,
+    /// the longest freeze that a Raft ID survives, unless its clock is proven to be skewed. A slot
+    /// that was never heard has been silent for `uptime`.
+    pub(super) fn may_quorum_be_delayed(&self, uptime: Duration) -> bool {
+        let now = self.host.get_monotonic_time();
+        let max_pause = Duration::from_millis(self.config.timing.max_pause_ms);
+        let own_status = self.get_peer_status();
+        // A member reports no membership while Raft is stopped for a catch-up.
+        let applied_members = self.applied.lock().members.clone().map(|(_, members)| members);
+        let peers = self.peers.lock();
+        let is_delayed = |slot: &Slot| match peers
+            .list_known()
+            .find(|peer| peer.heartbeat.status.id.slot == *slot)
+        {
+            Some(peer) if peer.is_heard(now) => peer.is_delayed,
+            Some(peer) => peer.get_silence(now) < max_pause,
+            None => uptime < max_pause,
+        };
+        let delayed_slots: Vec<_> = self.config.list_peer_slots().filter(is_delayed).collect();
+        let may_vote = |id: ReplicaId| {
+            id == own_status.id
+                || delayed_slots.contains(&id.slot)
+                || peers.list_answering(now).any(|peer| peer.heartbeat.status.id == id)
+        };
+        let statuses = peers.list_known().map(|peer| &peer.heartbeat.status).chain([&own_status]);
+        let mut memberships = statuses.map(|status| &status.members).chain(&applied_members);
+        !delayed_slots.is_empty()
+            && own_status.disk.missing_mark.is_none()
+            && memberships.any(|members| members.has_quorum(may_vote))
+    }
+
     pub(super) fn get_disk_report(&self) -> DiskReport {
         let metadata = self.disk.get_metadata();
         let last_log = self.disk.log.lock().get_last();
@@ -176,6 +209,7 @@ impl Node {
             non_participants: Vec::new(),
             answering_replicas: vec![self.config.slot],
             skewed_replicas: Vec::new(),
+            delayed_replicas: Vec::new(),
             signers,
             report_times: BTreeMap::from([(self.config.slot, now)]),
             conflict_time: None,
@@ -192,7 +226,11 @@ impl Node {
                 survey.answering_replicas.push(report.slot);
                 survey.participants.push(report);
             } else {
-                survey.skewed_replicas.extend(peer.is_heard(now).then_some(report.slot));
+                let ignored_replicas = match peer.is_delayed {
+                    true => &mut survey.delayed_replicas,
+                    false => &mut survey.skewed_replicas,
+                };
+                ignored_replicas.extend(peer.is_heard(now).then_some(report.slot));
                 survey.non_participants.push(report);
             }
         }

@@ -5,6 +5,7 @@ mod limits;
 mod mutants;
 mod regressions;
 mod script;
+mod seals;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
 
