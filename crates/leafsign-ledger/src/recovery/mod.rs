@@ -21,6 +21,8 @@ const NOTHING_LOST_COMMAND: &str =
 const RESTORED_COMMAND: &str = "`leafsign recover --operator-config operator.toml --restored \
     --receipt LATEST_RECEIPT --receipt-output NEW_RECEIPT` (before the first restore, use \
     --no-earlier-restore instead of --receipt)";
+const REPEATED_RESTORE_COMMAND: &str = "`leafsign recover --operator-config operator.toml \
+    --restored --receipt LATEST_RECEIPT --receipt-output NEW_RECEIPT`";
 
 /// The latest facts about the history that a replica holds or has heard from any signer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -241,8 +243,19 @@ impl Survey {
             .filter(|(id, _)| !can_vouch(id))
             .map(|(_, name)| name.as_str())
             .collect();
+        if absent.is_empty() && review.has_witness() {
+            return Ok(review.sessions.keys().copied().collect());
+        }
+        if let Some(epoch) = review.uncommitted_restore {
+            return Err(format!(
+                "the restore of epoch {epoch} was interrupted: its entry is in the log, but is not known to be \
+                 committed. It closes every session, so no signer can vouch.{} If no disk was restored from a copy \
+                 or a snapshot, {NOTHING_LOST_COMMAND} completes it. Otherwise run {REPEATED_RESTORE_COMMAND}, \
+                 where LATEST_RECEIPT is the receipt that the interrupted command, or any later one, wrote",
+                self.describe_missing_replicas()
+            ));
+        }
         let cause = match absent.as_slice() {
-            [] if review.has_witness() => return Ok(review.sessions.keys().copied().collect()),
             [] => "no signer had an open session".to_owned(),
             names => format!(
                 "these signers restarted, paused, have a skewed clock or do not answer: {}",

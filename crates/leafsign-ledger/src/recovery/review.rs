@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use compact_str::CompactString;
-use leafsign_protocol::{KeyId, SessionId};
+use leafsign_protocol::{Epoch, KeyId, SessionId};
 
 use crate::disk::LogEntry;
 use crate::state::{DecodedEntry, LedgerState, Records};
@@ -22,6 +22,8 @@ pub struct Review {
     pub ceiling_intercepts: BTreeMap<KeyId, i128>,
     /// The latest wall time of the covered states.
     pub last_entry_time_ms: u64,
+    /// The epoch of the latest restore in the log, if its entry is not known to be committed.
+    pub uncommitted_restore: Option<Epoch>,
     /// Sessions that are open in the state at the known commit index.
     committed_sessions: Option<Vec<SessionId>>,
 }
@@ -53,6 +55,7 @@ impl Reviewer {
             sessions: BTreeMap::new(),
             ceiling_intercepts: BTreeMap::new(),
             last_entry_time_ms: 0,
+            uncommitted_restore: None,
             committed_sessions: None,
         };
         let mut reviewer = Self { review, committed_index };
@@ -66,7 +69,12 @@ impl Reviewer {
         records: &mut dyn Records,
     ) -> Result<(), StorageError> {
         let mut entry = DecodedEntry::new(entry.position, entry.payload.clone());
+        let earlier_restore = self.review.state.get_last_restore();
         self.review.state.apply_entry(&mut entry, records, |_, _| {})?;
+        let last_restore = self.review.state.get_last_restore();
+        if last_restore != earlier_restore && entry.position.index > self.committed_index {
+            self.review.uncommitted_restore = last_restore;
+        }
         self.cover_state();
         Ok(())
     }
@@ -76,8 +84,14 @@ impl Reviewer {
     }
 
     fn cover_state(&mut self) {
-        let Review { state, sessions, ceiling_intercepts, last_entry_time_ms, committed_sessions } =
-            &mut self.review;
+        let Review {
+            state,
+            sessions,
+            ceiling_intercepts,
+            last_entry_time_ms,
+            committed_sessions,
+            ..
+        } = &mut self.review;
         if state.now.index < self.committed_index {
             return;
         }

@@ -199,6 +199,30 @@ fn refuses_a_sole_voucher_that_only_the_tail_opens() {
 }
 
 #[test]
+fn names_a_restore_as_interrupted_only_until_it_is_known_to_be_committed() {
+    let mut fixture = Fixture::new("h20w8", Some(MAX_RATE));
+    fixture.open_active_session(1);
+    let backup = Fixture::replay(&fixture.entries);
+    let receipt = restore(&mut fixture, &backup, None);
+    let get_cause = |fixture: &Fixture, signers: &[_]| {
+        let review = review_log(fixture, backup.entries.len());
+        create_survey(fixture.wall_time_ms, signers).check_vouchers(&review).unwrap_err()
+    };
+    let expected_cause = format!("the restore of epoch {} was interrupted", receipt.epoch);
+    for signers in [&[(1, None)][..], &[]] {
+        let cause = get_cause(&fixture, signers);
+        assert!(cause.starts_with(&expected_cause), "{cause}");
+        assert!(!cause.contains("--no-earlier-restore"), "{cause}");
+    }
+
+    let restore_index = fixture.get_mark().position.index;
+    fixture.advance_time(1);
+    let last_entry = fixture.entries.last_mut().unwrap();
+    last_entry.payload.tick.as_mut().unwrap().committed_index = restore_index;
+    assert!(get_cause(&fixture, &[(1, None)]).contains("no signer had an open session"));
+}
+
+#[test]
 fn refuses_nothing_lost_on_a_later_mark_or_an_emptied_disk() {
     let mut fixture = Fixture::new("h10w8", None);
     let review = review_log(&fixture, 1);
