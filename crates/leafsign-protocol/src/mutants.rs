@@ -34,6 +34,10 @@ pub enum Mutant {
     SkipsNeighborsOfFaultyLeaf,
     /// A follower counts acknowledgements of a later term toward entries of an earlier one.
     CommitsEarlierTermOnFollower,
+    /// The ledger waits for an operator although every signer can vouch.
+    IgnoresVouchers,
+    /// P3: a restore voids bindings that an active session has witnessed.
+    VoidsWitnessedBinding,
 }
 
 thread_local! {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leafsign_protocol::signer::SignerEvidence;
-use leafsign_protocol::{Epoch, LogPosition, Mark, SessionId, Slot};
+use leafsign_protocol::{Epoch, LogPosition, Mark, SessionId, Slot, is_mutant};
 use serde::{Deserialize, Serialize};
 
 pub use self::restore::plan_restore;
@@ -243,7 +243,7 @@ impl Survey {
             .filter(|(id, _)| !can_vouch(id))
             .map(|(_, name)| name.as_str())
             .collect();
-        if absent.is_empty() && review.has_witness() {
+        if absent.is_empty() && review.has_witness() && !is_mutant!(IgnoresVouchers) {
             return Ok(review.sessions.keys().copied().collect());
         }
         if let Some(epoch) = review.uncommitted_restore {

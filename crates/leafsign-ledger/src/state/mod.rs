@@ -298,7 +298,7 @@ impl LedgerState {
             && self.history.contains(mark)
         {
             self.sessions.acknowledge(session_id, mark.position.index);
-            if self.sessions.is_active(session_id) {
+            if self.sessions.is_active(session_id) && !is_mutant!(VoidsWitnessedBinding) {
                 self.unwitnessed.witness_through(mark.position.index);
             }
         }

@@ -372,3 +372,63 @@ impl Checker {
         &self.keys[&hex::decode(hex_public_key).expect("a public key is hexadecimal")[..]]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use leafsign_ledger::simulation::KeyOutline;
+    use leafsign_protocol::operator::RECEIPT_VERSION;
+    use leafsign_signer::core::CallId;
+
+    use super::*;
+
+    /// Applies a restore that starts epoch `number` at `ceiling`, and returns its mark.
+    fn apply_restore(
+        checker: &mut Checker,
+        parent: Option<Mark>,
+        number: u64,
+        ceiling: u64,
+    ) -> Result<Mark, Violation> {
+        let epoch = Epoch { number, nonce: 0 };
+        let mut mark = Mark::default();
+        mark.position.term.epoch = epoch;
+        mark.position.index = parent.map_or(0, |parent| parent.position.index + 1);
+        let public_key = Bytes::from_static(b"key");
+        let line = ReceiptLine {
+            public_key: hex::encode(&public_key),
+            ceiling,
+            max_rate: 1,
+            wall_time_ms: 0,
+        };
+        let receipt = Receipt {
+            version: RECEIPT_VERSION,
+            origin: Epoch::default(),
+            epoch,
+            keys: vec![line],
+            checksum: String::new(),
+        };
+        let keys = vec![KeyOutline { name: "main".into(), public_key, ceiling }];
+        checker.check_entry(0, Entry::from_restore(mark, parent, receipt, keys)).map(|_| mark)
+    }
+
+    #[test]
+    fn rejects_a_reply_from_a_stale_restore_but_not_from_its_successor() -> Result<(), Violation> {
+        let mut checker = Checker::new(500);
+        checker.history.may_fork = true;
+        let root = apply_restore(&mut checker, None, 1, 100)?;
+        apply_restore(&mut checker, Some(root), 3, 300)?;
+        let stale = apply_restore(&mut checker, Some(root), 2, 200)?;
+        let successor = apply_restore(&mut checker, Some(stale), 4, 400)?;
+
+        let request = Request::Admin(AdminRequest::ListTeams);
+        let call = Call { id: CallId(0), started_at_ms: 0, request };
+        let create_answer = |mark| Answer::Admin(AdminReply::Tokens(Vec::new()), mark);
+        checker.check_answer(0, &call, &create_answer(successor))?;
+        let violation = checker.check_answer(0, &call, &create_answer(stale)).unwrap_err();
+        assert_eq!(violation.property, Property::Accounting);
+
+        // The check of the highest epoch is not deferred.
+        let violation = apply_restore(&mut checker, Some(root), 5, 399).unwrap_err();
+        assert_eq!(violation.property, Property::Accounting);
+        Ok(())
+    }
+}

@@ -62,6 +62,28 @@ impl From<AppliedEntry<'_>> for Entry {
 }
 
 impl Entry {
+    /// Returns the first entry of a restored epoch, without sessions or commands.
+    #[cfg(test)]
+    pub fn from_restore(
+        mark: Mark,
+        parent: Option<Mark>,
+        receipt: leafsign_protocol::operator::Receipt,
+        keys: Vec<KeyOutline>,
+    ) -> Self {
+        Self {
+            mark,
+            last_restore: Some(receipt.epoch),
+            epoch_cause: Some(EpochCause::Restored { receipt, new_admin_token_hash: None }),
+            sessions: Vec::new(),
+            wall_time_ms: 0,
+            keys,
+            witnesses: Vec::new(),
+            certificates: Vec::new(),
+            parent,
+            archive: Default::default(),
+        }
+    }
+
     pub fn has_session(&self, session_id: SessionId) -> bool {
         self.sessions.iter().any(|(id, _)| *id == session_id)
     }

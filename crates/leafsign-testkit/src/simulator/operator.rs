@@ -12,7 +12,8 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::{Address, ConnectionId, Slot, decode, encode};
 
 use super::clock::Clock;
-use super::network::NodeId;
+use super::faults::{Fault, Stop};
+use super::network::{Cut, NodeId};
 use super::report::{Property, Violation, ensure};
 use super::settings::{START_TIME_MS, choose};
 use super::signer::Answer;
@@ -98,6 +99,33 @@ impl World {
         let (_, reply) = self.call_founder(OperatorRequest::RecoverNothingLost)?;
         self.operator.is_asserting = false;
         Ok(reply)
+    }
+
+    /// Runs `recover --nothing-lost` whatever happened to the disks, to show that a check can fail.
+    pub fn assert_nothing_lost_falsely(&mut self) -> Result<Reply, Violation> {
+        Ok(self.call_founder(OperatorRequest::RecoverNothingLost)?.1)
+    }
+
+    /// Runs `recover --restored`, and restarts the founder once only its log holds the restore.
+    pub fn interrupt_restore(&mut self) -> Result<(), Violation> {
+        let (founder, reply) = self.prepare_restore(None)?;
+        let Ok(OperatorReply::RestorePlan(plan)) = reply else {
+            panic!("the restore was refused: {reply:?}");
+        };
+        let nodes = vec![NodeId::Replica(founder)];
+        let last_log = self.replicas[usize::from(founder.0)].get_status(self.now_ms);
+        let last_log = last_log.and_then(|status| status.last_log).expect("the founder has a log");
+        self.inject_fault(Fault::Isolate {
+            nodes: nodes.clone(),
+            cut: Cut::Drop,
+            duration_ms: 200,
+        });
+        self.send_to_replica(founder, OperatorRequest::CommitRestore { epoch: plan.receipt.epoch });
+        self.run_for(100)?;
+        let replica = self.get_replica(founder).get_replica().expect("the founder runs");
+        assert!(replica.has_logged_restore(last_log), "{founder} did not log the restore");
+        self.inject_fault(Fault::Stop { nodes, how: Stop::Kill, downtime_ms: 0 });
+        Ok(())
     }
 
     /// Runs `recover --restored`; `uses_stop_time` adds the true time for `--stopped-at`.
@@ -192,17 +220,9 @@ impl World {
             START_TIME_MS + world.checker.history.get_activity_time_ms() + slack_ms
         };
         let stopped_at_ms = uses_stop_time.then(|| get_stop_time_ms(self));
-        let (founder, reply) =
-            self.call_founder(OperatorRequest::PrepareRestore(RestoreRequest {
-                earlier_receipt: self.operator.latest_receipt.clone(),
-                stopped_at_ms,
-                operator_wall_time_ms: Clock::default().get_wall_time_ms(self.now_ms),
-                new_admin_token_hash: None,
-            }))?;
+        let (founder, reply) = self.prepare_restore(stopped_at_ms)?;
         let Ok(OperatorReply::RestorePlan(plan)) = reply else { return Ok(reply) };
-        self.checker.history.may_fork = true;
         let epoch = plan.receipt.epoch;
-        self.operator.latest_receipt = Some(plan.receipt);
         let delay_ms = choose(&mut self.rng, &[0, 0, 300]);
         self.run_for(delay_ms)?;
         let status = self.replicas[usize::from(founder.0)].get_status(self.now_ms);
@@ -220,6 +240,22 @@ impl World {
             self.checker.count_event("restores_with_stop_time");
         }
         self.call_replica(founder, OperatorRequest::CommitRestore { epoch })
+    }
+
+    /// Asks for a final plan, saves its receipt, and returns who replied.
+    fn prepare_restore(&mut self, stopped_at_ms: Option<u64>) -> Result<(Slot, Reply), Violation> {
+        let (founder, reply) =
+            self.call_founder(OperatorRequest::PrepareRestore(RestoreRequest {
+                earlier_receipt: self.operator.latest_receipt.clone(),
+                stopped_at_ms,
+                operator_wall_time_ms: Clock::default().get_wall_time_ms(self.now_ms),
+                new_admin_token_hash: None,
+            }))?;
+        if let Ok(OperatorReply::RestorePlan(plan)) = &reply {
+            self.checker.history.may_fork = true;
+            self.operator.latest_receipt = Some(plan.receipt.clone());
+        }
+        Ok((founder, reply))
     }
 
     /// Sends `request` to a replica, follows one redirection, and returns who replied.
@@ -243,12 +279,8 @@ impl World {
         if self.get_replica(slot).get_status(now_ms).is_none() {
             return Ok(Err(unavailable));
         }
-        self.operator.sequence += 1;
-        self.operator.reply = None;
-        let frame = encode(&OperatorFrame { sequence: self.operator.sequence, request });
-        let replica = self.get_replica(slot);
-        replica.receive_frame(Address::Operator(ConnectionId::default()), frame);
-        let incarnation = replica.incarnation;
+        self.send_to_replica(slot, request);
+        let incarnation = self.get_replica(slot).incarnation;
         self.run_until(REPLY_TIMEOUT_MS, |world| {
             let replica = &world.replicas[usize::from(slot.0)];
             world.operator.reply.is_some()
@@ -258,6 +290,13 @@ impl World {
         let reply = self.operator.reply.take().unwrap_or(Err(unavailable));
         tracing::info!(%slot, error = ?reply.as_ref().err(), "operator: {name}");
         Ok(reply)
+    }
+
+    fn send_to_replica(&mut self, slot: Slot, request: OperatorRequest) {
+        self.operator.sequence += 1;
+        self.operator.reply = None;
+        let frame = encode(&OperatorFrame { sequence: self.operator.sequence, request });
+        self.get_replica(slot).receive_frame(Address::Operator(ConnectionId::default()), frame);
     }
 
     fn choose_running_slot(&mut self) -> Slot {

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use leafsign_ledger::simulation::is_entry_stored;
 use leafsign_protocol::signer::{
-    Outcome, ReplicaFrame, ReplicaMessage, SignerCommand, SignerMessage,
+    Outcome, ReplicaFrame, ReplicaMessage, SignerCommand, SignerMessage, Submission,
 };
-use leafsign_protocol::{ConnectionId, FencingToken, LogPosition, SessionId, decode};
+use leafsign_protocol::{
+    Address, ConnectionId, FencingToken, LogPosition, SessionId, decode, encode,
+};
 
 use super::replica::ReplicaMachine;
 use super::report::{Property, Violation, ensure};
@@ -50,6 +52,17 @@ impl SentSubmissions {
 }
 
 impl World {
+    /// Delivers `submissions` to the leader in one step, so that one entry holds them in this order.
+    pub fn submit_in_one_entry(&mut self, submissions: impl IntoIterator<Item = Submission>) {
+        let leader = self.find_leader().expect("a healthy cluster has a leader");
+        let connection = ConnectionId(self.rng.u64(..));
+        for (sequence, submission) in (0..).zip(submissions) {
+            let message = SignerMessage::Submit { sequence, submission };
+            self.submissions.record_message(self.now_ms, connection, &message);
+            self.get_replica(leader).receive_frame(Address::Signer(connection), encode(&message));
+        }
+    }
+
     pub(super) fn check_reply(
         &mut self,
         connection: ConnectionId,

@@ -1,6 +1,6 @@
 //! Each scenario passes on the production code, and fails once one safety rule is removed.
 
-use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
+use leafsign_protocol::mutants::Mutant;
 use leafsign_testkit::simulator::{
     Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, create_key_request,
 };
@@ -8,15 +8,6 @@ use leafsign_testkit::simulator::{
 use crate::script::*;
 
 const SIGNER: NodeId = NodeId::Signer(0);
-
-fn assert_caught(mutant: Mutant, expected: Property, settings: Settings, scenario: Scenario) {
-    assert_passes(&settings, scenario);
-    ACTIVE_MUTANT.set(Some(mutant));
-    let violation = run_on_seeds(&settings, scenario).find_map(|report| report.violation);
-    ACTIVE_MUTANT.set(None);
-    let violation = violation.unwrap_or_else(|| panic!("no seed caught {mutant:?}"));
-    assert_eq!(violation.property, expected, "{violation}");
-}
 
 #[test]
 fn catches_a_missing_fencing_check() {

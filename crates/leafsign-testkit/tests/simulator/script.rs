@@ -1,8 +1,10 @@
 //! Steps that scripted scenarios share.
 
 use leafsign_protocol::Slot;
+use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{
-    Answer, Cut, Fault, MAIN_KEY, NodeId, Report, Settings, Stop, Violation, World, run_scenario,
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Report, Settings, Stop, Violation, World,
+    run_scenario,
 };
 
 /// A scenario that depends on timing succeeds on only some of its seeds.
@@ -46,6 +48,16 @@ pub fn assert_passes(settings: &Settings, scenario: Scenario) {
         };
         assert!(!report.counters.keys().any(is_limit), "{report:?}");
     }
+}
+
+/// Asserts that `scenario` passes, and violates `expected` with `mutant`.
+pub fn assert_caught(mutant: Mutant, expected: Property, settings: Settings, scenario: Scenario) {
+    assert_passes(&settings, scenario);
+    ACTIVE_MUTANT.set(Some(mutant));
+    let violation = run_on_seeds(&settings, scenario).find_map(|report| report.violation);
+    ACTIVE_MUTANT.set(None);
+    let violation = violation.unwrap_or_else(|| panic!("no seed caught {mutant:?}"));
+    assert_eq!(violation.property, expected, "{violation}");
 }
 
 pub fn list_replicas(world: &World) -> Vec<NodeId> {
