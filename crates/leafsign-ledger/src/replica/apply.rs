@@ -78,15 +78,13 @@ impl Node {
         let Machine { state, archive } = &mut *machine;
         check_leader_history(&state.history, &entry.payload)?;
         entry.replying_slot = Some(self.config.slot);
+        entry.max_clock_error_ms = self.config.timing.max_clock_error_ms;
         let mut effects = Vec::new();
         let mark = state.apply_entry(entry, archive, |proposal, effect| {
             if proposal.origin.slot == self.config.slot {
                 effects.push((proposal.origin, proposal.counter, effect));
             }
         })?;
-        for (_, _, effect) in &mut effects {
-            state.add_restore_costs(effect, self.config.timing.max_clock_error_ms);
-        }
         archive.flush()?;
         #[cfg(feature = "simulation")]
         self.host.observe_entry(super::simulation::AppliedEntry {

@@ -13,7 +13,6 @@ use super::Node;
 use super::messages::PeerStatus;
 use crate::disk::Damage;
 use crate::recovery::{DiskReport, Evidence, Survey, describe_seal, is_majority};
-use crate::state::Key;
 
 /// A replica whose last entry is this much older than the leader's is not ready.
 const MAX_READY_LAG_MS: u64 = 1000;
@@ -274,11 +273,7 @@ impl Node {
         let state = &self.disk.machine.lock().state;
         let keys = state.keys.values().filter(|_| status.readiness == Readiness::Ready);
         let max_clock_error_ms = self.config.timing.max_clock_error_ms;
-        let get_key_status = |key: &Key| KeyStatus {
-            hour_old_restore_cost: key.get_hour_old_restore_cost(max_clock_error_ms),
-            ..state.get_key_status(key)
-        };
-        let keys = keys.map(get_key_status).collect();
+        let keys = keys.map(|key| state.get_key_status(key, max_clock_error_ms)).collect();
         ReplicaMetrics { status, keys }
     }
 

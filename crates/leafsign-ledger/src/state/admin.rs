@@ -293,7 +293,8 @@ impl LedgerState {
             .list_values_from(start)
             .filter(|key_id| self.teams.is_granted(team_id, **key_id));
         let page = key_ids.by_ref().take(limit.clamp(1, MAX_PAGE_LEN) as usize);
-        let keys: Vec<_> = page.map(|key_id| self.get_key_status(&self.keys[key_id])).collect();
+        let keys: Vec<_> =
+            page.map(|key_id| self.get_replicated_key_status(&self.keys[key_id])).collect();
         let next = key_ids.next().and(keys.last()).map(|status| status.name.clone());
         AdminReply::Keys(KeyPage { keys, next })
     }
@@ -315,7 +316,7 @@ impl LedgerState {
     }
 
     fn describe_key(&self, key_id: KeyId) -> AdminReply {
-        AdminReply::Key(Box::new(self.get_key_status(&self.keys[&key_id])))
+        AdminReply::Key(Box::new(self.get_replicated_key_status(&self.keys[&key_id])))
     }
 
     fn describe_teams(&self, team_ids: &[TeamId]) -> AdminReply {

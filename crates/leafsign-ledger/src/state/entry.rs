@@ -33,6 +33,8 @@ pub struct DecodedEntry {
     pub(super) commands: Vec<Command>,
     /// If set, the batches that other slots proposed have no reply, which saves building it.
     pub replying_slot: Option<Slot>,
+    /// The replica's setting, for the restore cost in replies. It never affects the state.
+    pub max_clock_error_ms: u64,
 }
 
 /// The leader's clocks, and the commands that it collected since its previous entry.
@@ -157,6 +159,7 @@ impl DecodedEntry {
             payload,
             commands,
             replying_slot: None,
+            max_clock_error_ms: 0,
         }
     }
 }

@@ -197,8 +197,8 @@ impl Key {
         )
     }
 
-    /// `hour_old_restore_cost` is left at 0; see [`super::LedgerState::add_restore_costs`].
-    pub fn get_status(&self, now: Now, backup_index: Option<u64>) -> KeyStatus {
+    /// `hour_old_restore_cost` is left at 0; see [`super::LedgerState::get_key_status`].
+    pub(super) fn get_status(&self, now: Now, backup_index: Option<u64>) -> KeyStatus {
         let leaves = &self.leaves;
         let unspent = leaves.get_unspent();
         let leaves_per_hour = self.rate.get_leaves_per_hour();

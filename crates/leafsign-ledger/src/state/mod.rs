@@ -94,6 +94,17 @@ pub enum Effect {
     },
 }
 
+impl Effect {
+    fn list_key_statuses(&mut self) -> &mut [KeyStatus] {
+        let Self::Reply(Outcome::Admin { result: Ok(reply), .. }) = self else { return &mut [] };
+        match reply {
+            AdminReply::Key(status) => std::slice::from_mut(&mut **status),
+            AdminReply::Keys(page) => &mut page.keys,
+            _ => &mut [],
+        }
+    }
+}
+
 impl LedgerState {
     /// Applies the next committed entry, taking its commands, and passes the effect of each proposal to `on_effect`.
     pub fn apply_entry(
@@ -124,13 +135,16 @@ impl LedgerState {
                     // A deposed leader forwards its expiries, but the new one has its own timers (R3).
                     let is_outdated = matches!(command, Command::ExpireSession { .. })
                         && proposal.origin != position.leader;
-                    let effect = if is_outdated {
+                    let mut effect = if is_outdated {
                         Effect::None
                     } else {
                         let needs_reply =
                             entry.replying_slot.is_none_or(|slot| slot == proposal.origin.slot);
                         self.apply_command(command, needs_reply, records)?
                     };
+                    for status in effect.list_key_statuses() {
+                        self.add_restore_cost(status, entry.max_clock_error_ms);
+                    }
                     on_effect(proposal, effect);
                 }
             }
@@ -138,23 +152,10 @@ impl LedgerState {
         Ok(mark)
     }
 
-    pub fn get_key_status(&self, key: &Key) -> KeyStatus {
-        key.get_status(self.now, self.last_backup.map(|(index, _)| index))
-    }
-
-    /// Fills in the restore cost of each key in `effect`. It depends on the replica's configuration,
-    /// which applying an entry must not read: the state keeps some replies.
-    pub fn add_restore_costs(&self, effect: &mut Effect, max_clock_error_ms: u64) {
-        let Effect::Reply(Outcome::Admin { result: Ok(reply), .. }) = effect else { return };
-        let statuses = match reply {
-            AdminReply::Key(status) => std::slice::from_mut(&mut **status),
-            AdminReply::Keys(page) => &mut page.keys,
-            _ => return,
-        };
-        for status in statuses {
-            let key = &self.keys[&self.key_ids_by_name[status.name.as_str()]];
-            status.hour_old_restore_cost = key.get_hour_old_restore_cost(max_clock_error_ms);
-        }
+    pub fn get_key_status(&self, key: &Key, max_clock_error_ms: u64) -> KeyStatus {
+        let mut status = self.get_replicated_key_status(key);
+        self.add_restore_cost(&mut status, max_clock_error_ms);
+        status
     }
 
     pub fn get_last_restore(&self) -> Option<Epoch> {
@@ -164,6 +165,17 @@ impl LedgerState {
     /// Returns why the state has sealed itself, if it has.
     pub fn describe_seal(&self) -> Option<String> {
         self.missing_mark.map(|mark| crate::recovery::describe_seal(&mark))
+    }
+
+    /// Omits the restore cost, which depends on the replica's configuration: the state keeps some
+    /// replies, and must be identical on all replicas (I3).
+    fn get_replicated_key_status(&self, key: &Key) -> KeyStatus {
+        key.get_status(self.now, self.last_backup.map(|(index, _)| index))
+    }
+
+    fn add_restore_cost(&self, status: &mut KeyStatus, max_clock_error_ms: u64) {
+        let key = &self.keys[&self.key_ids_by_name[status.name.as_str()]];
+        status.hour_old_restore_cost = key.get_hour_old_restore_cost(max_clock_error_ms);
     }
 
     fn advance_clocks(&mut self, tick: &Tick) {

@@ -213,7 +213,7 @@ impl Fixture {
     }
 
     pub fn get_status(&self) -> KeyStatus {
-        let status = self.state.get_key_status(self.get_key());
+        let status = self.state.get_key_status(self.get_key(), 0);
         assert_eq!(
             status.spent + status.skipped + status.leased + status.remaining,
             status.capacity

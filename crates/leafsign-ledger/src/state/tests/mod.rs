@@ -3,4 +3,5 @@
 mod admin;
 pub mod fixture;
 mod leaves;
+mod restore_cost;
 mod sessions;
