@@ -49,3 +49,25 @@ of counted disks or from every replica. The heartbeat's echo bounds a report's c
 Only the messages differ: every conflict still refuses both a vouched start and `--nothing-lost`.
 
 A rerun of that scenario reached the same state and logged no rollback. `restores` with seed 102 and 2,000 simulator seeds from 8,810,000 passed.
+
+## A seal reported while a voter was only delayed
+The overload check saw `sealed` on slow links, with a peer's clock as the cause. The simulator's `set_latency` reproduces it (`tests/simulator/seals.rs`).
+Slow links alone did not: with queues of up to 14 s on every link, the old code reported no seal. It takes one lost ID too. A peer stops answering after 1 s of silence, or when its frames
+are over `max_clock_error_ms` old, so a follower and a restarted replica were "a majority without a quorum" while the third replica was intact.
+
+| option | verdict |
+|---|---|
+| Report a seal only when lost IDs block every quorum | Rejected. With one replica dead and another restarted, the operator must run `recover`, and would never be told. |
+| A longer peer timeout | Rejected. It delays the vouched start, which costs nothing, and elections use the same timeout. |
+| Use the connection's state | Rejected. A power loss closes no connection, and a partition can. |
+| Withhold only the report while a missing voter may be delayed (chosen) | Every recovery keeps its conditions and timing. |
+
+A voter may be delayed until it has been silent for `max_pause_ms`; after a longer freeze it would have lost its ID anyway. A restarted replica counts that silence from its own start.
+The cost is that a real seal with one replica down appears after up to 10 s, not about 3 s. A silence above 10 s still cannot be told from a crash, and is reported as a seal that names the missing replica.
+
+The echoed round trip uses no wall clock, and bounds a heartbeat's time in transit. A clock is blamed only if the heartbeat's age exceeds the tolerance plus that round trip, or if it is ahead.
+Both kinds of peer are still ignored, and both still refuse a restore. 200 runs with random queues on each link and at most one restart reported no seal; the test keeps 12, which fail without the change.
+
+## An interrupted restore
+The seal said "no signer had an open session", because the uncommitted restore closes every session. The review now records a restore above the known commit index, and the seal names it.
+It no longer offers `--no-earlier-restore`, which the logged restore refuses. The precondition of `--nothing-lost` is unchanged.

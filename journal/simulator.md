@@ -156,12 +156,24 @@ Exemptions: `ShortReplicaRevert` 60, `JointRevert` 19 and `CutOffVouchers` 5, in
 revocations that a restore lost, and 2,250 bindings that a restore voided.
 
 The four failures of 3681a50 reused no leaf. Each checker defect appears to predate 70ad4ab, where the seeds were not replayed. A model-made second reading accepted the
-changes for 41419 and 87990; none of the three has a scripted scenario.
+changes for 41419 and 87990. All three now have [scripted scenarios](#tests-of-the-three-corrections).
 
 - **30884 and 58377.** A founder logged a restore, and died before committing it. That entry closes every session, so the ledger correctly stayed sealed. The checker expected an automatic
-  cold start, and now allows `--nothing-lost`. The seal's message, "no signer had an open session", does not mention the interrupted restore.
+  cold start, and now allows `--nothing-lost`. The seal's message, "no signer had an open session", did not mention the interrupted restore; [now it does](cold-start.md#an-interrupted-restore).
 - **41419.** Restore A (ceiling 1184) was logged and never committed. Restore B signed leaves 1280 to 1286. All disks then returned to a copy with A, and restore C, given B's receipt,
   committed A as a prefix of its own entry, and resumed at leaf 2368. The checker compared A's receipt with B's leaves. Such a shortfall is now a violation only when a reply,
-  or a cold start without a skip, uses that state. No run has triggered that deferred check.
+  or a cold start without a skip, uses that state. No random seed has triggered that deferred check.
 - **87990.** One entry held an expired session's `Sign`, and then its `OpenSession`. The ledger ignored that mark, so a restore voided the binding, as documented.
   The checker tested the session after the whole entry, and counted the mark.
+
+## Tests of the three corrections
+They are in `tests/simulator/checker_rules.rs`. Each legal history fails with its correction removed.
+
+| seed | accepted | rejected |
+|---|---|---|
+| 30884, 58377 | `--nothing-lost` after a founder logged a restore and was killed | The ledger waits for an operator (`IgnoresVouchers`) after that restore is committed: progress |
+| 41419 | A stale restore as the prefix of the next restore | A false `--nothing-lost` on the same disks: P4, by the deferred check |
+| 87990 | A voided binding whose only mark precedes `OpenSession` in one entry | The same with the two commands swapped (`VoidsWitnessedBinding`): P3 |
+
+A reply from a stale restore's own epoch needs a revert that a stated limit exempts, so that half of the deferred check has a unit test on constructed entries.
+The scenario for 87990 submits its two commands directly, since a real signer puts them in one entry only by chance.
