@@ -177,3 +177,6 @@ They are in `tests/simulator/checker_rules.rs`. Each legal history fails with it
 
 A reply from a stale restore's own epoch needs a revert that a stated limit exempts, so that half of the deferred check has a unit test on constructed entries.
 The scenario for 87990 submits its two commands directly, since a real signer puts them in one entry only by chance.
+
+With these tests and the [withheld seal](cold-start.md#a-seal-reported-while-a-voter-was-only-delayed), seeds 9,310,000 to 9,315,999 showed no violation outside the stated limits
+(`ShortReplicaRevert` 3, `JointRevert` 1): 740,876 signatures, and 1,332 automatic, 1,016 `--nothing-lost` and 2,930 `--restored` cold starts.
