@@ -22,7 +22,14 @@ struct Link {
 struct Conditions {
     bytes_per_second: f64,
     round_trip: Duration,
+    /// Bound of a random delay of each reply, which reorders them.
     max_jitter_ms: u64,
+    /// Bound of a random interval between deliveries, as from a busy host. It keeps their order.
+    max_stall_ms: u64,
+    stalled_until: Instant,
+    /// The share of the bandwidth that other traffic takes, at a constant rate.
+    other_traffic_share: f64,
+    last_read_at: Instant,
     loss_percent: u8,
     rng: fastrand::Rng,
     idle_at: Instant,
@@ -37,6 +44,10 @@ impl Link {
             bytes_per_second: megabytes_per_second * 1e6,
             round_trip: Duration::from_millis(round_trip_ms),
             max_jitter_ms: 0,
+            max_stall_ms: 0,
+            stalled_until: Instant::now(),
+            other_traffic_share: 0.0,
+            last_read_at: Instant::now(),
             loss_percent: 0,
             rng: fastrand::Rng::with_seed(1),
             idle_at: Instant::now(),
@@ -66,11 +77,18 @@ impl Source for Link {
     async fn read_chunk(&self, request: ChunkRequest) -> Result<Bytes, String> {
         let (arrival_time, is_lost) = {
             let (link, now) = (&mut *self.conditions.lock(), Instant::now());
+            link.idle_at += (now - link.last_read_at).mul_f64(link.other_traffic_share);
+            link.last_read_at = now;
             link.queue_delays.push(link.idle_at.saturating_duration_since(now));
             link.idle_at = link.idle_at.max(now)
                 + Duration::from_secs_f64(f64::from(request.len) / link.bytes_per_second);
             let jitter = Duration::from_millis(link.rng.u64(..=link.max_jitter_ms));
-            (link.idle_at + link.round_trip + jitter, link.rng.u8(..100) < link.loss_percent)
+            let mut arrival_time = link.idle_at + link.round_trip;
+            while link.max_stall_ms > 0 && link.stalled_until < arrival_time {
+                link.stalled_until += Duration::from_millis(link.rng.u64(..=link.max_stall_ms));
+            }
+            arrival_time = arrival_time.max(link.stalled_until);
+            (arrival_time + jitter, link.rng.u8(..100) < link.loss_percent)
         };
         if is_lost {
             sleep(LOSS_TIMEOUT).await;
@@ -140,6 +158,32 @@ async fn fills_slow_and_fast_links_without_a_long_queue() {
             println!("{case}");
             assert!(utilization > 0.8 && median.as_millis() < 20 && max.as_millis() < 80, "{case}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_a_short_link_between_busy_hosts() {
+    for round_trip_ms in [1, 5, 10] {
+        let link = Link::new(150.0, round_trip_ms);
+        link.conditions.lock().max_stall_ms = 13;
+        let utilization = link.measure_utilization().await;
+        let max_delay = link.conditions.into_inner().queue_delays.into_iter().max().unwrap();
+        let case = format!("{round_trip_ms} ms: utilization {utilization:.2}, {max_delay:?}");
+        assert!(utilization > 0.9 && max_delay.as_millis() < 40, "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn yields_to_other_traffic_on_a_slow_link() {
+    for round_trip_ms in [1, 140] {
+        let mut link = Link::new(0.1, round_trip_ms);
+        link.conditions.get_mut().max_stall_ms = 13;
+        link.conditions.get_mut().other_traffic_share = 0.5;
+        let utilization = link.measure_utilization().await;
+        let max_delay = link.conditions.into_inner().queue_delays.into_iter().max().unwrap();
+        // Each chunk in flight adds 1.3 s at the remaining 50 kB/s.
+        let case = format!("{round_trip_ms} ms: utilization {utilization:.2}, {max_delay:?}");
+        assert!((0.45..0.55).contains(&utilization) && max_delay.as_secs() < 4, "{case}");
     }
 }
 

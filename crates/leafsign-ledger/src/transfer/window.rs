@@ -12,15 +12,17 @@ use tokio::time::Instant;
 /// Bounds of the window, in chunks. The upper one is half of a link's send queue.
 const MIN_SIZE: f64 = 2.0;
 pub const MAX_SIZE: usize = (32 << 20) / MAX_CHUNK_LEN;
-/// The target of the queueing delay is a quarter of the base round trip, within these bounds.
-const MIN_TARGET_DELAY: Duration = Duration::from_millis(2);
+/// The target of the queueing delay is a quarter of the base round trip, up to this.
 const MAX_TARGET_DELAY: Duration = Duration::from_millis(10);
+/// On a short link, the target rises so that the whole round trip may take this long. A busy host
+/// delays consecutive replies alike, by several milliseconds, which looks like a queue.
+const MIN_TARGET_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Relative growth per round trip, after [`PROBE_ROUND_COUNT`] round trips without a queue.
 const PROBE_GAIN: f64 = 0.25;
 const PROBE_ROUND_COUNT: u32 = 3;
 /// Largest relative change per round trip.
 const MAX_GAIN: f64 = 0.5;
-/// The current round trip is the minimum of this many samples, which filters out jitter.
+/// The current round trip is the minimum of this many samples, which filters out independent jitter.
 const SAMPLE_COUNT: usize = 6;
 /// The window is drained this often to measure the base round trip again. Otherwise a longer route,
 /// or the queue of other traffic, would hold the window at its minimum.
@@ -79,7 +81,9 @@ impl Window {
         self.samples.push_front(round_trip);
         let round_trip = self.samples.iter().copied().fold(round_trip, Duration::min);
         let delay = round_trip - self.base_round_trip;
-        let target = (self.base_round_trip / 4).clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY);
+        let target = (self.base_round_trip / 4)
+            .min(MAX_TARGET_DELAY)
+            .max(MIN_TARGET_ROUND_TRIP.saturating_sub(self.base_round_trip));
         if delay > target / 2 {
             self.queued_at = Some(now);
         }

@@ -31,12 +31,15 @@ struct Args {
     /// Bandwidth of each link; unlimited by default
     #[arg(long)]
     megabytes_per_second: Option<u64>,
+    /// Delay the replies to the receiver by a random time up to this, without reordering them
+    #[arg(long, default_value_t = 0)]
+    max_jitter_ms: u64,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
     let round_trip = Duration::from_millis(args.round_trip_ms);
-    let (runtime, network) = (Runtime::new()?, Network::default());
+    let (runtime, network) = (Runtime::new()?, Arc::new(Network::default()));
     let cluster = ClusterBuilder::new(&args.binary)
         .signer_count(1)
         .map_address(|from, slot, address| {
@@ -56,6 +59,10 @@ fn main() -> Result<()> {
     config.insert("ledgers".into(), addresses.collect::<Vec<_>>().into());
     std::fs::write(cluster.directory().join("remote.toml"), config.to_string())?;
     network.set_bandwidth(|_, _| Some(args.megabytes_per_second? * 1_000_000));
+    if args.max_jitter_ms > 0 {
+        let network = network.clone();
+        std::thread::spawn(move || inject_jitter(&network, args.max_jitter_ms));
+    }
 
     let print_duration = |name: &str, start_time: Instant| {
         let seconds = start_time.elapsed().as_secs_f64();
@@ -71,6 +78,16 @@ fn main() -> Result<()> {
     );
     print_duration("backup", start_time);
     Ok(())
+}
+
+/// Stalls the links to the receivers for up to `max_jitter_ms` at a time, and opens them for 1 ms.
+fn inject_jitter(network: &Network, max_jitter_ms: u64) {
+    loop {
+        network.set_cuts(|_, receiver| [REMOTE_REPLICA, "operator"].contains(&receiver));
+        std::thread::sleep(Duration::from_micros(fastrand::u64(..=max_jitter_ms * 1000)));
+        network.heal_links();
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 /// Leaves the two near replicas serving an archive of `archive_len` bytes, and the remote one empty.
