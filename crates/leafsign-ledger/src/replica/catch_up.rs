@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_protocol::operator::{Checkpoint, ChunkRequest};
 use leafsign_protocol::{LogPosition, Mark, ReplicaId, Slot};
+use tokio::time::{Instant, sleep};
 
 use super::lifecycle::Task;
 use super::messages::HistoryOutline;
@@ -15,6 +16,10 @@ use crate::transfer::{Source, TransferError, complete_checkpoint, copy_archive};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(700);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a failed copy looks for a source before it discards its records. A cold start that needs
+/// this replica waits meanwhile.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(8);
+const RESUME_INTERVAL: Duration = Duration::from_millis(250);
 /// A joiner that is further behind copies the archive, which is faster than replaying entries.
 const MAX_REPLAYED_COUNT: u64 = 30_000;
 
@@ -23,6 +28,12 @@ struct PeerSource<'a> {
     node: &'a Arc<Node>,
     id: ReplicaId,
     slot: Slot,
+}
+
+/// The `archive_len` bytes on disk are a prefix of the archive of every history that contains `mark`.
+struct Progress {
+    mark: Option<Mark>,
+    archive_len: u64,
 }
 
 impl Node {
@@ -103,63 +114,91 @@ impl Node {
     }
 
     /// Copies the state of the nearest committing voter, or else of `fallback`. Raft must be stopped.
+    ///
+    /// A failed copy resumes at the end of the copied records, from any peer of the same history.
+    /// They never outlive this call without their checkpoint.
     pub(super) async fn catch_up(
         self: &Arc<Self>,
         id: ReplicaId,
         fallback: Slot,
     ) -> Result<(), ReplicaError> {
-        let now = self.host.get_monotonic_time();
-        let slot = {
-            let peers = self.peers.lock();
-            let ready_peers =
-                peers.list_answering(now).filter(|peer| peer.heartbeat.status.is_ready);
-            let nearest =
-                ready_peers.min_by_key(|peer| peer.get_round_trip_us().unwrap_or(u64::MAX));
-            nearest.map_or(fallback, |peer| peer.heartbeat.status.id.slot)
-        };
         let _writer = self.checkpoints.writer.lock().await;
         let (base, base_len) = {
             let applied = self.applied.lock();
             (applied.mark, applied.archive_len)
         };
-        let source = PeerSource { node: self, id, slot };
-        let copy_ledger = async {
-            let checkpoint = source.fetch_checkpoint(base).await?;
-            let byte_count = checkpoint.archive_len - base_len;
-            tracing::info!(source = %slot, byte_count, "copying the archive");
-            let append_records = |records: Bytes| {
-                self.access_disk(move |disk| {
-                    Ok(disk.machine.lock().archive.append_raw(&records)?)
-                })
-            };
-            copy_archive(&source, &checkpoint, base_len, append_records).await?;
-            Ok(checkpoint)
-        };
-        match copy_ledger.await {
-            Ok(checkpoint) => {
-                self.access_disk(move |disk| disk.install_checkpoint(&checkpoint)).await?;
-                #[cfg(feature = "simulation")]
-                self.host.observe_catch_up();
-                self.publish_replaced_state()
+        let mut progress = Progress { mark: base, archive_len: base_len };
+        let mut resume_deadline = Instant::now();
+        loop {
+            let slot = self.find_nearest_ready_peer().unwrap_or(fallback);
+            let start_len = progress.archive_len;
+            match (PeerSource { node: self, id, slot }).copy_ledger(base, &mut progress).await {
+                Ok(checkpoint) => {
+                    self.access_disk(move |disk| disk.install_checkpoint(&checkpoint)).await?;
+                    #[cfg(feature = "simulation")]
+                    self.host.observe_catch_up();
+                    return self.publish_replaced_state();
+                }
+                Err(TransferError::Source(cause)) => {
+                    tracing::warn!(source = %slot, cause, "the catch-up failed");
+                }
+                Err(TransferError::Destination(error)) => return Err(error),
             }
-            Err(TransferError::Source(cause)) => {
-                tracing::warn!(source = %slot, cause, "the catch-up failed");
+            if progress.archive_len > start_len {
+                resume_deadline = Instant::now() + RESUME_TIMEOUT;
+            }
+            // Under a new ID, the leader must confirm the disk again.
+            if Instant::now() >= resume_deadline || self.get_current_id() != id {
                 // The index must not find bindings that the state does not include.
-                Ok(self
+                return Ok(self
                     .access_disk(move |disk| disk.machine.lock().archive.truncate(base_len))
-                    .await?)
+                    .await?);
             }
-            Err(TransferError::Destination(error)) => Err(error),
+            sleep(RESUME_INTERVAL).await;
         }
+    }
+
+    fn find_nearest_ready_peer(&self) -> Option<Slot> {
+        let now = self.host.get_monotonic_time();
+        let peers = self.peers.lock();
+        let ready_peers = peers.list_answering(now).filter(|peer| peer.heartbeat.status.is_ready);
+        let nearest = ready_peers.min_by_key(|peer| peer.get_round_trip_us().unwrap_or(u64::MAX));
+        nearest.map(|peer| peer.heartbeat.status.id.slot)
     }
 }
 
 impl PeerSource<'_> {
-    /// Returns a checkpoint that continues the history from `base`.
-    async fn fetch_checkpoint(&self, base: Option<Mark>) -> Result<Checkpoint, TransferError> {
-        let continues_base =
-            |checkpoint: &Checkpoint| checkpoint.contains_base && Some(checkpoint.mark) > base;
-        match self.call_peer(Request::GetCheckpoint { base }).await {
+    /// Copies a checkpoint above `base`, and its archive from `progress`, which a failure advances too.
+    async fn copy_ledger(
+        &self,
+        base: Option<Mark>,
+        progress: &mut Progress,
+    ) -> Result<Checkpoint, TransferError> {
+        let (node, offset) = (self.node, progress.archive_len);
+        let checkpoint = self.fetch_checkpoint(base, progress).await?;
+        let byte_count = checkpoint.archive_len - offset;
+        tracing::info!(source = %self.slot, offset, byte_count, "copying the archive");
+        let append_records = |records: Bytes| {
+            node.access_disk(move |disk| Ok(disk.machine.lock().archive.append_raw(&records)?))
+        };
+        let result = copy_archive(self, &checkpoint, offset, append_records).await;
+        let archive_len = node.disk.machine.lock().archive.len();
+        *progress = Progress { mark: Some(checkpoint.mark), archive_len };
+        result.map(|()| checkpoint)
+    }
+
+    /// Returns a checkpoint above `base` that continues the history from `progress`.
+    async fn fetch_checkpoint(
+        &self,
+        base: Option<Mark>,
+        progress: &Progress,
+    ) -> Result<Checkpoint, TransferError> {
+        let continues_base = |checkpoint: &Checkpoint| {
+            checkpoint.contains_base
+                && Some(checkpoint.mark) > base
+                && checkpoint.archive_len >= progress.archive_len
+        };
+        match self.call_peer(Request::GetCheckpoint { base: progress.mark }).await {
             Some(Response::Checkpoint(checkpoint)) if continues_base(&checkpoint) => Ok(checkpoint),
             Some(Response::PartialCheckpoint(partial)) if continues_base(&partial.checkpoint) => {
                 complete_checkpoint(self, partial).await

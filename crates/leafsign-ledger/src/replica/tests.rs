@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use super::exports::MAX_PENDING_READ_COUNT;
 use super::machine_reads::MAX_DEFERRED_READ_COUNT;
 use super::messages::PeerFrame;
-use super::{PeerMessage, Replica, Response};
+use super::{PeerMessage, Replica, Request, Response};
 use crate::disk::{Machine, read_checkpoint};
 use crate::state::EpochCause;
 use crate::state::tests::fixture::{Fixture, KEY_ID};
@@ -104,11 +104,35 @@ impl Pair {
         source
     }
 
+    /// Copies one of two chunks and refuses the other; returns the call ID of the request to resume.
+    async fn interrupt_catch_up(&mut self) -> u64 {
+        self.start_catch_up(1).await;
+        loop {
+            match self.receive_request().await {
+                (call_id, Request::GetCheckpoint { base }) => {
+                    assert_eq!(base, self.peer.state.history.get_mark());
+                    return call_id;
+                }
+                (call_id, _) => self.complete_call(call_id, None),
+            }
+        }
+    }
+
     async fn answer_request(&mut self, response: Response) {
-        let PeerMessage::Request { call_id, .. } = self.frames.recv().await.unwrap().message else {
-            panic!("expected a request");
-        };
-        self.replica.node.calls.lock().complete_call(PEER, call_id, Some(response));
+        let (call_id, _) = self.receive_request().await;
+        self.complete_call(call_id, Some(response));
+    }
+
+    async fn receive_request(&mut self) -> (u64, Request) {
+        let frame = tokio::time::timeout(Duration::from_secs(60), self.frames.recv()).await;
+        match frame.expect("no request within 60 s").unwrap().message {
+            PeerMessage::Request { call_id, request } => (call_id, request),
+            _ => panic!("expected a request"),
+        }
+    }
+
+    fn complete_call(&self, call_id: u64, response: Option<Response>) {
+        self.replica.node.calls.lock().complete_call(PEER, call_id, response);
     }
 }
 
@@ -183,6 +207,43 @@ async fn catch_up_raises_the_vote_to_the_leader_of_the_checkpoint() {
     assert_eq!(node.disk.log.lock().get_last(), Some(position));
     let vote = node.disk.get_metadata().vote.unwrap();
     assert_eq!((vote.term, vote.candidate), (position.term, position.leader));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_catch_up_resumes_after_the_copied_records() {
+    let mut pair = Pair::start().await;
+    let call_id = pair.interrupt_catch_up().await;
+    let node = pair.replica.node.clone();
+    let copied_len = node.disk.machine.lock().archive.len();
+    assert!(copied_len > pair.base.archive_len);
+    let checkpoint = pair.peer.create_checkpoint(None).unwrap();
+    pair.complete_call(call_id, Some(Response::Checkpoint(checkpoint.clone())));
+
+    let records = read_records(&pair.peer);
+    for chunk in records[copied_len as usize..].chunks(MAX_CHUNK_LEN) {
+        let (call_id, Request::ReadChunk(request)) = pair.receive_request().await else {
+            panic!("expected ReadChunk");
+        };
+        assert!(request.offset >= copied_len, "offset {} is copied again", request.offset);
+        pair.complete_call(call_id, Some(Response::Chunk(records.slice_ref(chunk))));
+    }
+    let _writer = node.checkpoints.writer.lock().await;
+    assert_eq!(read_checkpoint(&*pair.file_system).unwrap().unwrap().mark, checkpoint.mark);
+    assert!(read_records(&node.disk.machine.lock()) == records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_catch_up_does_not_resume_from_another_history() {
+    let mut pair = Pair::start().await;
+    let call_id = pair.interrupt_catch_up().await;
+    let checkpoint = pair.peer.create_checkpoint(None).unwrap();
+    let response = Response::Checkpoint(Checkpoint { contains_base: false, ..checkpoint });
+    pair.complete_call(call_id, Some(response));
+    assert!(matches!(pair.receive_request().await.1, Request::GetCheckpoint { .. }));
+
+    let node = &pair.replica.node;
+    let _writer = node.checkpoints.writer.lock().await;
+    assert_eq!(node.disk.machine.lock().archive.len(), pair.base.archive_len);
 }
 
 #[tokio::test]
