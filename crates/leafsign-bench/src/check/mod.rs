@@ -1,12 +1,14 @@
 //! Checks P1 to P5 from what clients sent and received.
 //!
 //! The histories are read once. Every reply goes to two sets of temporary files, partitioned by
-//! leaf and by request ID, so memory holds only one partition and one entry per tree.
+//! leaf and by request ID, so memory holds only one partition, one entry per tree and one bit per leaf.
 
+mod audit;
 mod counters;
 mod latency;
 mod leaves;
 mod partitions;
+mod progress;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -18,15 +20,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use indexmap::IndexSet;
-use leafsign_client::Client;
 use leafsign_protocol::MessageDigest;
-use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use leafsign_protocol::audit::AuditRecord;
 use serde::{Deserialize, Serialize};
 
+use self::audit::PendingLeaves;
 use self::counters::CounterCheck;
 use self::latency::LatencyTables;
 pub use self::leaves::LeafChecker;
 use self::partitions::Partitions;
+use self::progress::Progress;
 pub use self::violation::{Findings, Violation, ViolationKind};
 use crate::history::{HistoryReader, StatusSample, derive_message, format_request_id};
 use crate::report::Report;
@@ -69,7 +72,10 @@ pub struct Checker {
     certificates: LeafChecker<String>,
     by_leaf: Partitions<(RequestKey, LeafUse)>,
     by_request: Partitions<(RequestKey, Evidence)>,
+    pending_leaves: PendingLeaves,
+    audit_record_count: u64,
     latency: LatencyTables,
+    progress: Progress,
     report: Report,
 }
 
@@ -131,7 +137,10 @@ impl Checker {
             certificates: LeafChecker::default(),
             by_leaf: Partitions::create(partition_count as usize)?,
             by_request: Partitions::create(partition_count as usize)?,
+            pending_leaves: PendingLeaves::default(),
+            audit_record_count: 0,
             latency: LatencyTables::new(&headers, &options.faults),
+            progress: Progress::new(),
             report: Report::default(),
             options,
         };
@@ -147,30 +156,29 @@ impl Checker {
         self.report.coverage.ledger_lookups = Some(0);
         for record in records {
             if let Some((request, leaf_index)) = self.match_binding(record) {
+                self.pending_leaves.remove_leaf(request.key, leaf_index);
                 self.by_request.push(request, &(request, Evidence::Binding { leaf_index }))?;
             }
         }
-        Ok(())
-    }
-
-    /// Adds the whole audit log of a running cluster; `admin` has an admin token.
-    pub async fn add_audit_log(&mut self, admin: &Client) -> Result<()> {
-        let mut pages = admin.list_audit_pages(AuditQuery::default());
-        while let Some(page) = pages.fetch_page().await.context("cannot read the audit log")? {
-            ensure!(page.head.is_some(), "reading the whole audit log needs an admin token");
-            self.add_audit_records(&page.records)?;
-        }
+        self.audit_record_count += records.len() as u64;
+        self.progress.print_if_due(format_args!(
+            "read {} audit records; {} signatures are not found yet",
+            self.audit_record_count,
+            self.pending_leaves.get_leaf_count()
+        ));
         Ok(())
     }
 
     pub fn finish(self) -> Result<Report> {
-        let Self { options, names, keys, trees, by_leaf, by_request, latency, mut report, .. } =
-            self;
+        let Self { options, names, keys, trees, by_leaf, by_request, latency, .. } = self;
+        let (mut progress, mut report) = (self.progress, self.report);
+        let partition_count = by_leaf.get_partition_count();
         let get_leaf = |leaf_use: LeafUse| Leaf {
             tree_identifier: trees[leaf_use.tree as usize].0,
             index: leaf_use.leaf,
         };
-        for partition in by_leaf.into_partitions() {
+        for (index, partition) in by_leaf.into_partitions().enumerate() {
+            progress.print_if_due(format_args!("checking leaves: {index}/{partition_count}"));
             let mut checker = LeafChecker::default();
             for (request, leaf_use) in partition? {
                 let fingerprint = u64::from_be_bytes(leaf_use.fingerprint);
@@ -185,7 +193,8 @@ impl Checker {
             .iter()
             .map(|(key, record)| (*key, CounterCheck::new(record.samples.clone(), clock_error_us)))
             .collect();
-        for partition in by_request.into_partitions() {
+        for (index, partition) in by_request.into_partitions().enumerate() {
+            progress.print_if_due(format_args!("checking requests: {index}/{partition_count}"));
             let mut partition = partition?;
             partition.sort_unstable_by_key(|(request, _)| *request);
             for group in partition.chunk_by(|left, right| left.0 == right.0) {
@@ -263,6 +272,9 @@ fn check_request(
     {
         *lookups += 1;
         if !bound_leaves.contains(&leaf_index) {
+            // Overlapping searches read a binding more than once.
+            bound_leaves.sort_unstable();
+            bound_leaves.dedup();
             report.violations.add(ViolationKind::MissingFromLedger.describe(format!(
                 "{request:?} got leaf {leaf_index}, but the ledger binds it to {bound_leaves:?}"
             )));

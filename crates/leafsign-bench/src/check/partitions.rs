@@ -31,6 +31,10 @@ impl<T: Serialize + DeserializeOwned> Partitions<T> {
         })
     }
 
+    pub fn get_partition_count(&self) -> usize {
+        self.files.len()
+    }
+
     /// Adds `record` to the partition of `group`.
     pub fn push(&mut self, group: impl Hash, record: &T) -> Result<()> {
         let index = self.hasher.hash_one(group) as usize % self.files.len();

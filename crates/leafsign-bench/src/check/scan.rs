@@ -29,6 +29,8 @@ pub fn scan_history(checker: &mut Checker, mut reader: HistoryReader) -> Result<
         if scan.unverified.len() >= VERIFICATION_BATCH_LEN {
             scan.verify_signatures();
         }
+        let signature_count = scan.checker.report.coverage.signatures;
+        scan.checker.progress.print_if_due(format_args!("read {signature_count} signatures"));
     }
     scan.verify_signatures();
     Ok(())
@@ -162,8 +164,15 @@ impl<'a> Scan<'a> {
         }
         let leaf_use =
             LeafUse { tree: chain.tree, leaf: reply.leaf, fingerprint: reply.fingerprint };
+        let (tree_identifier, first_leaf_index) = self.checker.trees[chain.tree as usize];
+        let sent_us = self.header.start_time_us + request.scheduled_us;
+        self.checker.pending_leaves.insert_leaf(
+            request_key.key,
+            first_leaf_index + u64::from(reply.leaf),
+            sent_us..sent_us + i64::from(request.latency_us),
+        );
         // By identifier, not by `tree`: two top leaves might certify the same lower tree.
-        let group = (self.checker.trees[chain.tree as usize].0, reply.leaf);
+        let group = (tree_identifier, reply.leaf);
         self.checker.by_leaf.push(group, &(request_key, leaf_use))?;
         Ok(leaf_use)
     }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use leafsign_lms::{
@@ -9,9 +11,10 @@ use leafsign_lms::{
     sign_message,
 };
 use leafsign_protocol::MessageDigest;
-use leafsign_protocol::audit::AuditRecord;
+use leafsign_protocol::audit::{AuditHead, AuditPage, AuditQuery, AuditRecord};
 
 use super::ViolationKind::*;
+use super::audit::AuditLog;
 use super::*;
 use crate::history::{Attempt, Event, Header, HistoryWriter, KeyInfo, Outcome, Request};
 use crate::signature::split_signature;
@@ -245,6 +248,96 @@ fn detects_signature_that_the_ledger_lacks() {
     for other in [vec![], vec![create_binding(1, 34)]] {
         let records = [vec![create_binding(0, 32)], other].concat();
         assert_violations(&[MissingFromLedger], |run| run.audit_log = Some(records));
+    }
+}
+
+/// An audit log that grows faster than it is read, with one record per 10 ms of the ledger's clock.
+#[derive(Clone)]
+struct GrowingLog {
+    /// The ledger's time at the start of the histories, which is record `EARLIER_RECORD_COUNT`.
+    start_ms: u64,
+    /// The request sequence and leaf of each binding, by record index. The rest are admin records.
+    bindings: BTreeMap<u64, (u64, u64)>,
+    returned_count: Arc<AtomicU64>,
+}
+
+impl GrowingLog {
+    const EARLIER_RECORD_COUNT: u64 = 100_000;
+    const HEAD_RECORD_COUNT: u64 = 2 * Self::EARLIER_RECORD_COUNT;
+    const MAX_PAGE_LEN: u32 = 10;
+    const MAX_SCAN_COUNT: u64 = 1000;
+
+    fn create_record(&self, index: u64) -> AuditRecord {
+        let time = self.start_ms + 10 * index - 10 * Self::EARLIER_RECORD_COUNT;
+        let mut record = match self.bindings.get(&index) {
+            Some(&(sequence, leaf_index)) => create_binding(sequence, leaf_index),
+            None => AuditRecord::Admin { time_ms: 0, actor: String::new(), action: String::new() },
+        };
+        let (AuditRecord::Binding { time_ms, .. } | AuditRecord::Admin { time_ms, .. }) =
+            &mut record;
+        *time_ms = time;
+        record
+    }
+}
+
+impl AuditLog for GrowingLog {
+    async fn fetch_page(&self, query: AuditQuery) -> Result<AuditPage> {
+        let mut cursor = query.cursor.unwrap_or(0);
+        ensure!(cursor < 10 * Self::HEAD_RECORD_COUNT, "the search does not end");
+        let (limit, scan_end) =
+            (query.limit.unwrap().min(Self::MAX_PAGE_LEN), cursor + Self::MAX_SCAN_COUNT);
+        let mut records = Vec::new();
+        while cursor < scan_end && records.len() < limit as usize {
+            let record = self.create_record(cursor);
+            let (AuditRecord::Binding { time_ms, .. } | AuditRecord::Admin { time_ms, .. }) =
+                record;
+            records.extend((Some(time_ms) >= query.since_ms).then_some(record));
+            cursor += 1;
+        }
+        self.returned_count.fetch_add(records.len() as u64, Ordering::Relaxed);
+        let head = AuditHead { record_count: Self::HEAD_RECORD_COUNT, hash: [0; 32] };
+        Ok(AuditPage { records, next_cursor: Some(cursor), head: Some(head) })
+    }
+}
+
+/// Returns the violations, and the number of records read. `bindings` have sequences and leaves.
+async fn check_growing_log(clock_offset_ms: i64, bindings: &[(u64, u64)]) -> (Findings, u64) {
+    let indexes = (GrowingLog::EARLIER_RECORD_COUNT + 11..).step_by(10);
+    let log = GrowingLog {
+        start_ms: (START_MS + clock_offset_ms) as u64,
+        bindings: indexes.zip(bindings.iter().copied()).collect(),
+        returned_count: Arc::default(),
+    };
+    let mut fixture = Fixture::new();
+    let mut checker = Checker::read_histories(&fixture.save_histories(), fixture.options).unwrap();
+    checker.search_audit_log(&log).await.unwrap();
+    let report = checker.finish().unwrap();
+    assert_eq!(report.coverage.ledger_lookups, Some(2));
+    (report.violations, log.returned_count.load(Ordering::Relaxed))
+}
+
+#[tokio::test]
+async fn reads_only_the_time_range_of_the_histories_from_a_growing_log() {
+    let (findings, record_count) = check_growing_log(0, &[(0, 32), (1, 33)]).await;
+    assert_eq!(findings.examples, []);
+    assert!(record_count < 500, "record_count {record_count}");
+}
+
+#[tokio::test]
+async fn finds_bindings_despite_a_wrong_ledger_clock_or_a_voided_binding() {
+    for clock_offset_ms in [-600_000, 0, 600_000] {
+        let (findings, _) = check_growing_log(clock_offset_ms, &[(0, 32), (1, 7), (1, 33)]).await;
+        assert_eq!(findings.examples, [], "clock_offset_ms {clock_offset_ms}");
+    }
+}
+
+#[tokio::test]
+async fn detects_signature_that_a_growing_log_lacks() {
+    for (bindings, expected) in
+        [(&[(0, 32)][..], 1), (&[(0, 32), (1, 34)], 1), (&[(0, 33), (1, 32)], 2)]
+    {
+        let (findings, _) = check_growing_log(0, bindings).await;
+        assert_eq!(findings.counts, BTreeMap::from([(MissingFromLedger, expected)]));
     }
 }
 
