@@ -17,6 +17,7 @@ use leafsign_transport::config::load_toml;
 use tokio::runtime::Runtime;
 
 const REMOTE_REPLICA: &str = "ledger-2";
+const OUTAGE_DELAY: Duration = Duration::from_secs(10);
 
 /// Starts three replicas, of which one is remote, and times the copies of a padded archive.
 #[derive(Parser)]
@@ -34,6 +35,9 @@ struct Args {
     /// Delay the replies to the receiver by a random time up to this, without reordering them
     #[arg(long, default_value_t = 0)]
     max_jitter_ms: u64,
+    /// Cut the empty replica off for this long, 10 s after its start
+    #[arg(long, conflicts_with = "max_jitter_ms")]
+    outage_seconds: Option<u64>,
 }
 
 fn main() -> Result<()> {
@@ -70,6 +74,12 @@ fn main() -> Result<()> {
     };
     let start_time = Instant::now();
     cluster.get_ledger(2).start();
+    if let Some(outage_seconds) = args.outage_seconds {
+        std::thread::sleep(OUTAGE_DELAY);
+        network.isolate_nodes(&[REMOTE_REPLICA]);
+        std::thread::sleep(Duration::from_secs(outage_seconds));
+        network.heal_links();
+    }
     cluster.wait_for_replicas();
     print_duration("start of an empty replica until it votes", start_time);
     let start_time = Instant::now();
