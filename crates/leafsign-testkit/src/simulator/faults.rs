@@ -8,7 +8,7 @@ use leafsign_protocol::{ConnectionId, ReplicaId, Slot};
 use leafsign_signer::core::{Input, SavedState};
 
 use super::clock::Clock;
-use super::network::{Cut, NodeId, Noise};
+use super::network::{BandwidthLimit, Cut, NodeId, Noise};
 use super::replica::ReplicaTruth;
 use super::report::Limit;
 use super::settings::choose;
@@ -50,6 +50,11 @@ pub enum Fault {
         duration_ms: u64,
     },
     AddNoise(Noise),
+    /// Slows the data between all replicas, but not their heartbeats and votes.
+    LimitBandwidth {
+        bytes_per_ms: u64,
+        duration_ms: u64,
+    },
     /// Sets the wall clock's error; it is corrected after `duration_ms`.
     SetClock {
         node: NodeId,
@@ -185,6 +190,10 @@ impl World {
                 self.cut_links(&others, &nodes, cut, duration_ms);
             }
             Fault::AddNoise(noise) => self.network.noise = noise,
+            Fault::LimitBandwidth { bytes_per_ms, duration_ms } => {
+                let until_ms = now_ms + duration_ms;
+                self.network.bandwidth_limit = BandwidthLimit { bytes_per_ms, until_ms };
+            }
             Fault::SetClock { node, offset_ms, duration_ms } => {
                 self.set_wall_clock(node, offset_ms);
                 self.clock_corrections.insert(node, now_ms + duration_ms);

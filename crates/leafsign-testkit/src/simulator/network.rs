@@ -1,4 +1,4 @@
-//! One-way links that delay, lose, duplicate and reorder frames.
+//! One-way links that delay, slow, lose, duplicate and reorder frames.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,8 @@ pub struct Packet {
     /// The signer's connection; unused between replicas.
     pub connection: ConnectionId,
     pub frame: Bytes,
+    /// Whether it travels on the second connection between replicas, which a bandwidth limit slows.
+    pub is_bulk: bool,
 }
 
 /// What a partition does with the frames of a link.
@@ -43,8 +45,18 @@ pub struct Noise {
     pub until_ms: u64,
 }
 
+/// The speed of every connection for bulk frames.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BandwidthLimit {
+    pub bytes_per_ms: u64,
+    pub until_ms: u64,
+}
+
 pub struct Network {
     pub noise: Noise,
+    pub bandwidth_limit: BandwidthLimit,
+    /// Bytes of all bulk frames sent.
+    pub bulk_len: u64,
     rng: Rng,
     max_latency_ms: u64,
     links: BTreeMap<(NodeId, NodeId), Link>,
@@ -56,6 +68,7 @@ pub struct Network {
 struct Link {
     latency_ms: u64,
     last_delivery_ms: u64,
+    last_bulk_delivery_ms: u64,
     cut: Cut,
     cut_until_ms: u64,
     /// When the sender knows that the receiver's process has closed the connection.
@@ -66,6 +79,8 @@ impl Network {
     pub fn new(rng: Rng, max_latency_ms: u64) -> Self {
         Self {
             noise: Noise::default(),
+            bandwidth_limit: BandwidthLimit::default(),
+            bulk_len: 0,
             rng,
             max_latency_ms,
             links: BTreeMap::new(),
@@ -76,14 +91,24 @@ impl Network {
 
     pub fn send_packet(&mut self, now_ms: u64, packet: Packet) {
         let jitter_ms = self.rng.u64(..=self.max_latency_ms / 8);
+        let (limit, len) = (self.bandwidth_limit, packet.frame.len() as u64);
+        self.bulk_len += if packet.is_bulk { len } else { 0 };
         let link = self.get_link(packet.from, packet.to);
         if link.cut != Cut::Hold && now_ms < link.cut_until_ms {
             return;
         }
         let departure_ms =
             if link.cut == Cut::Hold { now_ms.max(link.cut_until_ms) } else { now_ms };
-        let delivery_ms = (departure_ms + link.latency_ms + jitter_ms).max(link.last_delivery_ms);
+        let mut delivery_ms =
+            (departure_ms + link.latency_ms + jitter_ms).max(link.last_delivery_ms);
         link.last_delivery_ms = delivery_ms;
+        if packet.is_bulk {
+            delivery_ms = delivery_ms.max(link.last_bulk_delivery_ms);
+            if delivery_ms < limit.until_ms {
+                delivery_ms = limit.until_ms.min(delivery_ms + len / limit.bytes_per_ms);
+            }
+            link.last_bulk_delivery_ms = delivery_ms;
+        }
 
         let noise = self.noise;
         if now_ms >= noise.until_ms {
@@ -125,9 +150,10 @@ impl Network {
         })
     }
 
-    /// Ends all partitions and noise. Frames that are already held arrive as scheduled.
+    /// Ends all partitions, noise and limits. Frames that are already held arrive as scheduled.
     pub fn heal(&mut self) {
         self.noise = Noise::default();
+        self.bandwidth_limit = BandwidthLimit::default();
         self.links.values_mut().for_each(|link| link.cut_until_ms = 0);
     }
 
@@ -140,6 +166,7 @@ impl Network {
         self.links.entry((from, to)).or_insert_with(|| Link {
             latency_ms: self.rng.u64(..=self.max_latency_ms),
             last_delivery_ms: 0,
+            last_bulk_delivery_ms: 0,
             cut: Cut::Drop,
             cut_until_ms: 0,
             closed_ms: 0..0,

@@ -60,7 +60,8 @@ pub struct StepOutput {
     pub entries: Vec<Entry>,
     /// Times that the replica skipped entries, by copying the state of a peer.
     pub catch_up_count: u32,
-    pub frames: Vec<(Address, Bytes)>,
+    /// Each frame, and whether it is a bulk frame.
+    pub frames: Vec<(Address, Bytes, bool)>,
     /// `Ok` after a clean shutdown.
     pub exit: Option<Result<(), ReplicaError>>,
 }
@@ -276,7 +277,11 @@ impl Host for SimulatedHost {
     }
 
     fn send_frame(&self, to: Address, frame: Bytes) {
-        self.state.lock().output.frames.push((to, frame));
+        self.state.lock().output.frames.push((to, frame, false));
+    }
+
+    fn send_bulk_frame(&self, to: Slot, frame: Bytes) {
+        self.state.lock().output.frames.push((Address::Replica(to), frame, true));
     }
 
     fn is_connected(&self, peer: Slot) -> bool {

@@ -43,6 +43,10 @@ const KINDS: &[(u8, Generator)] = &[
         Some(Fault::CutLinks { senders, receivers, cut, duration_ms })
     }),
     (35, Schedule::generate_noise),
+    (30, |schedule, _| {
+        let bytes_per_ms = choose(&mut schedule.rng, &[1, 3, 20]);
+        Some(Fault::LimitBandwidth { bytes_per_ms, duration_ms: schedule.rng.u64(..6000) })
+    }),
     (30, Schedule::generate_clock_jump),
     (25, Schedule::generate_disk_failure),
     (15, |schedule, world| {

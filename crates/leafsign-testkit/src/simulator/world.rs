@@ -131,6 +131,11 @@ impl World {
         self.workload.create_sign_request(key_name, super::ADMIN_TOKEN)
     }
 
+    /// Returns the bytes of all log entries, proposals and copies that replicas have sent each other.
+    pub fn get_bulk_len(&self) -> u64 {
+        self.network.bulk_len
+    }
+
     pub fn list_slots(&self) -> Vec<Slot> {
         self.replicas.iter().map(|replica| replica.slot).collect()
     }
@@ -226,7 +231,7 @@ impl World {
         Ok(())
     }
 
-    fn deliver_packet(&mut self, Packet { from, to, connection, frame }: Packet) {
+    fn deliver_packet(&mut self, Packet { from, to, connection, frame, .. }: Packet) {
         (self.now_ms, from, to, &frame).hash(&mut self.trace_hasher);
         match (from, to) {
             (NodeId::Replica(from), NodeId::Replica(to)) => {
@@ -282,8 +287,8 @@ impl World {
                 self.record_restore();
             }
         }
-        for (address, frame) in output.frames {
-            self.route_replica_frame(slot, address, frame)?;
+        for (address, frame, is_bulk) in output.frames {
+            self.route_replica_frame(slot, address, frame, is_bulk)?;
         }
         output.exit.map_or(Ok(()), |result| self.handle_replica_exit(slot, result))
     }
@@ -293,13 +298,14 @@ impl World {
         slot: Slot,
         address: Address,
         frame: Bytes,
+        is_bulk: bool,
     ) -> Result<(), Violation> {
         let from = NodeId::Replica(slot);
         let sent_ms = self.now_ms + self.settings.step_ms;
         match address {
             Address::Replica(peer) => {
                 let (to, connection) = (NodeId::Replica(peer), ConnectionId::default());
-                self.network.send_packet(sent_ms, Packet { from, to, connection, frame });
+                self.network.send_packet(sent_ms, Packet { from, to, connection, frame, is_bulk });
             }
             Address::Signer(connection) => {
                 self.check_reply(connection, &frame)?;
@@ -307,7 +313,8 @@ impl World {
                 for (index, signer) in self.signers.iter().enumerate() {
                     if signer.has_connection(connection) {
                         let (to, frame) = (NodeId::Signer(index), frame.clone());
-                        self.network.send_packet(sent_ms, Packet { from, to, connection, frame });
+                        self.network
+                            .send_packet(sent_ms, Packet { from, to, connection, frame, is_bulk });
                     }
                 }
             }
@@ -356,7 +363,8 @@ impl World {
                     self.submissions.record_message(now_ms, connection, &message);
                     self.corrupt_job_result(&mut message);
                     let (from, to) = (NodeId::Signer(index), NodeId::Replica(slot));
-                    let packet = Packet { from, to, connection, frame: encode(&message) };
+                    let packet =
+                        Packet { from, to, connection, frame: encode(&message), is_bulk: false };
                     self.network.send_packet(now_ms, packet);
                 }
                 SignerEvent::Answered(call, answer) => {
