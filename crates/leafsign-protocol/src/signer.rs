@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use compact_str::CompactString;
@@ -13,6 +14,9 @@ use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     Epoch, FencingToken, Mark, MessageDigest, Refusal, SessionId, TeamId, TokenHash, TreeId,
 };
+
+/// A commit that takes longer has waited in a queue. It is half of a caller's timeout.
+pub const CONGESTION_DELAY: Duration = Duration::from_millis(250);
 
 /// Whether the ledger stores the leaf hashes of a signing tree, so that no signer recomputes a
 /// subtree. They take 1 MiB at height 15; a taller tree has only its summary stored.
@@ -195,6 +199,8 @@ pub enum Outcome {
     StaleFencingToken,
     /// The session, or the epoch, awaits an acknowledgement; nothing was bound. Submit again.
     SessionPending,
+    /// A request without a result has an unknown outcome; submit it again. A replica also answers
+    /// any submission that it has lost in this way, with no results.
     Signed {
         results: Vec<SignResult>,
         leases: Vec<LeaseHint>,

@@ -81,7 +81,7 @@ impl Log {
         Ok(is_in_range && self.read_entry(position.index)?.0.position == position)
     }
 
-    /// Returns the entries that exist in `indexes`, stopping once they reach `max_len` bytes.
+    /// Returns the entries that exist in `indexes`, up to `max_len` bytes but at least one.
     pub fn read_entries(
         &self,
         indexes: Range<u64>,
@@ -93,13 +93,18 @@ impl Log {
             ..indexes.end.min(self.files.get_next_index())
         {
             let (entry, len) = self.read_entry(index)?;
-            entries.push(entry);
             total_len += len;
-            if total_len >= max_len {
+            if total_len > max_len && !entries.is_empty() {
                 break;
             }
+            entries.push(entry);
         }
         Ok(entries)
+    }
+
+    /// Returns the latest entries that can be read without the disk, oldest first.
+    pub fn list_cached_entries(&self) -> impl Iterator<Item = &LogEntry> {
+        self.cache.iter().map(|(entry, _)| entry)
     }
 
     /// Appends without waiting for the disk; see [`Self::create_sync_job`].

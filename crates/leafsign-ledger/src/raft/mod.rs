@@ -4,7 +4,9 @@ mod ballots;
 mod follower_commit;
 mod log_store;
 mod network;
+mod pipeline;
 mod runtime;
+mod send_window;
 mod state_machine;
 mod types;
 
@@ -260,7 +262,10 @@ impl Group {
 
     /// Queues a request from `from`; it is dropped, like a lost frame, if the queue is full.
     pub fn enqueue_request(&self, from: Slot, call_id: u64, request: RaftRequest) {
-        if let RaftRequest::Append { request: append, .. } = &request {
+        // A leader that has stopped its heartbeats still probes its links.
+        if let RaftRequest::Append { request: append, is_heartbeat } = &request
+            && (*is_heartbeat || !append.entries.is_empty())
+        {
             let contact = Some((to_vote(&append.vote).into(), Instant::now()));
             let mut last_contact = self.last_contact.lock();
             *last_contact = contact.max(*last_contact);

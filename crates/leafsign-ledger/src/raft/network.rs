@@ -2,12 +2,11 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{Stream, StreamExt};
 use leafsign_protocol::{LogPosition, ReplicaId, Slot};
 use openraft::alias::{LogIdOf, SnapshotOf, VoteOf};
 use openraft::base::{BoxFuture, BoxStream};
@@ -20,28 +19,18 @@ use openraft::raft::{
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::mpsc;
 
 use super::Group;
 use super::ballots::Ballots;
+use super::pipeline::FollowerState;
 use super::types::{Types, to_log_id, to_position, to_raft_vote};
 use crate::replica::{Node, Request, Response};
 
-const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
-/// Counts from the answer to the previous request. A timeout sends the whole pipeline again, which
-/// a link that is only slow cannot afford.
-const APPEND_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Unacknowledged requests and bytes per follower: over 140 ms at 1,000 entries and 100 MB a second.
-const MAX_PIPELINED_COUNT: usize = 512;
-const MAX_PIPELINED_LEN: usize = 16 << 20;
-/// The timeout of a request grows with its length, as on a link of this speed.
-const MIN_BYTES_PER_MS: usize = 200;
-/// The same after a timeout, so that a long entry crosses a slower link at the second attempt.
-const MIN_RETRY_BYTES_PER_MS: usize = 50;
-/// A request fails after this long even if those before it are still being answered.
-const MAX_QUEUEING_TIME: Duration = Duration::from_secs(300);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1000);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) type AppendOutcome = Result<AppendResult<Types>, RPCError<Types>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RaftRequest {
@@ -76,13 +65,11 @@ pub struct IncomingRequest {
 /// Both the factory of clients, and with `target` set, one client.
 #[derive(Clone)]
 pub struct Network {
-    node: Arc<Node>,
-    ballots: Arc<Ballots>,
+    pub(super) node: Arc<Node>,
+    pub(super) ballots: Arc<Ballots>,
     id: ReplicaId,
-    target: ReplicaId,
-    /// Whether `target` has answered no request with commands since one timed out. The abandoned
-    /// pipeline may still fill the link, so only one such request is sent at a time.
-    has_timed_out: Arc<AtomicBool>,
+    pub(super) target: ReplicaId,
+    pub(super) follower: Arc<Mutex<FollowerState>>,
 }
 
 /// Passes requests to Raft in arrival order, and answers each as it completes.
@@ -184,7 +171,8 @@ fn contradicts_committed_entry(
 
 impl Network {
     pub fn new(node: Arc<Node>, id: ReplicaId) -> Self {
-        Self { node, ballots: Arc::default(), id, target: id, has_timed_out: Arc::default() }
+        let follower = Arc::new(Mutex::new(FollowerState::new(&node.config.timing)));
+        Self { node, ballots: Arc::default(), id, target: id, follower }
     }
 
     /// Sends `request` at once, and returns the future of its response.
@@ -204,13 +192,13 @@ impl Network {
         }
     }
 
-    fn call_append(
+    pub(super) fn call_append(
         &self,
         request: AppendEntriesRequest<Types>,
-        is_first: bool,
+        is_heartbeat: bool,
         timeout: Duration,
-    ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> + use<> {
-        let (target, is_heartbeat) = (self.target, is_first && request.entries.is_empty());
+    ) -> impl Future<Output = AppendOutcome> + use<> {
+        let target = self.target;
         let call = self.call(RaftRequest::Append { request, is_heartbeat }, timeout);
         async move {
             match call.await? {
@@ -222,68 +210,6 @@ impl Network {
                 _ => Err(create_unreachable_error(target)),
             }
         }
-    }
-
-    /// Sends each request without waiting for the responses to earlier ones.
-    fn pipeline_appends(
-        &self,
-        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
-    ) -> BoxStream<'_, Result<AppendResult<Types>, RPCError<Types>>> {
-        let network = self;
-        let window = Arc::new(Semaphore::new(MAX_PIPELINED_LEN));
-        // Followers that count acknowledgements need no request that only announces a commit.
-        let mut last_sent = None;
-        let requests = requests.filter(move |request| {
-            let is_repeat = last_sent.replace(request.last_log_id()) == Some(request.last_log_id());
-            std::future::ready(
-                !(network.node.config.follower_commit && is_repeat && request.entries.is_empty()),
-            )
-        });
-        let answers = Arc::new(Mutex::new(Answers { count: 0, last_at: Instant::now() }));
-        let progress = answers.clone();
-        let calls = requests.enumerate().then(move |(index, request)| {
-            let (window, progress) = (window.clone(), progress.clone());
-            async move {
-                let len = request
-                    .entries
-                    .iter()
-                    .map(|entry| entry.payload.get_command_len())
-                    .sum::<usize>()
-                    .min(MAX_PIPELINED_LEN);
-                let is_retry = len > 0 && network.has_timed_out.load(Ordering::Relaxed);
-                let permit_count = if is_retry { MAX_PIPELINED_LEN } else { len };
-                let permit = window.acquire_many_owned(permit_count as u32).await;
-                let call = network.call_append(request, index == 0, MAX_QUEUEING_TIME);
-                let bytes_per_ms = if is_retry { MIN_RETRY_BYTES_PER_MS } else { MIN_BYTES_PER_MS };
-                let timeout = APPEND_TIMEOUT + Duration::from_millis((len / bytes_per_ms) as u64);
-                let call = wait_while_progressing(call, index, Instant::now(), timeout, progress);
-                let call = call.map(move |result| {
-                    if result.is_none() && !network.has_timed_out.swap(true, Ordering::Relaxed) {
-                        tracing::info!(peer = %network.target, len, "an append timed out");
-                    } else if is_retry && matches!(result, Some(Ok(_))) {
-                        network.has_timed_out.store(false, Ordering::Relaxed);
-                    }
-                    result.unwrap_or(Err(create_unreachable_error(network.target)))
-                });
-                (call, permit)
-            }
-        });
-        let calls = calls.map(|(call, permit)| call.inspect(move |_| drop(permit)));
-        // Each request continues the one before it, so a conflict after a success only shows that
-        // frames were reordered. The library would take it for a follower that lost entries.
-        let mut has_succeeded = false;
-        let results = calls.buffered(MAX_PIPELINED_COUNT).map(move |result| match result {
-            Ok(Err(AppendError::Conflict { .. })) if has_succeeded => {
-                Err(create_unreachable_error(network.target))
-            }
-            result => {
-                has_succeeded |= matches!(result, Ok(Ok(_)));
-                let mut answers = answers.lock();
-                *answers = Answers { count: answers.count + 1, last_at: Instant::now() };
-                result
-            }
-        });
-        results.boxed()
     }
 
     async fn call_vote(
@@ -301,7 +227,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Self;
 
     async fn new_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Self {
-        Self { target, has_timed_out: Arc::default(), ..self.clone() }
+        Self { target, ballots: self.ballots.clone(), ..Self::new(self.node.clone(), self.id) }
     }
 }
 
@@ -312,8 +238,9 @@ impl RaftNetworkV2<Types> for Network {
         &mut self,
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.call_append(request, true, CALL_TIMEOUT).await
+    ) -> AppendOutcome {
+        let is_heartbeat = request.entries.is_empty();
+        self.call_append(request, is_heartbeat, CALL_TIMEOUT).await
     }
 
     /// Pipelines the requests; the library's default waits for each response.
@@ -321,19 +248,13 @@ impl RaftNetworkV2<Types> for Network {
         &'s mut self,
         mut requests: S,
         _: RPCOption,
-    ) -> BoxFuture<
-        's,
-        Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>,
-    >
+    ) -> BoxFuture<'s, Result<BoxStream<'s, AppendOutcome>, RPCError<Types>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         Box::pin(async move {
             let Some(first) = requests.next().await else { return Ok(stream::empty().boxed()) };
-            Ok(match self.ballots.answer_request(self.target, &first).await {
-                Some(result) => stream::iter([Ok(result)]).boxed(),
-                None => self.pipeline_appends(stream::iter([first]).chain(requests)),
-            })
+            Ok(self.pipeline_appends(first, requests).await)
         })
     }
 
@@ -398,54 +319,8 @@ impl RaftNetworkV2<Types> for Network {
     }
 }
 
-/// The answered requests of a pipeline.
-#[derive(Clone, Copy)]
-struct Answers {
-    count: usize,
-    last_at: Instant,
-}
-
-/// Gives `None` once `timeout` has passed since both `sent_at` and the answer to request `index - 1`.
-async fn wait_while_progressing<T>(
-    call: impl Future<Output = T>,
-    index: usize,
-    sent_at: Instant,
-    timeout: Duration,
-    answers: Arc<Mutex<Answers>>,
-) -> Option<T> {
-    let mut call = pin!(call);
-    loop {
-        let (answers, now) = (*answers.lock(), Instant::now());
-        // An earlier request may be longer, and have a longer timeout.
-        let start = if answers.count < index { now } else { sent_at.max(answers.last_at) };
-        if now >= start + timeout {
-            return call.now_or_never();
-        }
-        if let Ok(output) = timeout_at(start + timeout, &mut call).await {
-            return Some(output);
-        }
-    }
-}
-
-fn create_unreachable_error(target: ReplicaId) -> RPCError<Types> {
+pub(super) fn create_unreachable_error(target: ReplicaId) -> RPCError<Types> {
     RPCError::Unreachable(Unreachable::new(&AnyError::error(format_args!(
         "{target} did not answer"
     ))))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn starts_a_timeout_at_the_answer_to_the_previous_request() {
-        let start = Instant::now();
-        let answers = Arc::new(Mutex::new(Answers { count: 0, last_at: start }));
-        let call = std::future::pending::<()>();
-        let call = wait_while_progressing(call, 1, start, APPEND_TIMEOUT, answers.clone());
-        let call = tokio::spawn(call.map(|_| Instant::now()));
-        tokio::time::sleep(3 * APPEND_TIMEOUT).await;
-        *answers.lock() = Answers { count: 1, last_at: Instant::now() };
-        assert_eq!(call.await.unwrap() - start, 4 * APPEND_TIMEOUT);
-    }
 }

@@ -10,9 +10,6 @@ use std::time::Duration;
 const MAX_SPARE_RATE: u64 = 80_000;
 /// The spare rate is used in steps of this fraction, and never falls below one step.
 const STEP_COUNT: u64 = 32;
-/// The last applied entry is older than this only behind a queue: an idle leader writes an entry
-/// every 100 ms, which commits within a round trip between regions.
-const MAX_ENTRY_AGE: Duration = Duration::from_millis(250);
 const MAX_BURST_DURATION: Duration = Duration::from_millis(200);
 
 pub struct BuildBudget {
@@ -32,8 +29,8 @@ impl Default for BuildBudget {
 
 impl BuildBudget {
     /// Called at each of the leader's checks, with the leaves per second that all keys spend.
-    pub fn refill(&mut self, now: Duration, demand: u64, entry_age: Duration) {
-        self.spare_step_count = match entry_age > MAX_ENTRY_AGE {
+    pub fn refill(&mut self, now: Duration, demand: u64, is_congested: bool) {
+        self.spare_step_count = match is_congested {
             true => self.spare_step_count.div_ceil(2),
             false => (self.spare_step_count + 1).min(STEP_COUNT),
         };
@@ -58,11 +55,11 @@ mod tests {
     use super::*;
 
     /// Returns the leaves per second that an unlimited fleet gets, after 10 s of warm-up.
-    fn measure_rate(demand: u64, entry_age_ms: u64) -> u64 {
+    fn measure_rate(demand: u64, is_congested: bool) -> u64 {
         let (mut budget, mut leaf_count) = (BuildBudget::default(), 0);
         for check_index in 0..400 {
             let now = Duration::from_millis(50 * check_index);
-            budget.refill(now, demand, Duration::from_millis(entry_age_ms));
+            budget.refill(now, demand, is_congested);
             while !budget.is_spent() {
                 budget.spend_leaves(100);
                 leaf_count += 100 * u64::from(check_index >= 200);
@@ -73,8 +70,8 @@ mod tests {
 
     #[test]
     fn builds_ahead_only_while_entries_commit_promptly() {
-        assert!((259_000..261_000).contains(&measure_rate(120_000, 90)));
-        assert!((121_000..126_000).contains(&measure_rate(120_000, 300)));
-        assert!((2000..3000).contains(&measure_rate(0, 300)));
+        assert!((259_000..261_000).contains(&measure_rate(120_000, false)));
+        assert!((121_000..126_000).contains(&measure_rate(120_000, true)));
+        assert!((2000..3000).contains(&measure_rate(0, true)));
     }
 }

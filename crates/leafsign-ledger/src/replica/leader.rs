@@ -1,14 +1,16 @@
 //! The leader's work: turning proposals into entries.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leafsign_protocol::ReplicaId;
 use tokio::time::{sleep, timeout};
 
 use super::tree_jobs::TreeJobs;
 use super::{Node, elections, maintenance, membership, proposals};
 use crate::raft::{Group, Leadership};
-use crate::state::Tick;
+use crate::state::{Proposal, Tick};
 
 /// An idle leader still writes entries: they raise ceilings, and show that a majority is alive.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -16,6 +18,24 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(2);
 const MAX_UNAPPLIED_COUNT: u64 = 1024;
 /// Period at which a leader that may not append checks again.
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The highest counter of each origin in the leader's log. A proposal up to it would have no effect,
+/// and origins forward such copies after a change of leader, or when commits are slow.
+#[derive(Default)]
+struct LoggedCounters(BTreeMap<ReplicaId, u64>);
+
+impl LoggedCounters {
+    fn record_proposals(&mut self, proposals: &[Proposal]) {
+        for proposal in proposals {
+            let counter = self.0.entry(proposal.origin).or_default();
+            *counter = proposal.counter.max(*counter);
+        }
+    }
+
+    fn covers(&self, proposal: &Proposal) -> bool {
+        self.0.get(&proposal.origin) >= Some(&proposal.counter)
+    }
+}
 
 /// Sends proposals to whichever replica has this one's vote, and does the leader's work when it leads.
 ///
@@ -59,6 +79,10 @@ async fn lead_group(node: &Arc<Node>, group: &Group, leadership: Leadership) {
 async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
     let elected_at = node.host.get_monotonic_time();
     let mut previous_time = elected_at;
+    let mut logged = LoggedCounters::default();
+    for entry in node.disk.log.lock().list_cached_entries() {
+        logged.record_proposals(entry.payload.list_proposals());
+    }
     loop {
         let _ = timeout(MAX_ENTRY_INTERVAL, node.outbox.wait_for_batch(&*node.host)).await;
 
@@ -95,7 +119,8 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
             return std::future::pending().await;
         }
         let elapsed_us = time.saturating_sub(previous_time).as_micros() as u64;
-        let proposals = node.outbox.take_batch(time);
+        let mut proposals = node.outbox.take_batch(time);
+        proposals.retain(|proposal| !logged.covers(proposal));
         let tick = Tick {
             wall_time_ms,
             elapsed_us,
@@ -105,6 +130,7 @@ async fn write_entries(node: &Node, group: &Group, leadership: Leadership) {
         };
         if group.propose_tick(leadership, tick).await {
             previous_time = time;
+            logged.record_proposals(&proposals);
         } else {
             node.outbox.restore_batch(proposals);
             sleep(REFUSAL_DELAY).await;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leafsign_protocol::signer::CONGESTION_DELAY;
 use leafsign_protocol::{FencingToken, Mark, SessionId};
 use tokio::time::sleep;
 
@@ -11,8 +12,10 @@ use super::Node;
 use crate::state::{Command, LedgerState};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A command that has not taken effect after this long is proposed again.
-pub const COMMAND_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// An acknowledgement that has not taken effect after this long is proposed again.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for a tree's slice or certificate. A leader's own command is hardly ever lost, only slow.
+pub const OWN_COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 /// A mark that is merely ahead of the leader's own applied state is in it after this long.
 const MARK_CHECK_DELAY: Duration = Duration::from_millis(300);
 
@@ -27,7 +30,6 @@ pub async fn run_checks(node: &Arc<Node>) {
             continue;
         }
         let now = node.host.get_monotonic_time();
-        term_state.has_delayed_command = node.has_delayed_command();
         let commands = {
             let state = &node.disk.machine.lock().state;
             node.plan_tree_jobs(state, now);
@@ -42,6 +44,15 @@ pub async fn run_checks(node: &Arc<Node>) {
     }
 }
 
+impl Node {
+    /// Whether this leader's entries wait in a queue. An idle leader writes an entry every 100 ms,
+    /// which commits within a round trip between regions.
+    pub(super) fn is_congested(&self, state: &LedgerState) -> bool {
+        let entry_age_ms = self.host.get_wall_time_ms().saturating_sub(state.now.wall_time_ms);
+        Duration::from_millis(entry_age_ms) > CONGESTION_DELAY
+    }
+}
+
 /// Soft state of one term; a new leader starts all session timers again (R3).
 #[derive(Default)]
 struct TermState {
@@ -49,7 +60,6 @@ struct TermState {
     acknowledged_at: BTreeMap<SessionId, Duration>,
     unconfirmed_marks: Vec<Mark>,
     marks_checked_at: Duration,
-    has_delayed_command: bool,
 }
 
 impl TermState {
@@ -79,7 +89,7 @@ impl TermState {
         let signer_marks = node.signers.lock().list_marks(now);
         let mut commands = self.acknowledge_entries(state, &signer_marks, now);
         // On a congested link, one entry per check would take bandwidth from the requests.
-        if !self.has_delayed_command {
+        if !(node.is_congested(state) && node.has_own_command()) {
             commands.extend(witness_last_bindings(state, &signer_marks));
         }
         if now.saturating_sub(self.marks_checked_at) >= MARK_CHECK_DELAY {
@@ -97,7 +107,7 @@ impl TermState {
         now: Duration,
     ) -> Vec<Command> {
         self.acknowledged_at
-            .retain(|_, proposed_at| now.saturating_sub(*proposed_at) < COMMAND_RETRY_INTERVAL);
+            .retain(|_, proposed_at| now.saturating_sub(*proposed_at) < ACKNOWLEDGEMENT_TIMEOUT);
         let acknowledgements = signer_marks.iter().filter(|(session_id, mark)| {
             state.sessions.awaits_acknowledgement(*session_id, mark.position.index)
                 && state.history.contains(mark)

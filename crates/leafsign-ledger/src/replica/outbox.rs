@@ -9,9 +9,11 @@ use tokio::sync::Notify;
 use crate::Host;
 use crate::state::Proposal;
 
-/// Bounds consensus writes and forwarded frames to about 1,000 a second, whatever the load.
+/// Bounds consensus writes and forwarded frames to about 1,000 a second, unless they are full.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_BATCH_LEN: usize = 2 << 20;
+/// Bytes of commands in a batch, unless a single one is longer. An entry is applied only as a whole,
+/// so on a slow link a long one looks like a ledger that has stopped.
+const MAX_BATCH_LEN: usize = 64 << 10;
 const MAX_QUEUED_LEN: usize = 64 << 20;
 
 #[derive(Default)]
@@ -25,6 +27,12 @@ struct Queue {
     proposals: VecDeque<Proposal>,
     queued_len: usize,
     taken_at: Duration,
+}
+
+impl Queue {
+    fn must_wait(&self, now: Duration) -> bool {
+        self.queued_len < MAX_BATCH_LEN && now < self.taken_at + MIN_BATCH_INTERVAL
+    }
 }
 
 impl Outbox {
@@ -49,7 +57,7 @@ impl Outbox {
         while self.queue.lock().proposals.is_empty() {
             self.has_proposals.notified().await;
         }
-        if host.get_monotonic_time() < self.queue.lock().taken_at + MIN_BATCH_INTERVAL {
+        if self.queue.lock().must_wait(host.get_monotonic_time()) {
             // The timer rounds up to its next millisecond tick, so this waits for one tick at most.
             tokio::time::sleep(Duration::from_micros(1)).await;
         }
@@ -67,11 +75,11 @@ impl Outbox {
     pub fn take_batch(&self, now: Duration) -> Vec<Proposal> {
         let mut queue = self.queue.lock();
         queue.taken_at = now;
-        let rest_len = queue.queued_len.saturating_sub(MAX_BATCH_LEN);
-        let mut batch = Vec::new();
-        while queue.queued_len > rest_len
-            && let Some(proposal) = queue.proposals.pop_front()
-        {
+        let (mut batch, mut batch_len) = (Vec::new(), 0);
+        while let Some(proposal) = queue.proposals.pop_front_if(|proposal| {
+            batch_len += proposal.command.len();
+            batch.is_empty() || batch_len <= MAX_BATCH_LEN
+        }) {
             queue.queued_len -= proposal.command.len();
             batch.push(proposal);
         }

@@ -16,6 +16,8 @@ use crate::ReplicaError;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer that sent no heartbeat for this long does not answer.
 const PEER_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A peer is unreachable if its echo is this many heartbeats old: 1.5 s at most.
+const MAX_UNECHOED_COUNT: u64 = 15;
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
 /// not look like a long one, or leadership moves when the ledger can least afford it.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 600;
@@ -105,6 +107,13 @@ impl Node {
                 PeerHeartbeat { counter: peers.counter, sent_us, echo, status: status.clone() };
             self.send_to_peer(status.id, slot, PeerMessage::Heartbeat(Box::new(heartbeat)));
         }
+    }
+
+    /// Whether recent heartbeats have crossed the link to `slot` in both directions.
+    pub fn is_peer_reachable(&self, slot: Slot) -> bool {
+        let peers = self.peers.lock();
+        let echo = peers.peers.get(&slot).and_then(|peer| peer.heartbeat.echo);
+        echo.is_some_and(|echo| peers.counter.abs_diff(echo.counter) < MAX_UNECHOED_COUNT)
     }
 
     /// Returns the statuses of the peers that answer.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_protocol::signer::Outcome;
 use leafsign_protocol::{ConnectionId, ReplicaId, encode};
 
 use super::{Node, PeerMessage};
@@ -15,12 +16,12 @@ use crate::state::{Command, Proposal};
 
 /// Bytes of unapplied commands, past which submissions are declined.
 const MAX_PENDING_LEN: usize = 32 << 20;
-/// The last proposal is forwarded again if none was applied for this long.
+/// A probe is proposed if no proposal was applied for this long.
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(600);
+/// A lost submission that is older goes back to its signer, which limits what a slow link is given.
+const MAX_REPROPOSAL_AGE: Duration = Duration::from_secs(1);
 /// By this age the signer has sent the submission again, or has stopped waiting for it.
 const MAX_AGE: Duration = Duration::from_secs(5);
-/// A proposal that takes longer than this to be applied has waited in a queue.
-const SLOW_COMMIT_DELAY: Duration = Duration::from_millis(250);
 
 /// The signer's submission that a proposal answers.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +37,6 @@ pub struct Proposals {
     pending: BTreeMap<u64, Pending>,
     pending_len: usize,
     progress_at: Duration,
-    /// How long the last applied proposal was pending.
-    last_commit_delay: Duration,
 }
 
 #[derive(Clone)]
@@ -45,6 +44,7 @@ struct Pending {
     command: Bytes,
     waiter: Option<Waiter>,
     created_at: Duration,
+    is_probe: bool,
 }
 
 /// Sends the outbox to `leader`, which may still be a candidate, while it has this replica's vote.
@@ -65,6 +65,7 @@ impl Node {
             command: encode(command),
             waiter,
             created_at: self.host.get_monotonic_time(),
+            is_probe: false,
         };
         let mut proposals = self.proposals.lock();
         if proposals.pending_len > MAX_PENDING_LEN {
@@ -73,7 +74,6 @@ impl Node {
         if proposals.pending.is_empty() {
             proposals.progress_at = pending.created_at;
         }
-        proposals.pending_len += pending.command.len();
         self.forward_as_next(&mut proposals, pending);
         true
     }
@@ -84,17 +84,24 @@ impl Node {
         if origin != proposals.origin {
             return None;
         }
-        proposals.progress_at = self.host.get_monotonic_time();
-        while let Some(entry) =
-            proposals.pending.first_entry().filter(|entry| *entry.key() < counter)
-        {
-            let overtaken = entry.remove();
-            self.forward_as_next(&mut proposals, overtaken);
+        let now = self.host.get_monotonic_time();
+        proposals.progress_at = now;
+        let mut lost_waiters = Vec::new();
+        while let Some(overtaken) = proposals.pop_first_if(|first, _| first < counter) {
+            let is_old = now.saturating_sub(overtaken.created_at) > MAX_REPROPOSAL_AGE;
+            match overtaken.waiter {
+                Some(waiter) if is_old => lost_waiters.push(waiter),
+                _ => self.forward_as_next(&mut proposals, overtaken),
+            }
         }
-        let pending = proposals.pending.remove(&counter)?;
-        proposals.pending_len -= pending.command.len();
-        proposals.last_commit_delay = proposals.progress_at.saturating_sub(pending.created_at);
-        pending.waiter
+        let applied = proposals.pop_first_if(|first, _| first == counter);
+        drop(proposals);
+        for waiter in lost_waiters {
+            let mark = self.applied.lock().mark.expect("a proposal was just applied");
+            let outcome = Outcome::Signed { results: Vec::new(), leases: Vec::new() };
+            self.send_outcome(origin, waiter, mark, outcome);
+        }
+        applied?.waiter
     }
 
     /// Queues the pending proposals of `origin` afresh, for a new leader or candidate.
@@ -114,24 +121,19 @@ impl Node {
     }
 
     pub(super) fn retry_proposals(&self) {
-        let now = self.host.get_monotonic_time();
+        let (now, mark) = (self.host.get_monotonic_time(), self.applied.lock().mark);
         let mut proposals = self.proposals.lock();
-        while let Some(entry) = proposals
-            .pending
-            .first_entry()
-            .filter(|entry| now.saturating_sub(entry.get().created_at) > MAX_AGE)
-        {
-            let len = entry.remove().command.len();
-            proposals.pending_len -= len;
-        }
-        if now.saturating_sub(proposals.progress_at) > FORWARD_TIMEOUT {
+        let is_expired = |_, pending: &Pending| now.saturating_sub(pending.created_at) > MAX_AGE;
+        while proposals.pop_first_if(is_expired).is_some() {}
+        let is_stalled = now.saturating_sub(proposals.progress_at) > FORWARD_TIMEOUT
+            && proposals.pending.values().any(|pending| !pending.is_probe);
+        if let Some(mark) = mark.filter(|_| is_stalled) {
             proposals.progress_at = now;
-            // Once this one is applied, those that it overtook are proposed again. Forwarding them all
-            // would add to the backlog of a link that is only slow.
-            let last = proposals.pending.last_key_value();
-            self.outbox.push_proposals(
-                last.map(|(counter, pending)| pending.to_proposal(proposals.origin, *counter)),
-            );
+            // Once this command, which changes nothing, is applied, those that it overtook are
+            // proposed again. A copy of one would add to the backlog of a link that is only slow.
+            let command = encode(&Command::Witness { mark, session_id: None });
+            let probe = Pending { command, waiter: None, created_at: now, is_probe: true };
+            self.forward_as_next(&mut proposals, probe);
         }
     }
 
@@ -139,19 +141,28 @@ impl Node {
         self.proposals.lock().pending.values().any(|pending| pending.waiter.is_some())
     }
 
-    /// Whether commits are slow and one of this replica's own commands is still pending.
-    pub(super) fn has_delayed_command(&self) -> bool {
-        let proposals = self.proposals.lock();
-        proposals.last_commit_delay > SLOW_COMMIT_DELAY
-            && proposals.pending.values().any(|pending| pending.waiter.is_none())
+    /// Whether a command that no signer submitted is pending.
+    pub(super) fn has_own_command(&self) -> bool {
+        self.proposals.lock().pending.values().any(|pending| pending.waiter.is_none())
     }
 
     /// Runs under the lock of `proposals`, which keeps the counters in order in the outbox.
     fn forward_as_next(&self, proposals: &mut Proposals, pending: Pending) {
         proposals.last_counter += 1;
+        proposals.pending_len += pending.command.len();
         let counter = proposals.last_counter;
         self.outbox.push_proposals([pending.to_proposal(proposals.origin, counter)]);
         proposals.pending.insert(counter, pending);
+    }
+}
+
+impl Proposals {
+    /// Removes the first pending proposal if `is_removed` accepts it and its counter.
+    fn pop_first_if(&mut self, is_removed: impl Fn(u64, &Pending) -> bool) -> Option<Pending> {
+        let entry = self.pending.first_entry();
+        let pending = entry.filter(|entry| is_removed(*entry.key(), entry.get()))?.remove();
+        self.pending_len -= pending.command.len();
+        Some(pending)
     }
 }
 

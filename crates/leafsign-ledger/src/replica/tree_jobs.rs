@@ -11,10 +11,10 @@ use leafsign_protocol::signer::{TreeJob, TreeJobId};
 
 use super::Node;
 use super::build_budget::BuildBudget;
+use super::maintenance::OWN_COMMAND_TIMEOUT;
 use crate::state::{Command, Key, LedgerState, SliceLayout};
 
-/// A job that no heartbeat lists for this long, and whose result is not committed, goes to another
-/// signer.
+/// A job that no heartbeat lists for this long, and that has no result, goes to another signer.
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A saturated signer gives urgent jobs half its time; two cores then need about 5 s for a tree.
 const URGENT_SECONDS: u64 = 10;
@@ -54,11 +54,10 @@ struct Claim {
 impl Node {
     /// Updates the queue from the keys' demand, and ends the committed and the silent claims.
     pub(super) fn plan_tree_jobs(&self, state: &LedgerState, now: Duration) {
-        let entry_age_ms = self.host.get_wall_time_ms().saturating_sub(state.now.wall_time_ms);
         let TreeJobs { claims, lost_slices, claimed_len, queue, budget } =
             &mut *self.tree_jobs.lock();
         let demand = state.keys.values().map(Key::get_peak_rate).sum();
-        budget.refill(now, demand, Duration::from_millis(entry_age_ms));
+        budget.refill(now, demand, self.is_congested(state));
 
         queue.clear();
         for key in state.keys.values() {
@@ -73,7 +72,8 @@ impl Node {
             key.is_some_and(|key| key.needs_slice(tree_id.tree_index, slice_index))
         };
         claims.retain(|job_id, claim| {
-            let is_lost = now.saturating_sub(claim.renewed_at) >= JOB_TIMEOUT;
+            let timeout = if claim.is_proposed { OWN_COMMAND_TIMEOUT } else { JOB_TIMEOUT };
+            let is_lost = now.saturating_sub(claim.renewed_at) >= timeout;
             // A proposed result that is slow to commit says nothing about its builder.
             if is_lost && !claim.is_proposed {
                 let (_, builder_count) =

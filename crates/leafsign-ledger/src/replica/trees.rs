@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::Node;
-use super::maintenance::COMMAND_RETRY_INTERVAL;
+use super::maintenance::OWN_COMMAND_TIMEOUT;
 use super::proposals::Waiter;
 use crate::ReplicaError;
 use crate::disk::Machine;
@@ -99,9 +99,8 @@ impl Node {
     pub(super) fn certify_trees(self: &Arc<Self>, state: &LedgerState, now: Duration) {
         let mut certifications = self.tree_work.certifications.lock();
         certifications.retain(|_, proposed_at| {
-            proposed_at.is_none_or(|proposed_at| {
-                now.saturating_sub(proposed_at) < 2 * COMMAND_RETRY_INTERVAL
-            })
+            proposed_at
+                .is_none_or(|proposed_at| now.saturating_sub(proposed_at) < OWN_COMMAND_TIMEOUT)
         });
         let mut running_count =
             certifications.values().filter(|proposed_at| proposed_at.is_none()).count();

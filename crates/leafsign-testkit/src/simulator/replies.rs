@@ -73,7 +73,8 @@ impl World {
             return Ok(());
         };
         match outcome {
-            Outcome::Signed { .. } => {}
+            // A reply without results reports a lost submission, and binds nothing.
+            Outcome::Signed { results, .. } if !results.is_empty() => {}
             Outcome::StaleFencingToken => {
                 self.checker.count_event("stale_fencing_tokens");
                 return Ok(());
