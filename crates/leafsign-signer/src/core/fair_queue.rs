@@ -58,9 +58,18 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
     }
 
     pub fn remove_items(&mut self, is_removed: impl Fn(&T) -> bool) -> Vec<T> {
+        self.remove_from_long_queues(0, is_removed)
+    }
+
+    /// Like [`Self::remove_items`], but leaves every queue of up to `max_len` items whole.
+    pub fn remove_from_long_queues(
+        &mut self,
+        max_len: usize,
+        is_removed: impl Fn(&T) -> bool,
+    ) -> Vec<T> {
         let mut removed = Vec::new();
         self.queues.retain(|_, queue| {
-            if queue.iter().any(&is_removed) {
+            if queue.len() > max_len && queue.iter().any(&is_removed) {
                 for item in std::mem::take(queue) {
                     if is_removed(&item) { removed.push(item) } else { queue.push_back(item) }
                 }

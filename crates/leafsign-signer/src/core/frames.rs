@@ -62,7 +62,11 @@ impl Core {
         self.evidence.saved.last_restore = self.evidence.saved.last_restore.max(reply.last_restore);
         self.replicas.set_lagging(slot, reply.is_lagging);
         self.set_readiness(now, slot, reply.readiness);
+        let has_committed = self.replicas.record_mark(slot, reply.mark);
         if self.replicas.get_home() == Some(slot) {
+            if has_committed {
+                self.submissions.record_commit(now);
+            }
             self.session.handle_hint(now, reply.is_session_open);
         }
         if self.service == Service::Serving {

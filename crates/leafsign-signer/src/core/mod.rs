@@ -120,7 +120,7 @@ pub struct CallId(pub u64);
 /// An event for [`Core::handle_input`].
 #[derive(Clone)]
 pub enum Input {
-    /// Requests that arrived together on the client connection `connection_id`.
+    /// Requests with one token that arrived together on the client connection `connection_id`.
     Sign {
         connection_id: u64,
         calls: Vec<(CallId, SignRequest)>,
@@ -435,7 +435,7 @@ impl Core {
             self.last_home_at = now;
         }
         if was_ready && readiness != Readiness::Ready {
-            self.submissions.abandon_replica(slot);
+            self.submissions.abandon_replica(now, slot);
         }
         self.replicas.set_readiness(slot, readiness);
     }

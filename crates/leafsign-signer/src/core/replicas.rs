@@ -38,6 +38,8 @@ pub(super) struct SentHeartbeat {
 struct Replica {
     readiness: Readiness,
     is_lagging: bool,
+    /// The mark in its last reply.
+    mark: Option<Mark>,
     round_trip: Option<Duration>,
     /// Heartbeats with a lower counter are answered or superseded.
     first_unanswered_counter: u64,
@@ -76,6 +78,7 @@ impl Replicas {
         let replica = Replica {
             readiness: Readiness::NotReady,
             is_lagging: false,
+            mark: None,
             round_trip: None,
             first_unanswered_counter: first_counter,
             is_clock_lag_reported: false,
@@ -160,6 +163,12 @@ impl Replicas {
     fn get_distance(&self, slot: Slot) -> Duration {
         let is_lagging = self.replicas[usize::from(slot.0)].is_lagging;
         self.get_round_trip(slot) + if is_lagging { LAG_PENALTY } else { Duration::ZERO }
+    }
+
+    /// Records the mark in a reply, and returns whether `slot` has committed since its previous one.
+    pub fn record_mark(&mut self, slot: Slot, mark: Option<Mark>) -> bool {
+        let previous = std::mem::replace(&mut self.replicas[usize::from(slot.0)].mark, mark);
+        previous.is_some() && mark > previous
     }
 
     /// Takes effect at the next [`Self::set_readiness`].

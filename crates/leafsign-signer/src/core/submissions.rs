@@ -1,38 +1,36 @@
-//! Requests on their way to the ledger and back: batching, resending and timeouts.
+//! Requests on their way to the ledger: forming batches, and sending their copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::http::Problem;
-
-use leafsign_protocol::signer::{SignRequest, SignerCommand, SignerMessage, Submission};
+use leafsign_protocol::signer::{SignerCommand, SignerMessage, Submission};
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::session::SessionCommand;
-use super::{
-    Action, Call, CallId, Client, Context, Core, LEDGER_TIMEOUT, create_unavailable_problem,
-};
+use super::{Call, CallId, Context, Core, LEDGER_TIMEOUT, create_unavailable_problem};
 
+mod intake;
 mod outcomes;
+mod timeouts;
 mod unsubmitted;
 mod window;
 
 pub(super) use unsubmitted::PendingRequest;
-use unsubmitted::{Unsubmitted, get_request_len};
+use unsubmitted::Unsubmitted;
 use window::Window;
 
 /// Wait for the answer to the first copy of a submission; it doubles with each copy.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(1200);
 const MAX_RESEND_TIMEOUT: Duration = Duration::from_secs(10);
-/// Building a tree of height 25 takes minutes, or hours on a small ledger.
-const CREATE_KEY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
 const BATCH_BURST_LEN: u32 = 16;
 /// A window that left as one batch would have room only once per round trip.
 const BATCHES_PER_WINDOW: usize = 4;
 /// Room that a congested window needs for a batch. Smaller batches would spend the link on headers.
 const MIN_CONGESTED_BATCH_LEN: usize = 2048;
+/// The ledger commits a batch only as a whole, and on a slow link a long one would look like a stall.
+const MAX_BATCH_BYTE_COUNT: usize = 60 << 10;
 const OVERLOAD_CAUSE: &str = "the ledger is overloaded";
 
 #[derive(Clone, Debug)]
@@ -97,17 +95,32 @@ impl Submissions {
             has_unsent: false,
             next_sequence: first_sequence,
             next_batch_at: Duration::ZERO,
-
             batch_count: 0,
             resend_count: 0,
         }
     }
 
     /// Sends the unanswered submissions of `slot` again, to whichever replica is home next.
-    pub fn abandon_replica(&mut self, slot: Slot) {
-        for entry in self.in_flight.values_mut().filter(|entry| entry.slot == Some(slot)) {
-            entry.slot = None;
-            self.has_unsent = true;
+    pub fn abandon_replica(&mut self, now: Duration, slot: Slot) {
+        self.resend_entries(now, |_, _, entry| entry.slot == Some(slot));
+    }
+
+    /// Under a limit, the first copy of a batch may still be queued in the ledger. Its requests then
+    /// wait for their turn in the window, like new ones.
+    fn resend_entries(&mut self, now: Duration, is_due: impl Fn(&Self, u64, &InFlight) -> bool) {
+        let entries = self.in_flight.iter().filter(|(key, entry)| is_due(self, **key, entry));
+        for sequence in entries.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
+            let mut entry = self.remove_entry(sequence).expect("the sequence was just listed");
+            match entry.payload {
+                Payload::Sign { requests, .. } if self.window.record_loss(now) => {
+                    self.resend_count += 1;
+                    requests.into_iter().for_each(|request| self.unsubmitted.requeue(request));
+                }
+                _ => {
+                    (entry.slot, self.has_unsent) = (None, true);
+                    self.put_entry(sequence, entry);
+                }
+            }
         }
     }
 
@@ -140,18 +153,8 @@ impl Submissions {
         self.window.is_congested()
     }
 
-    /// Whether a new batch call of `client` with `call_len` bytes would wait behind its earlier ones.
-    /// Its caller would time out after the ledger had bound a part of it, and send all of it again.
-    fn must_shed_batch(&self, client: Client, call_len: usize) -> bool {
-        let Some(limit) = self.window.get_limit().filter(|_| self.is_ledger_congested()) else {
-            return false;
-        };
-        if call_len <= limit {
-            return self.unsubmitted.has_backlog(client, limit / BATCHES_PER_WINDOW);
-        }
-        // A call that takes several round trips has no time to share the window with another.
-        self.unsubmitted.has_backlog(client, 0)
-            || self.in_flight.values().any(|entry| entry.payload.has_batch_call(client))
+    fn shed_requests(&mut self, now: Duration) -> Vec<Call> {
+        if self.is_ledger_congested() { self.unsubmitted.shed_requests(now) } else { Vec::new() }
     }
 
     /// Returns how many bytes the next batch may have; 0 if none waits, or the window is full.
@@ -159,19 +162,24 @@ impl Submissions {
         if !self.unsubmitted.has_waiting() {
             return 0;
         }
-        let Some(limit) = self.window.get_limit() else { return usize::MAX };
+        let Some(limit) = self.window.get_limit() else { return MAX_BATCH_BYTE_COUNT };
         let min_len = if self.is_ledger_congested() { MIN_CONGESTED_BATCH_LEN } else { 0 };
         let free_len = limit.saturating_sub(self.in_flight_len);
         if free_len < min_len {
             return 0;
         }
-        free_len.min((limit / BATCHES_PER_WINDOW).max(2 * min_len))
+        free_len.min((limit / BATCHES_PER_WINDOW).clamp(2 * min_len, MAX_BATCH_BYTE_COUNT))
     }
 
     fn remove_entry(&mut self, sequence: u64) -> Option<InFlight> {
         let entry = self.in_flight.remove(&sequence)?;
         self.in_flight_len -= entry.payload.get_sign_len();
         Some(entry)
+    }
+
+    fn put_entry(&mut self, sequence: u64, entry: InFlight) {
+        self.in_flight_len += entry.payload.get_sign_len();
+        self.in_flight.insert(sequence, entry);
     }
 
     fn insert_payload(&mut self, payload: Payload, deadline: Duration) {
@@ -188,91 +196,13 @@ impl Submissions {
     }
 
     fn insert_entry(&mut self, entry: InFlight) {
-        self.in_flight_len += entry.payload.get_sign_len();
-        self.in_flight
-            .insert(self.next_sequence, InFlight { slot: None, sent_mark: None, ..entry });
+        self.put_entry(self.next_sequence, InFlight { slot: None, sent_mark: None, ..entry });
         self.next_sequence += 1;
         self.has_unsent = true;
     }
 }
 
 impl Core {
-    pub(super) fn admit_sign_calls(
-        &mut self,
-        connection_id: u64,
-        calls: Vec<(CallId, SignRequest)>,
-        context: &mut Context<'_>,
-    ) {
-        let now = context.time.monotonic;
-        let is_single = calls.len() == 1;
-        if let [(_, request), _, ..] = &calls[..]
-            && self.submissions.must_shed_batch(
-                self.identify_client(connection_id, &request.token_hash),
-                calls.iter().map(|(_, request)| get_request_len(request)).sum(),
-            )
-        {
-            let problem = create_unavailable_problem(OVERLOAD_CAUSE);
-            let refuse = |(call_id, _)| Action::Refuse { call_id, problem: problem.clone() };
-            return context.actions.extend(calls.into_iter().map(refuse));
-        }
-        for (call_id, request) in calls {
-            let shed_at = is_single.then_some(now);
-            match self.admit_call(connection_id, call_id, &request.token_hash, shed_at) {
-                Ok(call) => {
-                    let pending = PendingRequest::new(call, request, now, is_single);
-                    self.submissions.unsubmitted.push_request(pending);
-                }
-                Err(problem) => context.actions.push(Action::Refuse { call_id, problem }),
-            }
-        }
-    }
-
-    pub(super) fn admit_admin_call(
-        &mut self,
-        connection_id: u64,
-        call_id: CallId,
-        token_hash: TokenHash,
-        request: AdminRequest,
-        context: &mut Context<'_>,
-    ) {
-        let call = match self.admit_call(connection_id, call_id, &token_hash, None) {
-            Ok(call) => call,
-            Err(problem) => return context.actions.push(Action::Refuse { call_id, problem }),
-        };
-        let is_slow = matches!(request, AdminRequest::CreateKey(_));
-        let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
-        let operation_id = (context.generate_random)();
-        let payload = Payload::Admin { call, operation_id, token_hash, request: request.into() };
-        self.submissions.insert_payload(payload, context.time.monotonic + timeout);
-    }
-
-    fn identify_client(&self, connection_id: u64, token_hash: &TokenHash) -> Client {
-        self.find_client(token_hash).unwrap_or(Client::Connection(connection_id))
-    }
-
-    /// With `shed_at`, also refuses a call that would queue for too long at that time.
-    fn admit_call(
-        &mut self,
-        connection_id: u64,
-        call_id: CallId,
-        token_hash: &TokenHash,
-        shed_at: Option<Duration>,
-    ) -> Result<Call, Problem> {
-        self.check_accepting()?;
-        let client = self.identify_client(connection_id, token_hash);
-        if shed_at.is_some_and(|now| self.signing.is_congested(now, client)) {
-            return Err(create_unavailable_problem("this signer's cores are saturated"));
-        }
-
-        if !self.admission.try_admit(client) {
-            return Err(create_unavailable_problem(format!(
-                "this client's requests fill its share of the signer's queue_capacity of {}",
-                self.config.queue_capacity
-            )));
-        }
-        Ok(Call { id: call_id, client })
-    }
-
     /// Returns when `send_submissions` next has something to do without another input.
     pub(super) fn get_submission_deadline(&self) -> Option<Duration> {
         self.replicas.get_home()?;
@@ -305,11 +235,11 @@ impl Core {
         if now < submissions.next_batch_at && !submissions.in_flight.is_empty() {
             return;
         }
-        let shed_at = submissions.is_ledger_congested().then_some(now);
-        let mut shed_calls = Vec::new();
+        let is_congested = submissions.is_ledger_congested();
+        let has_room = submissions.get_max_batch_len() > 0;
+        let shed_calls = if has_room { submissions.shed_requests(now) } else { Vec::new() };
         loop {
-            let max_len = submissions.get_max_batch_len();
-            let requests = submissions.unsubmitted.take_batch(max_len, shed_at, &mut shed_calls);
+            let requests = submissions.unsubmitted.take_batch(submissions.get_max_batch_len());
             let Some(deadline) = requests.iter().map(|pending| pending.deadline).max() else {
                 break;
             };
@@ -322,7 +252,7 @@ impl Core {
             let earliest = now.saturating_sub(interval * (BATCH_BURST_LEN - 1));
             submissions.next_batch_at = submissions.next_batch_at.clamp(earliest, now) + interval;
             submissions.batch_count += 1;
-            if shed_at.is_some() {
+            if is_congested {
                 submissions.next_batch_at = now + interval;
                 break;
             }
@@ -376,63 +306,6 @@ impl Core {
             context.send(home, SignerMessage::Submit { sequence, submission });
         }
     }
-
-    /// Schedules resends, and refuses the requests that the ledger has not answered in time.
-    pub(super) fn expire_submissions(&mut self, context: &mut Context<'_>) {
-        let now = context.time.monotonic;
-        let ledger_problem = self.check_ledger().err();
-        let is_expired = |deadline| ledger_problem.is_some() || now >= deadline;
-        let submissions = &mut self.submissions;
-
-        let mut unanswered_calls = Vec::new();
-        let is_congested = submissions.is_ledger_congested();
-        let is_limited = submissions.window.get_limit().is_some();
-        submissions.in_flight.retain(|sequence, entry| {
-            if is_expired(entry.deadline) {
-                unanswered_calls.extend(entry.payload.list_calls());
-                submissions.in_flight_len -= entry.payload.get_sign_len();
-                return false;
-            }
-            let may_resend = match entry.payload {
-                // Behind a queue, only the answer to a later batch shows that this one is lost.
-                Payload::Sign { .. } => {
-                    let answered =
-                        entry.slot.and_then(|slot| submissions.answered_sequences.get(&slot));
-                    !is_limited || answered > Some(sequence)
-                }
-                Payload::Admin { .. } => true,
-                Payload::Session(_) => false,
-            };
-            if may_resend && now >= entry.resend_at {
-                entry.slot = None;
-                submissions.has_unsent = true;
-            }
-            true
-        });
-        let oldest_formed_at =
-            submissions.in_flight.values().find_map(|entry| match entry.payload {
-                Payload::Sign { formed_at, .. } => Some(formed_at),
-                _ => None,
-            });
-        submissions.window.check_progress(now, oldest_formed_at, submissions.in_flight_len);
-
-        let unsubmitted = &mut submissions.unsubmitted;
-        let shed_calls =
-            unsubmitted.remove_waiting(|pending| is_congested && pending.must_shed(now));
-        unanswered_calls.extend(unsubmitted.remove_waiting(|pending| is_expired(pending.deadline)));
-        let held_calls = unsubmitted.remove_held(|pending| is_expired(pending.deadline));
-        for (calls, cause) in [
-            (shed_calls, OVERLOAD_CAUSE),
-            (unanswered_calls, "the ledger did not answer in time, so the outcome is unknown"),
-            (held_calls, "the key's next tree is still being built"),
-        ] {
-            for call in calls {
-                let problem =
-                    ledger_problem.clone().unwrap_or_else(|| create_unavailable_problem(cause));
-                self.refuse(call, problem, context);
-            }
-        }
-    }
 }
 
 fn get_total_len(requests: &[PendingRequest]) -> usize {
@@ -445,11 +318,6 @@ impl Payload {
             Self::Sign { requests, .. } => get_total_len(requests),
             Self::Admin { .. } | Self::Session(_) => 0,
         }
-    }
-
-    fn has_batch_call(&self, client: Client) -> bool {
-        let Self::Sign { requests, .. } = self else { return false };
-        requests.iter().any(|pending| pending.call.client == client && !pending.is_single)
     }
 
     fn list_calls(&self) -> Vec<Call> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use leafsign_protocol::Refusal;
+use leafsign_protocol::signer::Readiness;
 
 use crate::harness::*;
 
@@ -202,4 +203,60 @@ fn resends_a_batch_that_later_ones_overtook_in_a_congested_ledger() {
     }
     ledger.run_load(2, 1500);
     assert!(ledger.submitted_ids.contains(&lost_id));
+}
+
+#[test]
+fn spares_a_light_team_that_waits_behind_a_full_window() {
+    let mut ledger = QueueingLedger::new(1000, 65);
+    ledger.run_load(2, 3000);
+    let call_ids = 1_000_000..1_000_100;
+    call_ids.clone().for_each(|id| ledger.harness.request(1, id..id + 1));
+    ledger.harness.request(LIGHT_TEAM, 2_000_000..2_000_001);
+    ledger.harness.advance_ms(400);
+    assert!(ledger.harness.problems.contains_key(&(call_ids.end - 1)));
+    assert!(!ledger.harness.problems.contains_key(&2_000_000));
+    ledger.run_load(0, 500);
+    assert!(ledger.submitted_ids.contains("2000000"));
+}
+
+/// Returns how many requests a signer submits during 700 ms in which it gets no answer.
+fn count_unanswered_requests(is_ledger_committing: bool) -> usize {
+    let mut harness = Harness::start_with_capacity(8192);
+    for call_id in 0..700 {
+        harness.mark.position.index += u64::from(is_ledger_committing);
+        harness.request(1, call_id..call_id + 1);
+        harness.advance_ms(1);
+    }
+    count_requests(&harness.take_batches())
+}
+
+fn count_requests(batches: &[Batch]) -> usize {
+    batches.iter().map(|batch| batch.requests.len()).sum()
+}
+
+#[test]
+fn tells_a_queue_from_an_election_by_the_commits_of_other_entries() {
+    assert!(count_unanswered_requests(false) > 690);
+    assert!(count_unanswered_requests(true) < 450);
+}
+
+#[test]
+fn resends_a_silent_backlog_through_a_window_that_opens_gradually() {
+    let mut harness = Harness::start_with_capacity(8192);
+    harness.request(1, 0..1000);
+    harness.request(1, 1000..2000);
+    harness.advance_ms(1000);
+    assert_eq!(count_requests(&harness.take_batches()), 2000);
+
+    harness.replicas[0].readiness = Some(Readiness::NotReady);
+    harness.advance_ms(110);
+    let batches = harness.take_batches();
+    assert!((50..70).contains(&count_requests(&batches)));
+
+    harness.advance_ms(100);
+    batches.iter().for_each(|batch| harness.refuse(batch, &Refusal::KeyFrozen));
+    harness.advance_ms(10);
+    assert!((100..300).contains(&count_requests(&harness.take_batches())));
+    // The first copy may have bound, so the refusal of the second is not definite.
+    assert_eq!(harness.problems[&0].status, 503);
 }

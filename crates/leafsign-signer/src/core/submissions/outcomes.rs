@@ -73,7 +73,7 @@ impl Core {
             // at the next heartbeat.
             (payload, _) => {
                 let entry = InFlight { payload, resend_at: now, ..entry };
-                self.submissions.in_flight.insert(sequence, entry);
+                self.submissions.put_entry(sequence, entry);
             }
         }
     }

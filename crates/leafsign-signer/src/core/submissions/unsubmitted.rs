@@ -17,6 +17,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a single request may wait for room in the window. With the window's target delay, it
 /// is then answered before its caller sends a copy.
 const MAX_WINDOW_WAIT: Duration = Duration::from_millis(100);
+/// The smallest batch of a congested window holds about this many requests.
+const NEXT_BATCH_REQUEST_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::core) struct Unsubmitted {
@@ -61,7 +63,7 @@ impl PendingRequest {
     }
 
     /// Whether to refuse it rather than submit it to a congested ledger.
-    pub fn must_shed(&self, now: Duration) -> bool {
+    fn must_shed(&self, now: Duration) -> bool {
         self.is_sheddable && now >= self.arrived_at + MAX_WINDOW_WAIT
     }
 }
@@ -88,29 +90,33 @@ impl Unsubmitted {
         self.waiting.push(pending.call.client, pending);
     }
 
+    /// Queues a request whose submitted copy has an unknown outcome.
+    pub fn requeue(&mut self, pending: PendingRequest) {
+        let is_sheddable = pending.is_single;
+        self.push_request(PendingRequest { is_sheddable, may_be_bound: true, ..pending });
+    }
+
     /// Removes waiting requests for a batch until it has `max_len` bytes; the clients take turns.
-    /// With `shed_at`, moves the calls of those that must be shed at that time to `shed_calls`.
-    pub fn take_batch(
-        &mut self,
-        max_len: usize,
-        shed_at: Option<Duration>,
-        shed_calls: &mut Vec<Call>,
-    ) -> Vec<PendingRequest> {
+    pub fn take_batch(&mut self, max_len: usize) -> Vec<PendingRequest> {
         let mut batch = Vec::with_capacity(self.waiting.len().min(MAX_BATCH_LEN).min(max_len));
         let mut len = 0;
         while len < max_len
             && batch.len() < MAX_BATCH_LEN
             && let Some(pending) = self.waiting.pop()
         {
-            match shed_at {
-                Some(now) if pending.must_shed(now) => shed_calls.push(pending.call),
-                _ => {
-                    len += pending.get_len();
-                    batch.push(PendingRequest { is_sheddable: false, ..pending });
-                }
-            }
+            len += pending.get_len();
+            batch.push(PendingRequest { is_sheddable: false, ..pending });
         }
         batch
+    }
+
+    /// Removes the requests that have waited too long for a congested ledger, and returns their
+    /// calls. It spares a client whose requests all fit into its share of the next batch: they
+    /// cause no backlog, and their retries would only wait again.
+    pub fn shed_requests(&mut self, now: Duration) -> Vec<Call> {
+        let share = NEXT_BATCH_REQUEST_COUNT / self.waiting.get_key_count().max(1);
+        let shed = self.waiting.remove_from_long_queues(share, |pending| pending.must_shed(now));
+        shed.into_iter().map(|pending| pending.call).collect()
     }
 
     /// Parks `pending` until a request for its key shows that the ledger can bind again.

@@ -8,12 +8,13 @@
 
 use std::time::Duration;
 
-/// Half of a caller's timeout.
-const MIN_TARGET_DELAY: Duration = Duration::from_millis(250);
+use leafsign_protocol::signer::CONGESTION_DELAY;
+
 /// Bytes in flight beyond the target, about 36 requests. Since every signer adds the same amount,
 /// their rates converge; it is also the smallest window.
 const EXTRA_LEN: usize = 4096;
 /// Without any answer for this many target delays, longer than an election, the window stops growing.
+/// One is enough if the ledger still commits, since there is then no election.
 const SILENCE_FACTOR: u32 = 3;
 /// Fewer bytes in flight cannot explain a silence, so they start no window.
 const MIN_SILENT_LEN: usize = 4 * EXTRA_LEN;
@@ -27,10 +28,14 @@ pub(super) struct Window {
     /// The delay of the fastest batch of this process.
     lowest_delay: Option<Duration>,
     last_answer_at: Duration,
+    /// When the home replica last reported a new commit.
+    last_commit_at: Duration,
     /// Since when every answered batch has been late.
     late_since: Option<Duration>,
     /// While the ledger has a standing queue, when a batch was last late.
     congested_at: Option<Duration>,
+    /// When a batch was lost under a limit. One prompt answer then proves only that the queue is empty.
+    lost_at: Option<Duration>,
 }
 
 impl Window {
@@ -57,10 +62,31 @@ impl Window {
             self.congested_at = Some(now);
         }
         let answered_len = in_flight_len as f64 * target_delay.div_duration_f64(delay);
-        self.limit = (is_late || self.is_congested()).then_some(answered_len as usize + EXTRA_LEN);
+        self.limit =
+            (is_late || self.must_keep_limit()).then_some(answered_len as usize + EXTRA_LEN);
     }
 
-    /// Called once per heartbeat, with the time at which the oldest unanswered batch left.
+    pub fn record_commit(&mut self, now: Duration) {
+        self.last_commit_at = now;
+    }
+
+    /// Records that a batch will not be answered. Returns whether there is a limit, which is then
+    /// the smallest window.
+    pub fn record_loss(&mut self, now: Duration) -> bool {
+        if self.limit.is_some() {
+            (self.limit, self.lost_at) = (Some(EXTRA_LEN), Some(now));
+        }
+        self.limit.is_some()
+    }
+
+    /// Called while no batch can be answered in time.
+    pub fn postpone_recovery(&mut self, now: Duration) {
+        for time in [&mut self.congested_at, &mut self.lost_at].into_iter().flatten() {
+            *time = now;
+        }
+    }
+
+    /// Called at least once per heartbeat, with the time at which the oldest unanswered batch left.
     pub fn check_progress(
         &mut self,
         now: Duration,
@@ -69,22 +95,30 @@ impl Window {
     ) {
         let target_delay = self.get_target_delay();
         if let Some(sent_at) = oldest_sent_at.filter(|sent_at| now > *sent_at + target_delay) {
-            self.congested_at = self.congested_at.and(Some(now));
-            let silence = now.saturating_sub(sent_at.max(self.last_answer_at));
-            if silence >= SILENCE_FACTOR * target_delay && in_flight_len >= MIN_SILENT_LEN {
+            self.postpone_recovery(now);
+            let silent_since = sent_at.max(self.last_answer_at);
+            let is_queued = now >= silent_since + SILENCE_FACTOR * target_delay
+                || self.last_commit_at >= silent_since + target_delay;
+            if is_queued && in_flight_len >= MIN_SILENT_LEN {
                 self.limit.get_or_insert(in_flight_len + EXTRA_LEN);
             }
             return;
         }
-        self.congested_at.take_if(|late_at| now >= *late_at + RECOVERY_TIME);
+        for time in [&mut self.congested_at, &mut self.lost_at] {
+            time.take_if(|time| now >= *time + RECOVERY_TIME);
+        }
         // A window that is always full has late answers, although each new batch is young.
-        if !self.is_congested() && now > self.last_answer_at + RECOVERY_TIME {
+        if !self.must_keep_limit() && now > self.last_answer_at + RECOVERY_TIME {
             (self.limit, self.late_since) = (None, None);
         }
     }
 
+    fn must_keep_limit(&self) -> bool {
+        self.is_congested() || self.lost_at.is_some()
+    }
+
     /// A distant ledger is not a congested one.
     fn get_target_delay(&self) -> Duration {
-        MIN_TARGET_DELAY.max(self.lowest_delay.unwrap_or_default() * 3 / 2)
+        CONGESTION_DELAY.max(self.lowest_delay.unwrap_or_default() * 3 / 2)
     }
 }
