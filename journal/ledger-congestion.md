@@ -46,10 +46,59 @@ The independent check (independent-check.md) then collapsed the service in 6 of 
 | the same with 4,000 bytes; with a 16 KiB floor for the window | 197 to 219; 197 |
 
 With the limit starting 5 s after startup, 10 of 18 shortened runs still stopped committing, presumably because each append timeout queued the whole pipeline again. Now the leader sends one request
-at a time after a timeout. Of four such runs afterwards, one fell to 112/s, and one stalled for 30 s after the leader was killed, when the new leader's append of 1.17 MB timed out. **That stall is not fixed.**
-A bound on an entry's length is the next thing to try. The single retry and the Witness limit have no unit test.
+at a time after a timeout. Of four such runs afterwards, one fell to 112/s, and one stalled for 30 s after the leader was killed, when the new leader's append of 1.17 MB timed out. The next section has the cause.
 
-The final independent check (seed 102) passed with 5 replicas and **missed with 3**: a quiet call took 9.3 s at the onset (limit 8 s), and goodput stayed near 110/s for 13 s (limit 142).
+The independent check of 3681a50 (seed 102) passed with 5 replicas and **missed with 3**: a quiet call took 9.3 s at the onset (limit 8 s), and goodput stayed near 110/s for 13 s (limit 142).
 Its log shows an election 0.3 s after the limit began. Unconfirmed reading: the proxy's first read after the switch holds both connections for over 300 ms, and the new leader then gets
 every pending proposal again, although most are already in its log. Forwarding only the last proposal to a new leader, as the forward timeout does, would avoid those copies, but costs a round trip in a real failover;
 it could apply only while commits are slow.
+
+## The stalls: delay taken for clock skew
+That reading was wrong. A log of every proposal and append showed few re-forwarded bytes, and stalls with no election at all.
+A harsher scenario made them frequent: the limit starts 5 s after startup, and the leader is frozen for 0.5 s within the limit's first second. It used the check's own traffic and limits.
+
+**A replica drops a frame whose timestamp is off by `max_clock_error_ms`, also when the frame only waited in a queue.** The check sets that to 2 s, so only the first 200 kB of a burst
+arrived. The rest still took the link's time, the leader sent it all again, and the same happened. The default of 10 s only moves the threshold.
+
+| code, each row with those above it | runs | ledger stopped for 10 s or more | other missed limits | longest quiet call at the onset |
+|---|---|---|---|---|
+| 085846a | 5 | 4 | 0 | over 10 s |
+| A probe replaces the append timeout; entries and requests of 64 KiB; the leader drops logged proposals | 8 | 5 | 1 | over 10 s |
+| A signer resends through its window; batches of 60 KiB | 18 | 5 | 8 | over 10 s |
+| A small window after a failed pipeline; searches without entries; a probe for lost proposals; the signer's window opens gradually | 10 | 0 | 5 | 9.9 s |
+| The send window follows the delay; old lost submissions return to the signer | 10 | 0 | 0 | 6.5 s |
+| The signer's window starts when others' entries commit; light teams are spared; no second copy of a slice | 10 | 0 | 2 | 6.9 s |
+
+The last row's two misses are a goodput of 4/s in the first 5 s, against 35/s. The frozen leader's signers gave up their batches in flight, and so discarded the answers. **That is not fixed.**
+The row before it passed this scenario, but missed the onset's limits in 1 of 10 runs of the check's full schedule, with a backlog of 530 kB. The machine's load average was 25 to 70.
+
+Sparing light teams cut the quiet team's 503s from 42% of its attempts to none, and its longest call in steady congestion from 1.3-3.2 s to 0.6-1.1 s.
+
+Each change alone, in the simulator (`tests/simulator/slow_links.rs`; the worst of 4 seeds): time until the next signature, and bytes between replicas.
+
+| change turned off | scenario | with it | without it |
+|---|---|---|---|
+| A probe instead of a timeout | one append that takes 3 s | 4.0 s, 155 kB | no commit until the limit ended |
+| The bound on an entry's length | 340 kB, tolerance 1 s | 6.4 s, 1,242 kB | no commit until the limit ended |
+| The send window | the same | 6.4 s, 1,242 kB | 11.3 s, 2,220 kB |
+| Resending through the signer's window | the same | 6.4 s, 1,242 kB | 8.5 s, 1,660 kB |
+| | one append that takes 3 s | 4.0 s, 155 kB | **3.3 s, 129 kB** |
+| Searches without entries | a follower restarts | 4.0 s, 360 kB | 7.1 s, 670 kB |
+| The probe for lost proposals | one forward that takes 3 s | 6.3 s, 208 kB | 6.1 s, 375 kB |
+| | 340 kB forwarded, tolerance 1 s | 5.3 s, 1,015 kB | **4.1 s, 689 kB** |
+| Returning old submissions | the same | 5.3 s, 1,015 kB | 6.2 s, 893 kB |
+| Dropping logged proposals | an election | 2.3 s, 293 kB | 2.7 s, 337 kB |
+| Draining the link before a new pipeline | a link stalls for 6 s | 133 kB | 323 kB |
+
+The bold cells are costs. The probe for lost proposals adds a round trip whenever one really is lost.
+
+The entry of 1.17 MB was the creation of a key. When a new leader's first probe failed, the library searched the follower's log by bisection, and sent entries from the middle of the log with each step.
+
+Rejected on paper:
+- **Accepting a late frame if the sender's heartbeats show a correct clock.** It would remove the cause. But a replica that resumes from a memory snapshot keeps its ID, so its appends would
+  pass until the next heartbeat. The timestamp check stays, and so does its limit: an entry that needs longer than the tolerance for a link never arrives.
+- **A send window with a fixed target of 500 ms.** A follower whose fsync takes that long would fall behind for good. A quarter of the tolerance is 2.5 s by default.
+- **A window that always follows the recent rate.** It would bound the first burst too, but cost round trips after each failover and for each burst of tree slices.
+- **`TCP_NOTSENT_LOWAT` and backpressure.** The proxy's own buffer holds over 1 s at this speed.
+
+The first probes were heartbeats, and kept a leader that cannot receive from being replaced: 1,196 ms against the failover test's 1,100. A probe no longer counts as contact.
