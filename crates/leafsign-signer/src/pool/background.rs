@@ -4,19 +4,14 @@
 //! request needs. Its queues are lock-free, and a collector thread passes its outputs to the core.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::jobs::{Job, JobOutput};
-
-/// Urgent slices are guaranteed one part in this many of the pool's time.
-const URGENT_SHARE_DIVISOR: u64 = 2;
-/// How far urgent slices may be ahead of their share, or behind it. They start ahead.
-const URGENT_SLACK_US: u64 = 30_000;
 
 pub(super) struct Background {
     prefetches: SegQueue<Job>,
@@ -25,9 +20,8 @@ pub(super) struct Background {
     outputs: SegQueue<JobOutput>,
     runners: Vec<Sleeper>,
     collector: Sleeper,
-    started_at: Instant,
-    /// The time since `started_at` at which the urgent slices run so far amount to their share.
-    urgent_due_us: AtomicU64,
+    /// The CPU time of each finished urgent slice that is not yet counted toward the share.
+    urgent_cpu_times: SegQueue<Duration>,
     is_stopped: AtomicBool,
 }
 
@@ -47,8 +41,7 @@ impl Background {
             outputs: SegQueue::new(),
             runners: (0..thread_count).map(|_| Sleeper::default()).collect(),
             collector: Sleeper::default(),
-            started_at: Instant::now(),
-            urgent_due_us: AtomicU64::new(0),
+            urgent_cpu_times: SegQueue::new(),
             is_stopped: AtomicBool::new(false),
         }
     }
@@ -65,17 +58,12 @@ impl Background {
         self.push_job(&self.slices, job);
     }
 
-    /// Gives the background threads a head start on new urgent slices, and returns its end.
-    pub fn restart_urgent_share(&self) -> Instant {
-        let due_us = self.get_elapsed_us() + URGENT_SLACK_US;
-        self.urgent_due_us.store(due_us, SeqCst);
-        self.started_at + Duration::from_micros(due_us)
+    pub fn has_urgent_slices(&self) -> bool {
+        !self.urgent_slices.is_empty()
     }
 
-    /// Returns when the queued urgent slices fall behind their share, if there are any.
-    pub fn get_urgent_due_time(&self) -> Option<Instant> {
-        let due_at = self.started_at + Duration::from_micros(self.urgent_due_us.load(SeqCst));
-        (!self.urgent_slices.is_empty()).then_some(due_at)
+    pub fn take_urgent_cpu_time(&self) -> Option<Duration> {
+        self.urgent_cpu_times.pop()
     }
 
     pub fn take_urgent_slice(&self) -> Option<Job> {
@@ -84,15 +72,8 @@ impl Background {
 
     /// Runs `slice` on the calling thread, and counts its CPU time toward the share.
     pub fn run_urgent_slice(&self, slice: Job) -> JobOutput {
-        let started_at = get_thread_cpu_time();
-        let output = slice.run();
-        let cpu_time_us = get_thread_cpu_time().saturating_sub(started_at).as_micros() as u64;
-        let earned_us = cpu_time_us * URGENT_SHARE_DIVISOR / self.runners.len() as u64;
-        let now_us = self.get_elapsed_us();
-        let (min_us, max_us) =
-            (now_us.saturating_sub(URGENT_SLACK_US), now_us + URGENT_SLACK_US.max(earned_us));
-        self.urgent_due_us
-            .update(SeqCst, SeqCst, |due_us| (due_us + earned_us).clamp(min_us, max_us));
+        let (output, cpu_time) = measure_cpu_time(|| slice.run());
+        self.urgent_cpu_times.push(cpu_time);
         output
     }
 
@@ -137,10 +118,6 @@ impl Background {
         queue.push(job);
         self.runners.iter().any(Sleeper::wake);
     }
-
-    fn get_elapsed_us(&self) -> u64 {
-        self.started_at.elapsed().as_micros() as u64
-    }
 }
 
 impl Sleeper {
@@ -160,6 +137,13 @@ impl Sleeper {
         self.thread.get().filter(|_| was_parked).inspect(|thread| thread.unpark());
         was_parked
     }
+}
+
+/// Returns the result of `run`, and the CPU time that the calling thread spent in it.
+pub(super) fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
+    let started_at = get_thread_cpu_time();
+    let result = run();
+    (result, get_thread_cpu_time().saturating_sub(started_at))
 }
 
 fn get_thread_cpu_time() -> Duration {

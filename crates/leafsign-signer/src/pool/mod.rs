@@ -1,10 +1,11 @@
 //! The hashing threads.
 //!
 //! Each core has a foreground thread for what requests wait for, and a [`background`] thread for
-//! prefetching and tree building. When the background threads get too little time, foreground
+//! prefetching and tree building. When the background threads get less than a [`share`], foreground
 //! threads run urgent slices between batches, so that an overloaded signer does not run out of trees.
 
 mod background;
+mod share;
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,7 +16,8 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::core::Priority;
 use crate::jobs::{Job, JobOutput};
-use background::Background;
+use background::{Background, measure_cpu_time};
+use share::UrgentShare;
 
 /// A thread takes at least this many waiting signatures, since fewer leave hash lanes empty.
 const MIN_BATCH_LEN: usize = 16;
@@ -32,6 +34,8 @@ pub(crate) trait Worker<T>: Send + Sync + 'static {
 
 struct Shared<T> {
     thread_count: usize,
+    /// The origin of the times in `UrgentShare`.
+    started_at: Instant,
     foreground: Mutex<Foreground<T>>,
     wakeup: Condvar,
     background: Background,
@@ -40,8 +44,9 @@ struct Shared<T> {
 struct Foreground<T> {
     sign_tasks: VecDeque<T>,
     jobs: VecDeque<Job>,
-    /// When a foreground thread next checks whether urgent slices get their share.
-    check_urgent_at: Option<Instant>,
+    urgent_share: UrgentShare,
+    /// Set when an urgent slice is queued, and cleared when a foreground thread finds none.
+    has_urgent_slices: bool,
     is_stopped: bool,
 }
 
@@ -58,10 +63,12 @@ impl<T: Send + 'static> Pool<T> {
         let (sign_tasks, jobs) = (VecDeque::new(), VecDeque::new());
         Self(Arc::new(Shared {
             thread_count,
+            started_at: Instant::now(),
             foreground: Mutex::new(Foreground {
                 sign_tasks,
                 jobs,
-                check_urgent_at: None,
+                urgent_share: UrgentShare::new(thread_count),
+                has_urgent_slices: false,
                 is_stopped: false,
             }),
             wakeup: Condvar::new(),
@@ -99,7 +106,7 @@ impl<T: Send + 'static> Pool<T> {
     }
 
     pub fn push_job(&self, job: Job, priority: Priority) {
-        let Shared { foreground, wakeup, background, .. } = &*self.0;
+        let Shared { foreground, wakeup, background, started_at, .. } = &*self.0;
         match priority {
             Priority::Demand => {
                 foreground.lock().jobs.push_back(job);
@@ -109,9 +116,9 @@ impl<T: Send + 'static> Pool<T> {
             Priority::Build => background.push_slice(job),
             Priority::UrgentBuild => {
                 background.push_urgent_slice(job);
-                let check_urgent_at = &mut foreground.lock().check_urgent_at;
-                if check_urgent_at.is_none() {
-                    *check_urgent_at = Some(background.restart_urgent_share());
+                let mut foreground = foreground.lock();
+                if !std::mem::replace(&mut foreground.has_urgent_slices, true) {
+                    foreground.urgent_share.restart(started_at.elapsed());
                     wakeup.notify_one();
                 }
             }
@@ -123,10 +130,15 @@ impl<T> Shared<T> {
     fn run_foreground(&self, worker: &impl Worker<T>) {
         while let Some(work) = self.wait_for_work() {
             match work {
-                Work::Sign(tasks) => worker.run_sign_tasks(tasks),
+                Work::Sign(tasks) => {
+                    let ((), cpu_time) = measure_cpu_time(|| worker.run_sign_tasks(tasks));
+                    let urgent_share = &mut self.foreground.lock().urgent_share;
+                    urgent_share.record_signing(self.started_at.elapsed(), cpu_time);
+                }
                 Work::Job(job) => worker.handle_output(job.run()),
                 Work::UrgentSlice(job) => {
-                    worker.handle_output(self.background.run_urgent_slice(job))
+                    worker.handle_output(self.background.run_urgent_slice(job));
+                    self.foreground.lock().urgent_share.finish_slice();
                 }
             }
         }
@@ -137,7 +149,10 @@ impl<T> Shared<T> {
         let mut foreground = self.foreground.lock();
         while !foreground.is_stopped {
             let task_count = foreground.sign_tasks.len();
-            let work = if let Some(slice) = self.take_overdue_slice(&mut foreground) {
+            let slice_due_at = self.update_urgent_share(&mut foreground);
+            let work = if slice_due_at.is_some_and(|due_at| Instant::now() >= due_at) {
+                let Some(slice) = self.background.take_urgent_slice() else { continue };
+                foreground.urgent_share.start_slice();
                 Work::UrgentSlice(slice)
             } else if task_count > 0 {
                 let share = task_count.div_ceil(self.thread_count);
@@ -146,7 +161,7 @@ impl<T> Shared<T> {
             } else if let Some(job) = foreground.jobs.pop_front() {
                 Work::Job(job)
             } else {
-                match foreground.check_urgent_at {
+                match slice_due_at {
                     Some(at) => _ = self.wakeup.wait_until(&mut foreground, at),
                     None => self.wakeup.wait(&mut foreground),
                 }
@@ -161,15 +176,14 @@ impl<T> Shared<T> {
         None
     }
 
-    /// Returns an urgent slice if they are behind their share, and schedules the next check.
-    fn take_overdue_slice(&self, foreground: &mut Foreground<T>) -> Option<Job> {
-        let check_at = foreground.check_urgent_at?;
-        let now = Instant::now();
-        if now < check_at {
-            return None;
+    /// Counts the finished urgent slices, and returns when a foreground thread must start the next.
+    fn update_urgent_share(&self, foreground: &mut Foreground<T>) -> Option<Instant> {
+        foreground.has_urgent_slices &= self.background.has_urgent_slices();
+        let now = self.started_at.elapsed();
+        while let Some(cpu_time) = self.background.take_urgent_cpu_time() {
+            foreground.urgent_share.record_building(now, cpu_time);
         }
-        foreground.check_urgent_at = self.background.get_urgent_due_time();
-        foreground.check_urgent_at.filter(|&due_at| now >= due_at)?;
-        self.background.take_urgent_slice()
+        let due_at = foreground.urgent_share.get_due_time(now)?;
+        foreground.has_urgent_slices.then(|| self.started_at + due_at)
     }
 }
