@@ -19,8 +19,9 @@ use crate::jobs::{Job, JobOutput};
 use background::{Background, measure_cpu_time};
 use share::UrgentShare;
 
-/// A thread takes at least this many waiting signatures, since fewer leave hash lanes empty.
-const MIN_BATCH_LEN: usize = 16;
+/// A thread takes at least this many waiting signatures, since fewer leave hash lanes empty. Each
+/// request waits for its whole batch, so more would add latency while other threads are idle.
+const MIN_BATCH_LEN: usize = 4;
 const MAX_BATCH_LEN: usize = 64;
 
 /// A handle to the queues; `T` is a signature to compute.
