@@ -68,6 +68,8 @@ and p99.9 is 128 ms against 25 ms. So pacing tree jobs did not remove the long t
 The host delayed the vCPUs by 36 s in total in the baseline's second run, by 12 s in the third run of 3681a50, and by under 5 s in the others,
 so that does not explain the two longest tails. Those totals include a run of the ledger alone, whose results are in [ledger-throughput.md](ledger-throughput.md#after-the-changes-to-replication-and-apply).
 
+[loopback-latency.md](loopback-latency.md) isolates both causes, and has the figures after their fixes.
+
 ## What went wrong in the first measurement
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
   measurement in which the peer has no AVX-512 either.

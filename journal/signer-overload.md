@@ -40,7 +40,7 @@ queue per team afterwards. Queueing before the ledger would need an estimate of 
 Tree slices and prefetches run on `SCHED_IDLE` threads. Such a thread can stay preempted for seconds on a busy machine, which has three consequences.
 
 - It must hold no lock that a request needs. The first version shared a `parking_lot` mutex with it, which can be handed to a waiter that then does not run. This was found by reading, not measured. The queues are now lock-free.
-- Trees would starve under overload, so urgent slices are guaranteed half of the pool's time, and a job that has waited 2 s becomes urgent. With 4 s of notice a saturated two-core signer could not finish a tree in time, by calculation; the leader now gives 10 s.
+- Trees would starve under overload, so urgent slices are guaranteed half of the pool's time, and a job that has waited 2 s becomes urgent. With 4 s of notice a saturated two-core signer could not finish a tree in time, by calculation; the leader now gives 10 s. The half later became an upper bound ([loopback-latency.md](loopback-latency.md)).
 - A slice stuck in the middle is run again at normal priority after 100 ms.
 
 Idle priority against normal priority, and prefetching against none, were each run three times at 1,500 requests per second. The p99 of one setting ranged from 12 ms to 4.8 s
