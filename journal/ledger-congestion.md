@@ -60,7 +60,7 @@ A harsher scenario made them frequent: the limit starts 5 s after startup, and t
 **A replica drops a frame whose timestamp is off by `max_clock_error_ms`, also when the frame only waited in a queue.** The check sets that to 2 s, so only the first 200 kB of a burst
 arrived. The rest still took the link's time, the leader sent it all again, and the same happened. The default of 10 s only moves the threshold.
 
-| code, each row with those above it | runs | ledger stopped for 10 s or more | other missed limits | longest quiet call at the onset |
+| code, each row with those above it | runs | a quiet call took a whole phase of 10 s | other missed limits | longest quiet call at the onset |
 |---|---|---|---|---|
 | 085846a | 5 | 4 | 0 | over 10 s |
 | A probe replaces the append timeout; entries and requests of 64 KiB; the leader drops logged proposals | 8 | 5 | 1 | over 10 s |
@@ -70,7 +70,8 @@ arrived. The rest still took the link's time, the leader sent it all again, and 
 | The signer's window starts when others' entries commit; light teams are spared; no second copy of a slice | 10 | 0 | 2 | 6.9 s |
 
 The last row's two misses are a goodput of 4/s in the first 5 s, against 35/s. The frozen leader's signers gave up their batches in flight, and so discarded the answers. **That is not fixed.**
-The row before it passed this scenario, but missed the onset's limits in 1 of 10 runs of the check's full schedule, with a backlog of 530 kB. The machine's load average was 25 to 70.
+The row before it passed this scenario, but missed the onset's limits in 1 of 10 runs of the check's full schedule, with a backlog of 530 kB, and had one quiet call of 3.2 s in steady congestion.
+Nine of those ten also missed the limits before any congestion, presumably because they all started at once on 16 vCPUs. The machine's load average was 25 to 70.
 
 Sparing light teams cut the quiet team's 503s from 42% of its attempts to none, and its longest call in steady congestion from 1.3-3.2 s to 0.6-1.1 s.
 
