@@ -119,6 +119,11 @@ impl Replica {
         error
     }
 
+    /// Whether the data directory is marked as damaged, so that a new process would replace its data.
+    pub fn is_damaged(&self) -> bool {
+        self.node.disk.get_metadata().damage == Damage::Detected
+    }
+
     async fn open_node(
         config: ReplicaConfig,
         host: Arc<dyn Host>,

@@ -1,7 +1,8 @@
 //! `leafsign ledger`.
 
+use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -68,6 +69,10 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     tokio::select! {
         error = replica.wait_for_failure() => {
             tracing::error!(%error, "replica failed");
+            if replica.is_damaged() {
+                tracing::warn!("restarting to replace the damaged data");
+                return Err(restart_process()).context(error).with_context(name_data_dir);
+            }
             return Err(error).with_context(name_data_dir);
         }
         never = follow_ledger_addresses(config_path, links) => match never {},
@@ -77,4 +82,13 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     tokio::time::timeout(SHUTDOWN_TIMEOUT, replica.shut_down())
         .await
         .with_context(|| format!("the replica did not stop within {SHUTDOWN_TIMEOUT:?}"))
+}
+
+/// Replaces this process with a new one under the same ID, which ends every job that still has the
+/// old files open. Returns only on failure.
+fn restart_process() -> std::io::Error {
+    match std::env::current_exe() {
+        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
