@@ -101,6 +101,10 @@ impl Timing {
         5 * self.get_election_timeout()
     }
 
+    pub(crate) fn get_max_clock_error(&self) -> Duration {
+        Duration::from_millis(self.max_clock_error_ms)
+    }
+
     pub(crate) fn is_clock_skewed(&self, first_ms: u64, second_ms: u64) -> bool {
         first_ms.abs_diff(second_ms) > self.max_clock_error_ms
     }

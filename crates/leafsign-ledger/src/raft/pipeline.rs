@@ -4,19 +4,17 @@
 //! afford. So no request fails for being late. A link delivers in order: a request is lost only if
 //! a probe that was sent behind it is answered first. See journal/ledger-congestion.md.
 
-use std::collections::VecDeque;
-use std::future::ready;
-use std::pin::pin;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::alias::LogIdOf;
 use openraft::base::{BoxFuture, BoxStream};
 use openraft::raft::{AppendEntriesRequest, AppendError};
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::network::{AppendOutcome, CALL_TIMEOUT, Network, create_unreachable_error};
@@ -28,7 +26,7 @@ use crate::Timing;
 const MAX_PIPELINED_COUNT: usize = 512;
 /// Period of the probes while the oldest request is unanswered.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A request fails after this long even if the link is still delivering.
+/// A request fails after this long even if those before it are still being answered.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(300);
 
 type Request = AppendEntriesRequest<Types>;
@@ -44,28 +42,21 @@ pub struct FollowerState {
 
 struct Pipeline<'a> {
     network: &'a Network,
-    progress: watch::Sender<Progress>,
+    progress: Mutex<Progress>,
+    has_deliveries: Notify,
 }
 
 struct Progress {
-    /// The unanswered requests, oldest first.
-    in_flight: VecDeque<SentRequest>,
-    in_flight_len: usize,
     answer_count: usize,
     last_answer_at: Instant,
     has_succeeded: bool,
-}
-
-struct SentRequest {
-    len: usize,
-    sent_at: Instant,
-    /// Bytes in flight at that time, with this request.
-    in_flight_len: usize,
+    /// The window's last request before the latest probe of its delivery.
+    probed_sequence: u64,
 }
 
 impl FollowerState {
     pub fn new(timing: &Timing) -> Self {
-        let window = SendWindow::new(Duration::from_millis(timing.max_clock_error_ms));
+        let window = SendWindow::new(timing.get_max_clock_error());
         Self { matched: None, has_failed: false, window }
     }
 }
@@ -99,13 +90,15 @@ impl Network {
     /// Sends copies of `probe` behind all earlier requests, and returns the first answer. Fails once
     /// the follower does not echo heartbeats, which wait behind no data.
     async fn drain_link(&self, probe: Request) -> AppendOutcome {
+        // An older frame is dropped anyway, and the library purges no entry while it waits here.
+        let deadline = Instant::now() + 2 * self.node.config.timing.get_max_clock_error();
         let mut probes = FuturesUnordered::new();
         loop {
             probes.push(self.call_append(probe.clone(), false, MAX_QUEUEING_TIME));
             if let Ok(Some(outcome)) = timeout(PROBE_INTERVAL, probes.next()).await {
                 return outcome;
             }
-            if !self.node.is_peer_reachable(self.target.slot) {
+            if Instant::now() >= deadline || !self.node.is_peer_reachable(self.target.slot) {
                 return Err(create_unreachable_error(self.target));
             }
         }
@@ -114,14 +107,14 @@ impl Network {
 
 impl<'a> Pipeline<'a> {
     fn new(network: &'a Network) -> Self {
+        network.follower.lock().window.clear_requests();
         let progress = Progress {
-            in_flight: VecDeque::new(),
-            in_flight_len: 0,
             answer_count: 0,
             last_answer_at: Instant::now(),
             has_succeeded: false,
+            probed_sequence: 0,
         };
-        Self { network, progress: watch::Sender::new(progress) }
+        Self { network, progress: Mutex::new(progress), has_deliveries: Notify::new() }
     }
 
     fn send_requests(
@@ -139,7 +132,7 @@ impl<'a> Pipeline<'a> {
             .enumerate()
             .then(move |(index, request)| pipeline.clone().send_request(index, request));
         let outcomes = calls.buffered(MAX_PIPELINED_COUNT);
-        // The library reads on after a failure, and each later request would wait for its own probe.
+        // A deposed leader reads on after a failure, and each request would wait for its own probe.
         let outcomes = stream::unfold(Some(outcomes.boxed()), |outcomes| async {
             let mut outcomes = outcomes?;
             let outcome = outcomes.next().await?;
@@ -156,40 +149,62 @@ impl<'a> Pipeline<'a> {
         request: Request,
     ) -> BoxFuture<'a, AppendOutcome> {
         let network = self.network;
-        let len: usize = request.entries.iter().map(|entry| entry.payload.get_command_len()).sum();
-        let sent_at = self.enter_window(len).await;
         if index == 0 && request.entries.is_empty() {
             return network.call_append(request, true, CALL_TIMEOUT).boxed();
         }
+        let len: usize = request.entries.iter().map(|entry| entry.payload.get_command_len()).sum();
+        let (sequence, sent_at) = self.enter_window(len).await;
         // A follower that has the entries answers this probe after their fsync, like the request.
         let probe = create_probe(&request, request.last_log_id());
         let call = network.call_append(request, false, MAX_QUEUEING_TIME);
         Box::pin(async move {
             let detect_loss = async {
                 self.wait_until_overdue(index, sent_at).await;
-                let _ = network.drain_link(probe).await;
+                let _ = network.drain_link(probe.clone()).await;
                 tracing::info!(peer = %network.target, len, "an append was not answered");
                 Err(create_unreachable_error(network.target))
             };
-            select(pin!(call), pin!(detect_loss)).await.factor_first().0
+            let outcome = tokio::select! {
+                biased;
+                outcome = call => outcome,
+                outcome = detect_loss => outcome,
+                outcome = self.probe_delivery(sequence, sent_at, &probe).then(|()| pending()) => outcome,
+            };
+            if outcome.is_ok() {
+                self.record_delivery(sequence);
+            }
+            outcome
         })
     }
 
-    /// Waits for room for a request of `len` bytes, and returns the time from which it is in flight.
-    async fn enter_window(&self, len: usize) -> Instant {
-        let has_room = |progress: &Progress| {
-            let age = progress.in_flight.front().map(|oldest| oldest.sent_at.elapsed());
-            let window = &self.network.follower.lock().window;
-            window.has_room(len, progress.in_flight_len, age.unwrap_or_default())
-        };
-        let _ = self.progress.subscribe().wait_for(has_room).await;
-        let sent_at = Instant::now();
-        self.progress.send_modify(|progress| {
-            progress.in_flight_len += len;
-            let in_flight_len = progress.in_flight_len;
-            progress.in_flight.push_back(SentRequest { len, sent_at, in_flight_len });
-        });
-        sent_at
+    /// Waits for room for a request of `len` bytes, and returns its sequence number and time.
+    async fn enter_window(&self, len: usize) -> (u64, Instant) {
+        while !self.network.follower.lock().window.has_room(Instant::now(), len) {
+            self.has_deliveries.notified().await;
+        }
+        let (window, now) = (&mut self.network.follower.lock().window, Instant::now());
+        window.record_request(now, len);
+        (window.get_last_sequence(), now)
+    }
+
+    /// Frees the window for a follower that only waits for its disk: this probe needs no fsync.
+    async fn probe_delivery(&self, sequence: u64, sent_at: Instant, request: &Request) {
+        let delay = self.network.follower.lock().window.get_probe_delay();
+        sleep_until(sent_at + delay).await;
+        let last_sequence = self.network.follower.lock().window.get_last_sequence();
+        if self.progress.lock().probed_sequence >= sequence {
+            return;
+        }
+        self.progress.lock().probed_sequence = last_sequence;
+        let probe = create_probe(request, None);
+        if self.network.call_append(probe, false, MAX_QUEUEING_TIME).await.is_ok() {
+            self.record_delivery(last_sequence);
+        }
+    }
+
+    fn record_delivery(&self, sequence: u64) {
+        self.network.follower.lock().window.record_delivery(Instant::now(), sequence);
+        self.has_deliveries.notify_one();
     }
 
     /// Returns once `PROBE_INTERVAL` has passed since both `sent_at` and the answer to request
@@ -197,7 +212,7 @@ impl<'a> Pipeline<'a> {
     async fn wait_until_overdue(&self, index: usize, sent_at: Instant) {
         loop {
             let now = Instant::now();
-            let start = match &*self.progress.borrow() {
+            let start = match &*self.progress.lock() {
                 progress if progress.answer_count < index => now,
                 progress => sent_at.max(progress.last_answer_at),
             };
@@ -210,28 +225,22 @@ impl<'a> Pipeline<'a> {
 
     /// Called in the order of the requests. Returns the outcome for the library.
     fn record_outcome(&self, mut outcome: AppendOutcome) -> AppendOutcome {
-        self.progress.send_modify(|progress| {
-            let follower = &mut *self.network.follower.lock();
-            // Each request continues the one before it, so a conflict after a success only shows
-            // that frames were reordered. The library would take it for lost entries.
-            if progress.has_succeeded && matches!(outcome, Ok(Err(AppendError::Conflict { .. }))) {
-                outcome = Err(create_unreachable_error(self.network.target));
+        let (mut progress, mut follower) = (self.progress.lock(), self.network.follower.lock());
+        // Each request continues the one before it, so a conflict after a success only shows that
+        // frames were reordered. The library would take it for a follower that lost entries.
+        if progress.has_succeeded && matches!(outcome, Ok(Err(AppendError::Conflict { .. }))) {
+            outcome = Err(create_unreachable_error(self.network.target));
+        }
+        match outcome {
+            Ok(Ok(matched)) => (progress.has_succeeded, follower.matched) = (true, matched),
+            Ok(Err(_)) => {}
+            Err(_) => {
+                follower.has_failed = true;
+                follower.window.record_failure();
             }
-            if let Some(request) = progress.in_flight.pop_front() {
-                progress.in_flight_len -= request.len;
-                follower.window.record_answer(request.in_flight_len, request.sent_at.elapsed());
-            }
-            match outcome {
-                Ok(Ok(matched)) => (progress.has_succeeded, follower.matched) = (true, matched),
-                Ok(Err(_)) => {}
-                Err(_) => {
-                    follower.has_failed = true;
-                    follower.window.record_failure();
-                }
-            }
-            progress.answer_count += 1;
-            progress.last_answer_at = Instant::now();
-        });
+        }
+        progress.answer_count += 1;
+        progress.last_answer_at = Instant::now();
         outcome
     }
 }

@@ -17,7 +17,7 @@ use crate::transfer::{Source, TransferError, complete_checkpoint, copy_archive};
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(700);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a failed copy looks for a source before it discards its records. A cold start that needs
-/// this replica waits meanwhile.
+/// this replica waits meanwhile, and for a last attempt's `READ_TIMEOUT`.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(8);
 const RESUME_INTERVAL: Duration = Duration::from_millis(250);
 /// A joiner that is further behind copies the archive, which is faster than replaying entries.

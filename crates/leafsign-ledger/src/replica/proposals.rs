@@ -1,7 +1,8 @@
 //! Commands that this replica has proposed and not yet applied.
 //!
 //! The state machine accepts an origin's counters only in increasing order. So forwarding a
-//! proposal again never applies it twice, and one that a later counter overtook is certainly lost.
+//! proposal again never applies it twice, and one that a later counter overtook can no longer be
+//! applied. It may already have been, within entries that this replica skipped by a catch-up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -112,9 +112,8 @@ impl Submissions {
         for sequence in entries.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
             let mut entry = self.remove_entry(sequence).expect("the sequence was just listed");
             match entry.payload {
-                Payload::Sign { requests, .. } if self.window.record_loss(now) => {
-                    self.resend_count += 1;
-                    requests.into_iter().for_each(|request| self.unsubmitted.requeue(request));
+                Payload::Sign { requests, .. } if self.window.get_limit().is_some() => {
+                    self.requeue_lost_batch(now, requests);
                 }
                 _ => {
                     (entry.slot, self.has_unsent) = (None, true);
@@ -122,6 +121,12 @@ impl Submissions {
                 }
             }
         }
+    }
+
+    fn requeue_lost_batch(&mut self, now: Duration, requests: Vec<PendingRequest>) {
+        self.window.record_loss(now);
+        self.resend_count += 1;
+        requests.into_iter().for_each(|pending| self.unsubmitted.requeue(pending));
     }
 
     /// Returns whether the declined copy was the latest of an unanswered submission.

@@ -1,5 +1,6 @@
 //! Regions, and the latency of requests in simulated time.
 
+use leafsign_protocol::Slot;
 use leafsign_protocol::admin::AdminRequest;
 
 use super::network::NodeId;
@@ -36,6 +37,11 @@ impl World {
     /// Sets the one-way latency of a link, as a standing queue does. [`Self::place_in_regions`] undoes it.
     pub fn set_latency(&mut self, from: NodeId, to: NodeId, latency_ms: u64) {
         self.network.set_latency(from, to, latency_ms);
+    }
+
+    /// Delays each fsync of `slot` until its process ends.
+    pub fn set_disk_delay(&mut self, slot: Slot, delay_ms: u64) {
+        self.get_replica(slot).set_disk_delay(delay_ms);
     }
 
     /// Reads a key's status through the log on each of `signers` during `duration_ms`, and returns

@@ -86,6 +86,8 @@ struct SimulatedHost {
 struct HostState {
     rng: Rng,
     clock: Clock,
+    /// Added to the delay of every blocking job.
+    disk_delay_ms: u64,
     /// The start of the current step, in the runtime's time and in true time.
     step_start: (Instant, u64),
     disconnected_peers: Vec<Slot>,
@@ -124,6 +126,7 @@ impl ReplicaMachine {
         let state = HostState {
             rng,
             clock: self.clock,
+            disk_delay_ms: 0,
             step_start,
             disconnected_peers: Vec::new(),
             output: StepOutput::default(),
@@ -250,6 +253,12 @@ impl ReplicaMachine {
         })
     }
 
+    /// Delays each later fsync, and every other blocking job, of the running process.
+    pub fn set_disk_delay(&self, delay_ms: u64) {
+        let process = self.process.as_ref().expect("only a running replica has a disk delay");
+        process.host.state.lock().disk_delay_ms = delay_ms;
+    }
+
     pub fn get_replica(&self) -> Option<&Replica> {
         self.process.as_ref()?.replica.as_ref()
     }
@@ -289,7 +298,9 @@ impl Host for SimulatedHost {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let delay = Duration::from_millis(self.state.lock().rng.u64(..=self.max_job_delay_ms));
+        let mut state = self.state.lock();
+        let delay =
+            Duration::from_millis(state.disk_delay_ms + state.rng.u64(..=self.max_job_delay_ms));
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
             job();

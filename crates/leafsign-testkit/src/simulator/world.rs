@@ -136,6 +136,11 @@ impl World {
         self.network.bulk_len
     }
 
+    /// Returns the bytes of all files of `slot`.
+    pub fn get_disk_len(&self, slot: Slot) -> u64 {
+        self.replicas[usize::from(slot.0)].disk.get_used_len()
+    }
+
     pub fn list_slots(&self) -> Vec<Slot> {
         self.replicas.iter().map(|replica| replica.slot).collect()
     }

@@ -7,6 +7,7 @@ mod mutants;
 mod regressions;
 mod script;
 mod seals;
+mod slow_disks;
 mod slow_links;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};

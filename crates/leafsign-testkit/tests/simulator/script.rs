@@ -97,6 +97,14 @@ pub fn send_burst(world: &mut World, request_count: usize) -> Outcome {
     world.run_for(1500)
 }
 
+/// Sends requests of 85 bytes each, which the ledger logs and then refuses.
+pub fn send_refused_requests(world: &mut World, request_count: usize) {
+    for _ in 0..request_count {
+        let request = world.create_sign_request("absent");
+        world.send_request(0, request);
+    }
+}
+
 pub fn kill(world: &mut World, nodes: Vec<NodeId>, downtime_ms: u64) {
     world.inject_fault(Fault::Stop { nodes, how: Stop::Kill, downtime_ms });
 }

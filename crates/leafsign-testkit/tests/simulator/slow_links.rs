@@ -46,16 +46,8 @@ fn limit_bandwidth(world: &mut World, bytes_per_ms: u64) {
     world.inject_fault(Fault::LimitBandwidth { bytes_per_ms, duration_ms: 30_000 });
 }
 
-/// Sends requests of 85 bytes each, which the ledger logs and then refuses.
-fn send_requests(world: &mut World, request_count: usize) {
-    for _ in 0..request_count {
-        let request = world.create_sign_request("absent");
-        world.send_request(0, request);
-    }
-}
-
 fn send_backlog(world: &mut World) -> Outcome {
-    send_requests(world, BACKLOG_REQUEST_COUNT);
+    send_refused_requests(world, BACKLOG_REQUEST_COUNT);
     world.run_for(100)
 }
 
@@ -71,7 +63,7 @@ fn choose_home(world: &mut World, rank: usize) -> Outcome {
 /// Sends one batch that needs about 3 s for a link.
 fn send_slow_batch(world: &mut World) -> Outcome {
     limit_bandwidth(world, BYTES_PER_MS / 5);
-    send_requests(world, 700);
+    send_refused_requests(world, 700);
     world.run_for(2500)
 }
 
@@ -104,7 +96,7 @@ fn queues_no_copies_on_a_stalled_link() {
                 cut: Cut::Hold,
                 duration_ms: 6000,
             });
-            send_requests(world, 700);
+            send_refused_requests(world, 700);
             world.run_for(6000)
         },
     );
@@ -152,7 +144,7 @@ fn logs_no_copy_of_the_proposals_that_a_new_leader_has() {
                 cut: Cut::Drop,
                 duration_ms: 2000,
             });
-            send_requests(world, 500);
+            send_refused_requests(world, 500);
             world.run_for(950)?;
             kill(world, vec![leader], 60_000);
             Ok(())

@@ -42,6 +42,9 @@ impl Core {
             (Payload::Sign { mut requests, fencing_token, formed_at, in_flight_len }, outcome) => {
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
+                    Outcome::Signed { results, .. } if results.is_empty() => {
+                        return self.submissions.requeue_lost_batch(now, requests);
+                    }
                     Outcome::Signed { results, leases } => {
                         self.submissions.window.record_answer(now, formed_at, in_flight_len);
                         self.handle_sign_results(requests, &results, &mark_raised, context);
@@ -134,7 +137,7 @@ impl Core {
         );
         let problem = if pending.may_be_bound && !is_permanent {
             create_unavailable_problem(format!(
-                "the outcome is unknown: the request was resent during a ledger failover, and one \
+                "the outcome is unknown: the request was resent to the ledger, and one \
                  copy was refused ({refusal})"
             ))
         } else {

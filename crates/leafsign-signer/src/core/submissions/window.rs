@@ -70,13 +70,11 @@ impl Window {
         self.last_commit_at = now;
     }
 
-    /// Records that a batch will not be answered. Returns whether there is a limit, which is then
-    /// the smallest window.
-    pub fn record_loss(&mut self, now: Duration) -> bool {
+    /// Records that a batch will not be answered. A limit then falls to the smallest window.
+    pub fn record_loss(&mut self, now: Duration) {
         if self.limit.is_some() {
             (self.limit, self.lost_at) = (Some(EXTRA_LEN), Some(now));
         }
-        self.limit.is_some()
     }
 
     /// Called while no batch can be answered in time.

@@ -1,0 +1,51 @@
+//! One follower's slow disk must not be taken for a slow link, nor fill the leader's disk.
+
+use leafsign_protocol::Slot;
+use leafsign_testkit::simulator::{NodeId, Settings, World};
+
+use crate::script::*;
+
+fn create_slow_disk_settings(log_retention_len: u64) -> Settings {
+    let mut settings =
+        Settings { log_retention_len, log_segment_len: 16 << 10, ..create_settings() };
+    (settings.timing.max_clock_error_ms, settings.timing.checkpoint_interval_ms) = (1000, 1000);
+    settings
+}
+
+fn run_load(world: &mut World, requests_per_second: usize, duration_ms: u64) -> Outcome {
+    (0..duration_ms / 10).try_for_each(|_| {
+        send_refused_requests(world, requests_per_second / 100);
+        world.run_for(10)
+    })
+}
+
+fn get_last_index(world: &World, slot: Slot) -> u64 {
+    let status = world.list_statuses().find(|status| status.id.slot == slot);
+    status.and_then(|status| status.last_log).expect("the replica has a log").index
+}
+
+#[test]
+fn follower_with_a_slow_disk_keeps_receiving_the_log() {
+    assert_passes(&create_slow_disk_settings(64 << 20), |world| {
+        let slots = rank_slots(world);
+        world.set_disk_delay(slots[2], 500);
+        run_load(world, 5000, 5000)?;
+        let lag = get_last_index(world, slots[0]) - get_last_index(world, slots[2]);
+        assert!(lag < 20, "the follower lacks {lag} entries");
+        world.set_disk_delay(slots[2], 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn leader_purges_its_log_while_a_follower_s_disk_hangs() {
+    assert_passes(&create_slow_disk_settings(64 << 10), |world| {
+        let slots = rank_slots(world);
+        world.set_disk_delay(slots[2], 1_000_000);
+        run_load(world, 1000, 20_000)?;
+        let [leader_len, follower_len] = [0, 1].map(|rank| world.get_disk_len(slots[rank]));
+        assert!(leader_len < follower_len + 500_000, "{leader_len} against {follower_len} bytes");
+        kill(world, vec![NodeId::Replica(slots[2])], 0);
+        Ok(())
+    });
+}
