@@ -102,4 +102,19 @@ Rejected on paper:
 - **A window that always follows the recent rate.** It would bound the first burst too, but cost round trips after each failover and for each burst of tree slices.
 - **`TCP_NOTSENT_LOWAT` and backpressure.** The proxy's own buffer holds over 1 s at this speed.
 
-The first probes were heartbeats, and kept a leader that cannot receive from being replaced: 1,196 ms against the failover test's 1,100. A probe no longer counts as contact.
+The first probes were heartbeats, and kept a leader that cannot receive from being replaced: 1,196 ms against the failover test's 1,100. A probe behind data no longer counts as contact.
+
+### What a review then found
+A model-made review, by a model that wrote none of this, found no safety defect, and these regressions against 085846a in the simulator:
+
+| case | 085846a | first version | now |
+|---|---|---|---|
+| A follower's disk hangs: the leader's disk after 300 s | 818 kB | 25,497 kB, since the library purges nothing during a request | A request fails after twice the tolerance. |
+| fsync takes 0.5 s, tolerance 2 s: the follower's lag after 20 s | 1 entry | 2,160 and growing, since the window counted the fsync | A probe that needs no fsync confirms delivery. |
+| Healthy links of 140 ms, tolerance 500 ms: share of 503s | 0% | 4.5% | 0%; the target is at least 250 ms. |
+| The home follower's links drop frames for 3 s, at 140 ms and 15,000/s on one signer: longest call, 503s of 1,500 | 3.2 s, 305 | 4.2 s, 388 | **Unchanged**, presumably the cost of restarting the signer's window. |
+
+`tests/simulator/slow_disks.rs` fails without each of the first two fixes. So rejecting a fixed target had only moved the slow disk's problem to a larger fsync time.
+The review also confirmed that the simulator's check of replies is as strict as before, although it now skips a reply without results.
+
+With these fixes, the harsher scenario missed the first 5 s's goodput in 1 of 10 runs (28/s), and its longest quiet call was 7.6 s. Without the freeze, 10 of 10 runs with 5 replicas met all limits.
