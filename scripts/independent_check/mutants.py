@@ -26,8 +26,12 @@ def check_restore_mutants(history: History) -> tuple[int, list[Finding]]:
     final = history.final_samples[key]
     audit = [b for b in history.audit or () if (b.team, b.key, b.request_id) != last.request.scope]
     retry = replace(witnessed, start=now, end=now + 1, status=429, code="rate_limited")
-    # Without the request's other attempts, only `witnessed` can contradict the refusal.
-    others = [attempt for attempt in history.attempts if attempt.request.scope != witnessed.request.scope]
+    # Under another ID, the request's other attempts cannot contradict the refusal, but still fix `witnessed_time`.
+    others = [
+        replace(a, request=replace(a.request, request_id="mutant")) if a.request.scope == witnessed.request.scope else a
+        for a in history.attempts
+        if a is not witnessed
+    ]
     final_samples = {**history.final_samples, key: replace(final, spent=final.spent - 1)}
     checks: dict[str, Iterable[Finding]] = {
         "P2-unrecorded": Checker(replace(history, audit=audit)).check_audit(),
