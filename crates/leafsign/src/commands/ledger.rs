@@ -87,8 +87,7 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
 /// Replaces this process with a new one under the same ID, which ends every job that still has the
 /// old files open. Returns only on failure.
 fn restart_process() -> std::io::Error {
-    match std::env::current_exe() {
-        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
-        Err(error) => error,
-    }
+    // Unlike `current_exe`, the first argument still names a file after an upgrade has replaced it.
+    let mut args = std::env::args_os();
+    Command::new(args.next().unwrap_or_default()).args(args).exec()
 }
