@@ -186,3 +186,50 @@ and most of the report was lost. `interface` and `control` passed; `restores` ab
 A reading of the changes since 0d977bc found nothing that breaks P1 to P5. The second connection only reorders frames, which the protocol already allows.
 Every conflict still refuses a vouched start and `--nothing-lost`. While commits are slow, the leader proposes fewer `Witness` commands, so a restore of a copy from that time
 can void more than the usual 0.2 s of bindings. No scenario restores such a copy.
+
+## Rerun at 1064e86
+A fourth model-made round, by a model that wrote neither the service nor the check, on a release build. Two failed runs preceded it:
+
+- A developer's run of seed 201, shortly after 57972ee, failed in `dev-a`. A replica read an archive record that the check had damaged, and exited with status 1
+  instead of replacing its data. 721a028 is the fix.
+- An independent run of seed 102 on dd8b070 met all overload limits and violated no promise, but failed in `restores`: "the edit for rule P3-refused was not detected".
+  The edit removed an attempt that defined the restore's cutoff, and so became legal. 555ab6b changes that edit, and is the only change to the check since 94bd334.
+
+### Review of 555ab6b
+**The check is at least as strict.** No rule or limit changed. The request's other attempts keep their times under another ID, so every cutoff stays.
+Edits apply only to a clean history, so only the injected retry and the witnessed attempt can contradict each other.
+In the failed history, the old edit moved the cutoff from 4.6 ms after that attempt to 3.6 ms before it. The new edit gives exactly one finding, which names those two attempts.
+There is none without either attempt, with the rule disabled, or with the cutoff just before the witnessed attempt.
+
+### Results
+Each seed ran once, with all nine scenarios. **Seeds 102, 104 and 307 passed, and seed 201 failed.** No run violated P1 to P5.
+A low-priority simulator shared the 32 cores, and three clusters of the [further checks](#further-checks) ran beside each of the first three seeds.
+
+| seed | result | phases that start with a fault (8 s, 35/s) | congested phases (3 s, 142/s) | longest gap |
+|---|---|---|---|---|
+| 102 | passed | 3.8 s, 107/s | 1.1 s, 181/s | 20.9 s, long pause of everything |
+| 104 | passed | 3.0 s, 130/s | 1.8 s, 163/s | 20.9 s, the same |
+| 201 | **`not-recovered` in `overload-3`** | 3.7 s, 106/s | 1.6 s, 192/s | 20.8 s, the same |
+| 307 | passed | 3.8 s, 107/s | 1.7 s, 178/s | 22.4 s, overlapping kills and pauses |
+
+The middle cells have the longest quiet call and the lowest goodput in 5 s, of both cluster sizes. The checker rejected every edited history; those of the failed scenario did not run.
+
+**With seed 201, six attempts failed in the first phase, before any limit or fault.** They were single flood requests that started in the phase's first 0.3 s and exceeded their timeout of 0.5 s.
+The ledger was not the delay: the audit log dates their bindings at most 0.08 s after they were sent, status reads took at most 0.1 s, and no replica campaigned.
+Two of the three signers had a backlog, with replies up to 2 s late. It began in the 2 s of warm-up, on a key that was 1 s old,
+and included 0.6 s without a binding at the end of the first lower tree. It was gone 1 s into the phase.
+Why those signers were slow is unconfirmed. Each has two threads, trees of new keys were due, and twelve clusters were starting; the five-minute load average was 40 after the run.
+The round at 10d10eb saw such failures too, at a high load. The seed was not repeated.
+
+### Further checks
+Throwaway scripts ran these with the check's workload and checker. None violated P1 to P5.
+
+| check | result |
+|---|---|
+| A running replica's archive is damaged: follower and leader, before and after its binary file is replaced, with 3 and 5 replicas | In all 8 cases it restarted under its process ID, was ready within 2.1 s of the damage, and had its peers' archive. The longest gap was 0.2 s. |
+| The source of an empty replica's copy, leader or follower, is killed at about 40%, on links of 1 MB/s | All 9 copies resumed after the verified records. With 5 replicas the longest gap was 0.3 s. With 3, the ledger sealed and recovered by itself: gaps of 3.8, 6.5 and 10.6 s for a source that was down for 1, 4 and 10 s. |
+| A rolling upgrade from 085846a: 3 replicas, then 3 signers | The longest gap was 0.1 s. All 2,723 requests signed before it got identical bytes afterwards. |
+
+- A copy whose source is killed and stays down waits about 15 s before it turns to another peer, as for a silent link. Its log message says "no reply within 5s".
+- An empty replica replays a log of up to 30,000 entries, and copies no archive. Three first attempts at the second check timed out waiting for a copy.
+  It needed `log_retention_len = 4096` (6 copies) or a longer log (3 copies). The check's own clusters have neither: with seed 201, only `restores` logged a copy.
