@@ -158,6 +158,14 @@ impl Replica {
         starts.any(|start| matches!(start.cause, EpochCause::Restored { .. }))
     }
 
+    /// Returns the highest index that this replica has applied, or that its log shows as committed.
+    pub fn get_known_commit_index(&self) -> Option<u64> {
+        let applied = self.node.applied.lock().mark?.position;
+        let ticks =
+            self.read_entries_after(applied).into_iter().filter_map(|entry| entry.payload.tick);
+        ticks.map(|tick| tick.committed_index).chain([applied.index]).max()
+    }
+
     fn read_entries_after(&self, position: LogPosition) -> Vec<LogEntry> {
         let first_index = position.index + 1;
         let entries = self.node.disk.log.lock().read_entries(first_index..u64::MAX, usize::MAX);

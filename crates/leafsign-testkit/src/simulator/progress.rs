@@ -1,6 +1,7 @@
 //! Checks that the service recovers once the faults stop, by the cheapest way that is promised.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
@@ -125,12 +126,23 @@ impl World {
             .any(|id| !expiries.contains(id) && tail.iter().all(|entry| entry.has_session(*id)));
         // An uncommitted restore in the highest log closes every session at the end of that log.
         let founder = self.list_statuses().max_by_key(|status| status.last_log);
-        let has_uncommitted_restore = founder
-            .and_then(|status| self.replicas[usize::from(status.id.slot.0)].get_replica())
-            .is_some_and(|replica| replica.has_logged_restore(committed));
+        let founder =
+            founder.and_then(|status| self.replicas[usize::from(status.id.slot.0)].get_replica());
+        let has_uncommitted_restore =
+            founder.is_some_and(|replica| replica.has_logged_restore(committed));
+        // After a stall, the founder can lack the proof of an older expiry's commit, too (R3).
+        let known_index = founder.and_then(|replica| replica.get_known_commit_index());
+        let unproven_sessions =
+            successors(tail.first().copied(), |entry| history.get_parent(entry))
+                .take_while(|entry| {
+                    known_index.is_some_and(|index| entry.mark.position.index >= index)
+                })
+                .flat_map(|entry| &entry.sessions)
+                .map(|(id, _)| id);
+        let mut needed_sessions = recent_sessions.chain(opening_sessions).chain(unproven_sessions);
         if has_witness
             && !has_uncommitted_restore
-            && recent_sessions.chain(opening_sessions).all(|id| live_sessions.contains(id))
+            && needed_sessions.all(|id| live_sessions.contains(id))
         {
             Remedy::NoOperator
         } else {
