@@ -70,6 +70,21 @@ so that does not explain the two longest tails. Those totals include a run of th
 
 [loopback-latency.md](loopback-latency.md) isolates both causes, and has the figures after their fixes.
 
+## With the tail fixed
+The baseline against 1064e86, by the same method and on the same kind of machine. No run had a failed request, a resent attempt or a violation.
+[loopback-latency.md](loopback-latency.md) has the two causes and each fix's own gain.
+
+| | baseline | 1064e86 |
+|---|---|---|
+| p50, ms | 9.3, 8.5, 7.5 | 8.0, 7.2, 7.0 |
+| p99, ms | 21.6, 19.1, 18.2 | 15.4, 14.3, 14.0 |
+| p99.9, ms | 28.0, 24.5, 23.7 | 19.2, 18.3, 17.9 |
+| maximum, ms | 46, 40, 44 | 27, 26, 29 |
+| the signers' CPU seconds | 311, 293, 300 | 217, 197, 202 |
+| the replicas' CPU seconds | 61, 60, 59 | 51, 48, 48 |
+| peak RSS of a signer, MiB | 56, 57, 55 | 39, 39, 39 |
+| peak RSS of a replica, MiB | 44, 44, 47 | 72, 72, 75 |
+
 ## What went wrong in the first measurement
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
   measurement in which the peer has no AVX-512 either.

@@ -64,3 +64,15 @@ The median rate is 27% higher, and the ranges do not overlap. The changes were m
 ## Wrong guess
 The first stall benchmark timed its backup from the script's start. On a busy machine, creating the keys took 27 s, because top trees are built at low priority, and the backup found almost no data.
 It now waits for the load's twentieth second.
+
+## After the bound on an entry's length
+Entries of at most 64 KiB ([ledger-congestion.md](ledger-congestion.md)) raise the entry rate at saturation from about 600 to 1,600 a second. Alternating runs on an idle Zen 3 machine, in thousands of bindings per second:
+
+| | 085846a | with the bound and the other changes for slow links |
+|---|---|---|
+| first comparison (dd8b070) | 581, 654, 649 | 609, 609, 621 |
+| second comparison (1064e86) | 535, 642, 688 | 593, 610, 603 |
+| times etcd 3.4.23 in the second | 7.1, 9.2, 8.5 | 9.6, 8.6, 7.8 |
+
+The median is 6% lower in both, inside the old range. The ratio of 10 is missed by both versions: this etcd did 62,000 to 81,000/s, against at most 63,000/s for 3.4.16 in the earlier runs.
+The 707,000 to 743,000/s above did not repeat on this machine. A bound that grows with the applied rate would probably recover the 6%; it was not built.

@@ -63,3 +63,19 @@ The next run, which also had two small changes to elections and the client, had 
 - The first 45 s of a freshly restored 5-replica cluster had a p99 of 325 ms in europe (98 and 104 ms elsewhere). The cause is unknown; the next run's first 30 s had 103 ms over all regions.
 
 An empty replica in the same region as its source now takes 63 to 78 s for 2.4 GB, where the single 4 MiB read took 35 s for 3 GB; from another region 67 to 92 s, where it took 150 s.
+
+## Packets of 1,500 bytes
+All earlier runs had packets of 60,000 bytes, so TCP's initial window of 10 packets was 600 kB. With 1,500 bytes it is 14 kB, and the link between two followers has never carried data.
+Three replicas and six signers at 3,000/s; each run lost the leader's power three times. The figure is the longest call in any region, per failover.
+
+| version | connections between the followers | ms |
+|---|---|---|
+| dd8b070 | used by an earlier failover | 791, 746, 811 |
+| 085846a | new, then used, used | 1,458, 803, 758 |
+| dd8b070 | new each time | 1,294, 1,589, 1,204 |
+| dd8b070, `initcwnd 400 initrwnd 400` | new each time | 774, 750, 766 |
+
+So the cost is TCP's, and not new. Sending padding on each new connection would open the window without any setting, but would fill a slow link after every reconnection; it was not built.
+
+With the links between regions at 250 kB/s, half of the load, the ledger kept committing through real TCP and through the leader's power loss. Central's clients received 100 to 1,000 signatures a second before that loss, and
+about 150 to 350 after it. The dips, and the 5 s that the rate took to rise after the limit ended, are unexplained; tree slices and Reno's linear growth are the guesses.
