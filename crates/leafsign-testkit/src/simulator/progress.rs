@@ -1,5 +1,6 @@
 //! Checks that the service recovers once the faults stop, by the cheapest way that is promised.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::iter::successors;
 
@@ -125,12 +126,13 @@ impl World {
             .iter()
             .any(|id| !expiries.contains(id) && tail.iter().all(|entry| entry.has_session(*id)));
         // An uncommitted restore in the highest log closes every session at the end of that log.
-        let founder = self.list_statuses().max_by_key(|status| status.last_log);
+        let founder =
+            self.list_statuses().max_by_key(|status| (status.last_log, Reverse(status.id.slot)));
         let founder =
             founder.and_then(|status| self.replicas[usize::from(status.id.slot.0)].get_replica());
         let has_uncommitted_restore =
             founder.is_some_and(|replica| replica.has_logged_restore(committed));
-        // After a stall, the founder can lack the proof of an older expiry's commit, too (R3).
+        // The founder ignores an expiry that it does not know to be committed, however old (R3).
         let known_index = founder.and_then(|replica| replica.get_known_commit_index());
         let unproven_sessions =
             successors(tail.first().copied(), |entry| history.get_parent(entry))
