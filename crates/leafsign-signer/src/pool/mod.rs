@@ -127,6 +127,12 @@ impl<T: Send + 'static> Pool<T> {
     }
 }
 
+impl<T> Foreground<T> {
+    fn has_requests(&self) -> bool {
+        !self.sign_tasks.is_empty() || !self.jobs.is_empty()
+    }
+}
+
 impl<T> Shared<T> {
     fn run_foreground(&self, worker: &impl Worker<T>) {
         while let Some(work) = self.wait_for_work() {
@@ -151,7 +157,11 @@ impl<T> Shared<T> {
         while !foreground.is_stopped {
             let task_count = foreground.sign_tasks.len();
             let slice_due_at = self.update_urgent_share(&mut foreground);
-            let work = if slice_due_at.is_some_and(|due_at| Instant::now() >= due_at) {
+            let now = self.started_at.elapsed();
+            let is_slice_due = slice_due_at.is_some_and(|due_at| self.started_at + now >= due_at);
+            let must_serve =
+                foreground.has_requests() && foreground.urgent_share.is_request_turn(now);
+            let work = if is_slice_due && !must_serve {
                 let Some(slice) = self.background.take_urgent_slice() else { continue };
                 foreground.urgent_share.start_slice();
                 Work::UrgentSlice(slice)
@@ -168,8 +178,11 @@ impl<T> Shared<T> {
                 }
                 continue;
             };
-            let has_more_work = !foreground.sign_tasks.is_empty() || !foreground.jobs.is_empty();
-            if has_more_work || matches!(work, Work::UrgentSlice(_)) {
+            let is_slice = matches!(work, Work::UrgentSlice(_));
+            if !is_slice {
+                foreground.urgent_share.record_service(now);
+            }
+            if foreground.has_requests() || is_slice || is_slice_due {
                 self.wakeup.notify_one();
             }
             return Some(work);

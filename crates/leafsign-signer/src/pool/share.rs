@@ -17,6 +17,9 @@ const MAX_SHARE_PER_THREAD: f64 = 0.5;
 const LOAD_AVERAGING_TIME: Duration = Duration::from_millis(100);
 /// How far urgent slices may be ahead of their share, or behind it. They start ahead.
 const SLACK: Duration = Duration::from_millis(30);
+/// Requests that no thread has served for this long go first for as long. A process that gets less
+/// CPU time than the share would otherwise serve none until the tree is finished.
+const REQUEST_TURN: Duration = Duration::from_millis(20);
 
 /// Decides when a foreground thread runs an urgent slice. All times count from one origin.
 pub(super) struct UrgentShare {
@@ -28,12 +31,35 @@ pub(super) struct UrgentShare {
     due_at: Duration,
     /// Urgent slices now on foreground threads.
     running_count: usize,
+    /// When a thread last took work that a request waits for.
+    served_at: Duration,
+    request_turn_end: Duration,
 }
 
 impl UrgentShare {
     pub fn new(thread_count: usize) -> Self {
-        let (signed_at, due_at) = (Duration::ZERO, Duration::ZERO);
-        Self { thread_count, signing_load: 0.0, signed_at, due_at, running_count: 0 }
+        Self {
+            thread_count,
+            signing_load: 0.0,
+            signed_at: Duration::ZERO,
+            due_at: Duration::ZERO,
+            running_count: 0,
+            served_at: Duration::ZERO,
+            request_turn_end: Duration::ZERO,
+        }
+    }
+
+    /// Whether waiting requests go before a slice that is due.
+    pub fn is_request_turn(&self, now: Duration) -> bool {
+        now < self.request_turn_end || now >= self.served_at + REQUEST_TURN
+    }
+
+    /// Records that a thread takes work that a request waits for.
+    pub fn record_service(&mut self, now: Duration) {
+        if now >= self.served_at + REQUEST_TURN {
+            self.request_turn_end = now + REQUEST_TURN;
+        }
+        self.served_at = now;
     }
 
     pub fn record_signing(&mut self, now: Duration, cpu_time: Duration) {
@@ -142,5 +168,22 @@ mod tests {
             let ratio = simulate_pool(thread_count, half_count, 0.0).0 / half_count;
             assert!((0.95..1.05).contains(&ratio), "ratio is {ratio} with {thread_count} threads");
         }
+    }
+
+    #[test]
+    fn gives_requests_half_of_the_time_while_the_share_is_unattainable() {
+        let mut share = UrgentShare::new(2);
+        let (mut longest_wait_ms, mut served_ms, mut served_count) = (0, 0, 0);
+        // Requests always wait, a slice is always due, and each step takes 1 ms.
+        for time_ms in 0..4000 {
+            let now = Duration::from_millis(time_ms);
+            if share.is_request_turn(now) {
+                share.record_service(now);
+                (served_ms, served_count) = (time_ms, served_count + 1);
+            }
+            longest_wait_ms = longest_wait_ms.max(time_ms - served_ms);
+        }
+        assert!(longest_wait_ms <= 20, "requests waited {longest_wait_ms} ms");
+        assert!((1900..2100).contains(&served_count), "requests had {served_count} of 4000 ms");
     }
 }
