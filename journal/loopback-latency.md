@@ -74,3 +74,10 @@ The smaller batches cost the signers 5% more CPU at this load. The replicas use 
 - The slices of an urgent job that makes no progress for 100 ms run again on foreground threads, after waiting signatures but with no limit on the threads. With 4 background threads
   that happened in every run and coincided with the slowest requests. It did not happen with the default threads and the new share.
 - Signers of two threads keep their share, so this does not explain or improve the tails across regions.
+
+## Signers with two threads
+The fix above left the share at half of the threads for a signer with two, and the independent check (seed 201) then failed before any fault: on a machine with a load average of 40, two signers answered up to 2 s late.
+A process that gets less than its share of one core is always behind, so both of its foreground threads took slices first. Now requests that no thread has served for 20 ms go first for 20 ms.
+
+Eight clusters of the check's overload scenario started together on 8 vCPUs, twice for each version. The limits of its first phase were missed by 12 of 16 clusters before the change, with quiet calls of up to 5 s,
+and by 1 of 16 after it (2.3 s, unexplained).
