@@ -233,3 +233,38 @@ Throwaway scripts ran these with the check's workload and checker. None violated
 - A copy whose source is killed and stays down waits about 15 s before it turns to another peer, as for a silent link. Its log message says "no reply within 5s".
 - An empty replica replays a log of up to 30,000 entries, and copies no archive. Three first attempts at the second check timed out waiting for a copy.
   It needed `log_retention_len = 4096` (6 copies) or a longer log (3 copies). The check's own clusters have neither: with seed 201, only `restores` logged a copy.
+
+## Rerun at 8581cab
+A fifth model-made round, by a model that wrote neither the service nor the check, on a release build. Each seed ran once, with all nine scenarios.
+**Seeds 201, 102, 104 and 317 passed.** No run violated P1 to P5. In each, the checker rejected all 34 edited histories and found the 97 reused leaves of the control.
+A low-priority simulator with 18 threads shared the 32 cores, and the five-minute load average was 42 to 49 when sampled. No other cluster was started.
+
+| seed | result | phases that start with a fault (8 s, 35/s) | congested phases (3 s, 142/s) | longest gap |
+|---|---|---|---|---|
+| 201 | passed | 2.8 s, 153/s | 1.7 s, 179/s | 23.6 s, overlapping kills and pauses |
+| 102 | passed | 5.0 s, 103/s | 1.1 s, 191/s | 20.8 s, long pause of everything |
+| 104 | passed | 3.0 s, 110/s | 1.7 s, 196/s | 20.8 s, the same |
+| 317 | passed | 4.2 s, 123/s | 1.2 s, 178/s | 21.1 s, overlapping kills and pauses |
+
+The cells are as in the previous table. In the phase that seed 201 failed at 1064e86, no attempt failed, and the longest quiet call took 0.8 s of the allowed 1 s.
+A seed does not fix the scheduling, and three more clusters ran beside the failed run, so this pass alone does not prove the fix.
+
+### Review of 7c4a36d
+By reading only. **It loses no wake-up and does not spin.** A thread waits only if, under the lock, no request is queued and no slice is due.
+A request's turn always takes work, and a thread that passes over a due slice wakes another.
+
+**It can starve tree building while requests stay queued.** `served_at` is when a thread *takes* a batch, so the batch's own duration counts as time without service.
+If a batch takes 20 ms or more on one thread, or 40 ms or more on two, every decision falls in a request's turn, and no foreground thread runs a slice.
+Batches have up to 64 signatures, so a saturated signer that gets a fraction of its cores can reach that, and its idle-priority threads then get little time too.
+Building resumes when the queue empties, at the latest when the keys run out of built trees. This costs latency and affects none of P1 to P5,
+but the share that docs/architecture.md guarantees does not hold then. The unit test has steps of 1 ms and cannot show it. It was not reproduced.
+
+### Review of 248eb36 and 58fee5b
+By reading only. **The tie now goes to the lowest slot, as in `Survey::choose_founder`.** The known commit index equals the one that `Reviewer` uses,
+and the added sessions are those open from that index on. For the same founder, the pair excuses only what R3 requires.
+
+- The founders can still differ. The service first excludes uncounted disks (R5), and the simulator does not. If an uncounted replica has the highest log, or wins the tie,
+  the simulator takes that replica's commit index, and can allow an operator needlessly or expect an automatic start wrongly. No such seed was sought.
+- The index comes from the replica under test, so a defect that left it too low would be excused. The older allowance for the last 1 s is also wider than R3.
+
+These affect only the check that a recovery needs no operator.
