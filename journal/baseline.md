@@ -85,6 +85,17 @@ The baseline against 1064e86, by the same method and on the same kind of machine
 | peak RSS of a signer, MiB | 56, 57, 55 | 39, 39, 39 |
 | peak RSS of a replica, MiB | 44, 44, 47 | 72, 72, 75 |
 
+The same comparison for 8581cab, after the fix for signers with two threads. The host delayed the second pair by 46 and 28 s of vCPU time.
+
+| | baseline | 8581cab |
+|---|---|---|
+| p50, ms | 7.5, 11.9, 8.8 | 7.4, 9.9, 8.0 |
+| p99, ms | 18.2, 30.8, 21.0 | 14.2, 24.7, 15.7 |
+| p99.9, ms | 23.6, 42.4, 29.0 | 17.7, 35.8, 20.4 |
+| the signers' CPU seconds | 291, 317, 307 | 195, 224, 210 |
+
+A saturated signer on two cores, against 085846a, signed 2,251, 2,207 and 2,430 per second and core, against 2,384, 1,865 and 2,038.
+
 ## What went wrong in the first measurement
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
   measurement in which the peer has no AVX-512 either.

@@ -150,6 +150,8 @@ All used the `simulation` profile.
 | cbdf191 | 0 to 100,199 | No violation outside the stated limits. |
 | 3681a50 | 0 to 100,199 | 4 failures, all defects of the checker; see below. |
 | 7e7a9a0 | 0 to 99,999 | No violation outside the stated limits; 12.4 million signatures and 48,209 restores. Only the checker differs from 3681a50. |
+| 1064e86 | 0 to 99,999, now with slow links | 1 failure (97981), a defect of the checker; see below. |
+| 8581cab | 0 to 99,999 | No violation outside the stated limits; 12.3 million signatures and 46,818 restores. |
 
 The second run had 12.4 million signatures, 2.8 million identical retries, 23,140 automatic cold starts, 16,567 by `--nothing-lost` and 48,429 restores.
 Exemptions: `ShortReplicaRevert` 60, `JointRevert` 19 and `CutOffVouchers` 5, in the 2,744 cases that entered one of these limits; 34,610 bindings and 1,429
@@ -180,3 +182,10 @@ The scenario for 87990 submits its two commands directly, since a real signer pu
 
 With these tests and the [withheld seal](cold-start.md#a-seal-reported-while-a-voter-was-only-delayed), seeds 9,310,000 to 9,315,999 showed no violation outside the stated limits
 (`ShortReplicaRevert` 3, `JointRevert` 1): 740,876 signatures, and 1,332 automatic, 1,016 `--nothing-lost` and 2,930 `--restored` cold starts.
+
+## Seed 97981
+The ledger stayed sealed where the checker expected an automatic cold start. A dead session's expiry was committed at index 123, but the founder knew only 122 to be committed, so R3 required that session's vouch.
+The checker had assumed that a founder knows all but the last second, and commits had stalled for 2 s. It now also uses the founder's known commit index. The first correction did not fix the seed, because it chose another founder on equal logs.
+The rule has no scripted scenario, and [its review](independent-check.md) lists where it is still looser than R3.
+
+Another replica with the same log had applied index 125. Preferring it as the founder would have avoided the operator; that was not built.
