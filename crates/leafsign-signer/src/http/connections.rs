@@ -20,7 +20,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use leafsign_protocol::ErrorCode;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -45,6 +45,9 @@ const CONNECTION_WINDOW_LEN: u32 = 4 << 20;
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// How long a closing connection may take to finish its requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a refusal waits for the rest of its request's body. If it arrives during the upload,
+/// curl 7.88 can fail with a protocol error instead.
+const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 /// How long the unread body of a refused request is discarded.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
@@ -211,9 +214,17 @@ impl Connection {
         let is_http1 = request.version() < Version::HTTP_2;
         let lingers = !is_http1 || !request.headers().contains_key(EXPECT);
         request.extensions_mut().insert(ConnectionNumber(self.number));
-        let request = request.map(|body| RequestBody { body: Some(body), lingers });
+        let (end_guard, body_end) = oneshot::channel();
+        let request = request.map(|body| RequestBody {
+            body: Some(body),
+            lingers,
+            end_guard: Some(end_guard),
+        });
 
         let Ok(mut response) = server.router.clone().call(request).await;
+        if !response.status().is_success() {
+            let _ = timeout(REFUSAL_DELAY, body_end).await;
+        }
         if let Some(operation) = operation {
             let error = response.extensions().get::<ErrorCode>().copied();
             self.is_authenticated.fetch_or(error.is_none(), Relaxed);
@@ -243,6 +254,8 @@ fn classify_path(path: &str) -> Option<&'static str> {
 struct RequestBody {
     body: Option<Incoming>,
     lingers: bool,
+    /// Dropped once nothing more of the body will be read.
+    end_guard: Option<oneshot::Sender<Infallible>>,
 }
 
 impl Body for RequestBody {
@@ -271,7 +284,11 @@ impl Drop for RequestBody {
         if let Some(mut body) =
             self.body.take().filter(|body| self.lingers && !body.is_end_stream())
         {
-            let discard_body = async move { while let Some(Ok(_)) = body.frame().await {} };
+            let end_guard = self.end_guard.take();
+            let discard_body = async move {
+                while let Some(Ok(_)) = body.frame().await {}
+                drop(end_guard);
+            };
             tokio::spawn(timeout(LINGER_TIMEOUT, discard_body));
         }
     }
