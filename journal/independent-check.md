@@ -268,3 +268,7 @@ and the added sessions are those open from that index on. For the same founder, 
 - The index comes from the replica under test, so a defect that left it too low would be excused. The older allowance for the last 1 s is also wider than R3.
 
 These affect only the check that a recovery needs no operator.
+
+## After the delayed refusal
+A cluster test failed once because curl 7.88 reported a protocol error for a 503. The presumed cause is that the response overtook the upload, so f7594a9 makes a refusal wait for the body.
+The failure was not reproduced, and the change has no test of its own. Seed 102 passed on that commit, run once by a model that wrote none of the service; the other seeds were not repeated.
