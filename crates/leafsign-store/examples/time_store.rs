@@ -5,7 +5,7 @@
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use leafsign_store::{ReservationStore, WriteOutcome};
+use leafsign_store::{ObjectName, ReservationStore, WriteOutcome};
 
 const RECORD_BYTES: usize = 100_000;
 const WRITE_COUNT: u8 = 100;
@@ -20,14 +20,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut expected = None;
     for index in 0..WRITE_COUNT {
         let start_time = Instant::now();
-        match writer.write(vec![index; RECORD_BYTES].into(), expected.as_deref()).await? {
+        match writer
+            .write(ObjectName::Record, vec![index; RECORD_BYTES].into(), expected.as_deref())
+            .await?
+        {
             WriteOutcome::Written { version } => expected = Some(version),
             WriteOutcome::Conflict => return Err("the store has another record".into()),
         }
         writes.push(start_time.elapsed());
         for read_index in 0..=READS_PER_WRITE {
             let start_time = Instant::now();
-            let record = reader.read().await?;
+            let record = reader.read(ObjectName::Record).await?;
             let durations = if read_index == 0 { &mut changed_reads } else { &mut unchanged_reads };
             durations.push(start_time.elapsed());
             assert_eq!(record.map(|record| record.version), expected, "the read is stale");

@@ -30,15 +30,20 @@ const PENDING_SUFFIX: &str = ".pending";
 
 pub(crate) struct DirectoryObject {
     directory: PathBuf,
-    name: &'static str,
+    name: String,
     path: PathBuf,
     /// A version that is known to be durable.
     cache: Mutex<Option<Versioned>>,
 }
 
 impl DirectoryObject {
-    pub fn new(directory: &Path, name: &'static str) -> Self {
-        Self { directory: directory.into(), name, path: directory.join(name), cache: None.into() }
+    pub fn new(directory: &Path, name: &str) -> Self {
+        Self {
+            directory: directory.into(),
+            name: name.into(),
+            path: directory.join(name),
+            cache: None.into(),
+        }
     }
 
     /// An unchanged file costs one `open` and one short `read`, which the page cache serves faster

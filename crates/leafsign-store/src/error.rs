@@ -18,6 +18,12 @@ pub enum StoreError {
          store; upgrade the server, or use another"
     )]
     UnsupportedConditions { store: String, problem: &'static str },
+    #[error(
+        "{store} cannot hold a replica's head, since Google Cloud Storage allows one write per \
+         second to an object; replace it by a postgres://, s3:// or az:// store with `leafsign \
+         cluster move-stores`"
+    )]
+    CannotHoldHeads { store: String },
 }
 
 impl StoreError {

@@ -71,6 +71,16 @@ impl StoreUrl {
         }
     }
 
+    /// Fails if the store cannot take the hundreds of writes per second that a head receives.
+    pub fn can_hold_heads(&self) -> Result<(), StoreError> {
+        match &self.location {
+            Location::Bucket(bucket) if bucket.provider == Provider::Google => {
+                Err(StoreError::CannotHoldHeads { store: self.to_string() })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether both URLs name the same record, whatever their credentials.
     pub fn is_same_store(&self, other: &Self) -> bool {
         self.get_identity() == other.get_identity()

@@ -1,7 +1,7 @@
 //! Carries out the replica's requests to the reservation stores.
 
 use crossbeam_channel::Sender;
-use leafsign_store::{ReservationStore, StoreError, WriteOutcome};
+use leafsign_store::{ObjectName, ReservationStore, StoreError, WriteOutcome};
 use tokio::runtime::Handle;
 
 use crate::ReplicaError;
@@ -44,12 +44,12 @@ async fn run_operation(
         StoreOperation::CheckConditions => {
             store.check_conditions().await.map(|()| StoreResult::Checked)?
         }
-        StoreOperation::Read => {
-            StoreResult::Read(store.read().await?.map(|object| (object.bytes, object.version)))
-        }
+        StoreOperation::Read => StoreResult::Read(
+            store.read(ObjectName::Record).await?.map(|object| (object.bytes, object.version)),
+        ),
         StoreOperation::ReadHead => StoreResult::Head(store.read_prefix(HEAD_BYTES).await?),
         StoreOperation::Write { bytes, expected_version } => {
-            match store.write(bytes, expected_version.as_deref()).await? {
+            match store.write(ObjectName::Record, bytes, expected_version.as_deref()).await? {
                 WriteOutcome::Written { version } => StoreResult::Written { version },
                 WriteOutcome::Conflict => StoreResult::Conflict,
             }

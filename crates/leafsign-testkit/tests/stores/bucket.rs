@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use leafsign_store::object_store::ObjectStoreExt;
-use leafsign_store::{StoreError, open_bucket};
+use leafsign_store::{ObjectName, StoreError, open_bucket};
 use leafsign_testkit::s3::{
     ACCESS_KEY_ID, BUCKET, FaultProxy, S3Server, SECRET_ACCESS_KEY, StoreFault,
 };
@@ -37,7 +37,7 @@ async fn unchanged_read_is_one_request_without_a_body_on_an_open_connection() {
     let record = write_record(&writer, &"x".repeat(100_000), None).await;
     let reader = open_store(&proxy.get_store_url("store"));
     for _ in 0..50 {
-        assert_eq!(reader.clone().read().await, Ok(Some(record.clone())));
+        assert_eq!(reader.clone().read(ObjectName::Record).await, Ok(Some(record.clone())));
     }
     let counters = proxy.get_counters();
     assert_eq!((counters.request_count, counters.response_body_bytes), (50, 100_000));
@@ -51,14 +51,16 @@ async fn unreachable_store_fails_instead_of_returning_the_cached_copy() {
     let store = open_store(&proxy.get_store_url("store"));
     let record = write_record(&store, "first", None).await;
     proxy.set_fault(StoreFault::Unreachable);
-    let (read_result, write_result) =
-        tokio::join!(store.read(), store.write("lost".into(), Some(&record.version)));
+    let (read_result, write_result) = tokio::join!(
+        store.read(ObjectName::Record),
+        store.write(ObjectName::Record, "lost".into(), Some(&record.version))
+    );
     for error in [read_result.unwrap_err(), write_result.unwrap_err()] {
         assert!(error.to_string().contains("timed out"), "{error}");
     }
     assert_eq!(proxy.get_counters().request_count, 3, "a timeout was retried");
     proxy.set_fault(StoreFault::None);
-    assert_eq!(store.read().await, Ok(Some(record)));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(record)));
 }
 
 #[tokio::test]
@@ -71,7 +73,7 @@ async fn record_and_client_survive_a_crash_of_the_server() {
     assert!(matches!(error, StoreError::Request { .. }), "{error}");
     assert!(error.to_string().contains("Connection refused"), "{error}");
     server.restart();
-    assert_eq!(store.read().await, Ok(Some(record)));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(record)));
 }
 
 #[tokio::test]
@@ -81,9 +83,9 @@ async fn emptied_store_has_no_record() {
     let store = open_store(&proxy.get_store_url("store"));
     write_record(&store, "first", None).await;
     proxy.set_fault(StoreFault::Emptied);
-    assert_eq!(store.read().await, Ok(None));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(None));
     let record = write_record(&store, "second", None).await;
-    assert_eq!(store.read().await, Ok(Some(record)));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(record)));
 }
 
 #[tokio::test]
@@ -94,10 +96,10 @@ async fn version_from_a_stale_read_cannot_overwrite_the_record() {
     let first = write_record(&store, "first", None).await;
     proxy.set_fault(StoreFault::Stale);
     let second = write_record(&store, "second", Some(&first)).await;
-    assert_eq!(store.read().await, Ok(Some(first.clone())));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(first.clone())));
     assert_conflict(&store, Some(&first)).await;
     proxy.set_fault(StoreFault::None);
-    assert_eq!(store.read().await, Ok(Some(second)));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(second)));
 }
 
 #[tokio::test]
@@ -109,7 +111,7 @@ async fn applied_write_with_a_lost_response_is_a_conflict() {
     proxy.set_fault(StoreFault::LosesWriteResponses);
     assert_conflict(&store, Some(&first)).await;
     assert_eq!(proxy.get_counters().request_count, 3);
-    assert_eq!(store.read().await.unwrap().unwrap().bytes, "refused");
+    assert_eq!(store.read(ObjectName::Record).await.unwrap().unwrap().bytes, "refused");
 }
 
 #[tokio::test]
@@ -138,16 +140,22 @@ async fn errors_name_their_cause_and_no_credentials() {
         assert!(!message.contains(ACCESS_KEY_ID) && !message.contains(SECRET_ACCESS_KEY));
     };
     server.write_client_credentials(&format!("{SECRET_ACCESS_KEY}-revoked"));
-    assert_error(store.read().await.unwrap_err(), "SignatureDoesNotMatch");
+    assert_error(store.read(ObjectName::Record).await.unwrap_err(), "SignatureDoesNotMatch");
     server.write_client_credentials(SECRET_ACCESS_KEY);
-    assert_eq!(store.read().await, Ok(None));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(None));
 
     let store = open_store(&format!("{url}&profile=west"));
-    assert_error(store.read().await.unwrap_err(), "has no aws_access_key_id under [west]");
+    assert_error(
+        store.read(ObjectName::Record).await.unwrap_err(),
+        "has no aws_access_key_id under [west]",
+    );
 
     let store = open_store(&url.replacen(BUCKET, "misspelled", 1));
-    assert_error(store.read().await.unwrap_err(), "NoSuchBucket");
-    assert_error(store.write("new".into(), Some("\"0\"")).await.unwrap_err(), "NoSuchBucket");
+    assert_error(store.read(ObjectName::Record).await.unwrap_err(), "NoSuchBucket");
+    assert_error(
+        store.write(ObjectName::Record, "new".into(), Some("\"0\"")).await.unwrap_err(),
+        "NoSuchBucket",
+    );
 }
 
 #[tokio::test]
@@ -156,5 +164,5 @@ async fn open_bucket_returns_the_client_and_the_prefix() {
     let url = server.get_store_url("one/two");
     let (client, prefix) = open_bucket(&url).unwrap();
     client.put(&prefix.join("record"), "bytes".into()).await.unwrap();
-    assert_eq!(open_store(&url).read().await.unwrap().unwrap().bytes, "bytes");
+    assert_eq!(open_store(&url).read(ObjectName::Record).await.unwrap().unwrap().bytes, "bytes");
 }

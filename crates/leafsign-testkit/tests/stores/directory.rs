@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use leafsign_store::StoreUrl;
+use leafsign_store::{ObjectName, StoreUrl};
 
 use crate::{assert_conflict, contract, open_store, write_record};
 
@@ -25,7 +25,7 @@ async fn emptied_store_has_no_record_and_refuses_its_old_version() {
     let store = open_store(&format_url(directory.path()));
     let record = write_record(&store, "first", None).await;
     std::fs::remove_dir_all(directory.path()).unwrap();
-    assert_eq!(store.read().await, Ok(None));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(None));
     assert_conflict(&store, Some(&record)).await;
     assert!(!directory.path().exists());
     write_record(&store, "first", None).await;
@@ -45,7 +45,7 @@ async fn paused_writer_neither_blocks_nor_overwrites_a_later_write() {
 
     let second = write_record(&store, "second", Some(&first)).await;
     assert!(std::fs::rename(&pending_path, &record_path).is_err());
-    assert_eq!(store.read().await, Ok(Some(second)));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(second)));
     assert_eq!(directory.path().read_dir().unwrap().count(), 1);
 }
 
@@ -55,8 +55,8 @@ async fn damaged_file_is_an_error_and_not_a_missing_record() {
     let store = open_store(&format_url(directory.path()));
     for contents in [String::new(), format!("leafsign-store 2 {:032}\n", 0)] {
         std::fs::write(directory.path().join("record"), contents).unwrap();
-        let error = store.read().await.unwrap_err();
+        let error = store.read(ObjectName::Record).await.unwrap_err();
         assert!(error.to_string().contains("record has no header"), "{error}");
-        assert_eq!(store.write("new".into(), None).await, Err(error));
+        assert_eq!(store.write(ObjectName::Record, "new".into(), None).await, Err(error));
     }
 }

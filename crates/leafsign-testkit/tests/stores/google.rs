@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
+use leafsign_store::ObjectName;
 use parking_lot::Mutex;
 
 use crate::{assert_conflict, contract, open_store, write_record};
@@ -36,7 +37,7 @@ async fn read_after_a_conflict_returns_the_generation_of_identical_bytes() {
     let first = write_record(&store, "same", None).await;
     let second = write_record(&open_store(&url), "same", Some(&first)).await;
     assert_conflict(&store, Some(&first)).await;
-    assert_eq!(store.read().await, Ok(Some(second)));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(second)));
 }
 
 /// Returns the URL parameters that select the mock, with credentials that need no token service.

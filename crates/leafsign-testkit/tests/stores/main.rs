@@ -6,7 +6,7 @@ mod directory;
 mod google;
 
 use bytes::Bytes;
-use leafsign_store::{ReservationStore, Versioned, WriteOutcome};
+use leafsign_store::{ObjectName, ReservationStore, Versioned, WriteOutcome};
 
 fn open_store(url: &str) -> ReservationStore {
     ReservationStore::open(url).unwrap()
@@ -19,13 +19,19 @@ async fn write_record(
     previous: Option<&Versioned>,
 ) -> Versioned {
     let bytes = Bytes::from(text.to_owned());
-    match store.write(bytes.clone(), previous.map(|record| &*record.version)).await.unwrap() {
+    match store
+        .write(ObjectName::Record, bytes.clone(), previous.map(|record| &*record.version))
+        .await
+        .unwrap()
+    {
         WriteOutcome::Written { version } => Versioned { bytes, version },
         WriteOutcome::Conflict => panic!("the write over {previous:?} had a conflict"),
     }
 }
 
 async fn assert_conflict(store: &ReservationStore, previous: Option<&Versioned>) {
-    let outcome = store.write("refused".into(), previous.map(|record| &*record.version)).await;
+    let outcome = store
+        .write(ObjectName::Record, "refused".into(), previous.map(|record| &*record.version))
+        .await;
     assert_eq!(outcome, Ok(WriteOutcome::Conflict));
 }
