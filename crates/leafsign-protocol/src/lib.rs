@@ -31,7 +31,10 @@ pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, Refusal};
 
 /// Highest version of the node-to-node messages. A link uses the highest that both ends support.
-pub const WIRE_VERSION: u32 = 3;
+///
+/// Version 4 only appends enum variants, which a peer of version 3 cannot decode: send those only
+/// on a link whose negotiated version is at least 4.
+pub const WIRE_VERSION: u32 = 4;
 /// Lowest version that this build supports.
 pub const MIN_WIRE_VERSION: u32 = 3;
 /// The version of this build, which all crates of the workspace share.
