@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use leafsign_process::config::{ConfigError, check_ledger_addresses, load_toml, resolve_path};
 use leafsign_transport::TlsFiles;
-use leafsign_transport::config::{ConfigError, check_ledger_addresses, load_toml, resolve_path};
 use serde::{Deserialize, Serialize};
 
 use crate::SignerError;

@@ -9,11 +9,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{SessionId, Slot, TokenHash};
-use leafsign_transport::{Credentials, Link, SystemClock};
+use leafsign_transport::{Credentials, Link};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -337,7 +338,7 @@ impl SignTask {
 
 pub(crate) fn generate_random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    leafsign_transport::fill_random(&mut bytes);
+    leafsign_process::fill_random(&mut bytes);
     bytes
 }
 

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use leafsign_transport::config::follow_ledger_addresses;
-use leafsign_transport::{
-    Credentials, CredentialsError, Role, serve_metrics, wait_for_termination,
-};
+use leafsign_process::config::follow_ledger_addresses;
+use leafsign_process::{serve_metrics, wait_for_termination};
+use leafsign_transport::{Credentials, CredentialsError, Role};
 
 use crate::SignerConfig;
 use crate::engine::Engine;
@@ -69,7 +68,10 @@ async fn serve(
         .map_err(SignerError::Thread)?;
     let (follower, config_path) = (engine.clone(), config_path.to_owned());
     tokio::spawn(async move {
-        follow_ledger_addresses(&config_path, follower.links.iter().collect()).await
+        let update_links = |addresses: &[String]| {
+            follower.links.iter().for_each(|link| link.select_address(addresses))
+        };
+        follow_ledger_addresses(&config_path, update_links).await
     });
     let metrics = Arc::new(Metrics::new(engine.clone(), credentials.clone()));
     if let Some(listen) = &config.metrics_listen {

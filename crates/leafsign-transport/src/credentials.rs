@@ -3,8 +3,9 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
+use leafsign_process::config::{RELOAD_INTERVAL, read_text, resolve_path};
 use parking_lot::RwLock;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -18,12 +19,10 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::config::{read_text, resolve_path};
 use crate::revocation::{RevocationVerifier, Revocations};
 use crate::versions::{CONTROL_PROTOCOL_NAME, SUPPORTED_VERSIONS, list_protocol_names};
 use crate::{CertificateInfo, Role};
 
-pub(crate) const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// In a node's data directory: every revocation that its `tls.ca_file` has ever listed. The ledger
 /// would take a file at the top level for its own data.
 const REVOCATIONS_FILE: &str = "tls/revocations.toml";

@@ -1,5 +1,4 @@
-//! Mutual-TLS message links between leafsign nodes, and the other operating-system services that
-//! every node needs: clocks, randomness, signals, configuration files and a metrics port.
+//! Mutual-TLS message links between leafsign nodes, and the certificates that authenticate them.
 //!
 //! A link carries frames of three priorities. Those of one priority arrive in order and reliably
 //! until the link resets, and frames are dropped while it is down. The peer's role comes from its
@@ -9,31 +8,24 @@
 
 pub mod authority;
 mod cipher;
-pub mod config;
 mod connection;
 mod credentials;
 mod endpoint;
 mod identity;
 mod link;
-mod listener;
-mod metrics;
 mod queue;
 mod revocation;
 mod server;
 mod session;
 mod socket;
 mod stream;
-mod system;
 mod versions;
 
 pub use credentials::{Credentials, CredentialsError, TlsFiles};
 pub use identity::{CertificateInfo, ROLE_DOMAIN, Role};
 pub use link::Link;
-pub use listener::bind_listener;
-pub use metrics::serve_metrics;
 pub use queue::{ConnectionStatus, MAX_CLIENT_FRAME_LEN, MAX_REPLICA_FRAME_LEN};
 pub use revocation::Revocations;
 pub use server::Server;
 pub use session::Path;
-pub use system::{SystemClock, fill_random, prepare_node_process, wait_for_termination};
 pub use versions::VERSION_MISMATCH;

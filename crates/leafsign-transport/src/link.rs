@@ -124,6 +124,13 @@ impl Link {
         }
     }
 
+    /// Calls [`Self::set_address`] with this link's element of `addresses`, which are in slot order.
+    pub fn select_address(&self, addresses: &[String]) {
+        if let Some(address) = addresses.get(usize::from(self.shared.slot.0)) {
+            self.set_address(address);
+        }
+    }
+
     /// Returns why the latest failed attempt or connection failed.
     pub fn get_last_error(&self) -> Option<String> {
         self.shared.last_error.lock().clone()

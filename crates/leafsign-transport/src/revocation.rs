@@ -10,6 +10,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use leafsign_process::config::load_toml;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
@@ -19,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::CertificateInfo;
-use crate::config::load_toml;
 
 /// A revocation list's number is its generation, shifted by this, plus one more than its length.
 pub(crate) const GENERATION_SHIFT: u32 = 32;

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use leafsign_process::listener::{accept_connections, listen_on};
 use leafsign_protocol::{Address, ConnectionId, Priority};
 use parking_lot::{Mutex, RwLock};
 use tokio::io::AsyncReadExt;
@@ -19,7 +20,6 @@ use tokio_rustls::{LazyConfigAcceptor, TlsStream};
 
 use crate::connection::{Connection, HANDSHAKE_TIMEOUT};
 use crate::endpoint::Endpoint;
-use crate::listener::{accept_connections, listen_on};
 use crate::queue::SendQueue;
 use crate::socket::create_link_socket;
 use crate::stream::PairingToken;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 
+use leafsign_process::listener::create_socket;
 use tokio::net::{TcpSocket, TcpStream};
 
 const RECEIVE_BUFFER_LEN: u32 = 4 << 20;
@@ -15,10 +16,6 @@ static ALLOWS_RECEIVE_BUFFER: LazyLock<bool> = LazyLock::new(|| {
     let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
     limit.trim().parse().is_ok_and(|limit: u32| limit >= RECEIVE_BUFFER_LEN)
 });
-
-pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
-}
 
 /// Returns a socket for a link, or for a listener whose connections inherit its options.
 pub(crate) fn create_link_socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -50,7 +47,7 @@ pub(crate) async fn connect_link(addresses: &[SocketAddr]) -> io::Result<TcpStre
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use crate::listener::listen_on;
+    use leafsign_process::listener::listen_on;
 
     #[tokio::test]
     async fn both_ends_have_the_link_options() {

@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use leafsign_process::config::{check_ledger_addresses, load_toml};
 use leafsign_protocol::operator::{
     OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, ReplicaStatus,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Slot, decode, encode};
-use leafsign_transport::config::{check_ledger_addresses, load_toml};
 use leafsign_transport::{Credentials, Link, Role, TlsFiles};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

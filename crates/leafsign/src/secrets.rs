@@ -1,6 +1,6 @@
 //! Fresh secrets from the operating system.
 
-use leafsign_transport::fill_random;
+use leafsign_process::fill_random;
 use zeroize::Zeroizing;
 
 pub fn generate_secret() -> Zeroizing<[u8; 32]> {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use leafsign_transport::{Credentials, bind_listener};
+use leafsign_process::bind_listener;
+use leafsign_transport::Credentials;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;

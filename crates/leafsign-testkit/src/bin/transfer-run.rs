@@ -11,10 +11,10 @@ use leafsign_ledger::state::LedgerState;
 use leafsign_ledger::storage::{
     Archive, BindingRecord, MemoryFileSystem, OsFileSystem, StorageOptions,
 };
+use leafsign_process::config::load_toml;
 use leafsign_protocol::operator::Checkpoint;
 use leafsign_testkit::cluster::{Cluster, ClusterBuilder, kill_children_on_panic};
 use leafsign_testkit::faults::network::{Loss, Network};
-use leafsign_transport::config::load_toml;
 
 const REMOTE_REPLICA: &str = "ledger-2";
 const OUTAGE_DELAY: Duration = Duration::from_secs(10);

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use leafsign_client::ClientConfig;
+use leafsign_process::config::load_toml;
 use leafsign_store::StoreUrl;
 use leafsign_transport::authority::{Authority, CertifiedPem};
-use leafsign_transport::config::load_toml;
 use leafsign_transport::{Role, TlsFiles};
 
 use super::{Cluster, Node, PortBlock, STORE_DIRECTORY};

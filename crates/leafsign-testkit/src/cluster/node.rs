@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use leafsign_transport::config::load_toml;
+use leafsign_process::config::load_toml;
 
 use super::Process;
 

@@ -10,11 +10,12 @@ use leafsign_bench::history::{
     Event, Header, HistoryWriter, Outcome, Request, derive_message, format_request_id,
 };
 use leafsign_bench::workload::Workload;
+use leafsign_process::SystemClock;
 use leafsign_protocol::signer::{SignRequest, SignerCommand, SignerMessage};
 use leafsign_protocol::{MessageDigest, SessionId, Slot, TokenHash, decode, encode};
 use leafsign_signer::core::{Action, CallId, Context, Core, CoreConfig, Input, SavedState, Time};
 use leafsign_signer::jobs::sign_messages;
-use leafsign_transport::{Link, SystemClock};
+use leafsign_transport::Link;
 
 use crate::cluster::WAIT_TIMEOUT;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use leafsign_bench::report::Report;
 use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_process::SystemClock;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::signer::Readiness;
-use leafsign_transport::SystemClock;
 use rand::seq::IteratorRandom;
 
 use super::memory_copy::{self, CopyableSigner, Memory};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use leafsign_lms::TreeSecret;
+use leafsign_process::SystemClock;
 use leafsign_protocol::Priority;
 use leafsign_protocol::signer::{
     HeartbeatReply, Outcome, Readiness, ReplicaFrame, ReplicaMessage, SignerCommand,
@@ -12,7 +13,7 @@ use leafsign_protocol::signer::{
 };
 use leafsign_protocol::{Mark, SessionId, Slot, decode, encode};
 use leafsign_signer::core::HEARTBEAT_INTERVAL;
-use leafsign_transport::{Link, SystemClock};
+use leafsign_transport::Link;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 

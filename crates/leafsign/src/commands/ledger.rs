@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::Context;
 use leafsign_ledger::storage::OsFileSystem;
 use leafsign_ledger::{Driver, ReplicaError};
+use leafsign_process::config::follow_ledger_addresses;
+use leafsign_process::{serve_metrics, wait_for_termination};
 use leafsign_protocol::signer::Readiness;
-use leafsign_transport::config::follow_ledger_addresses;
-use leafsign_transport::{Credentials, Role, serve_metrics, wait_for_termination};
+use leafsign_transport::{Credentials, Role};
 
 use crate::GlobalOptions;
 use crate::node::{LedgerConfig, SystemHost, prepare_node, render_metrics};
@@ -95,9 +96,11 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
         replica.shut_down();
         tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
     };
+    let update_links =
+        |addresses: &[String]| host.links.iter().for_each(|link| link.select_address(addresses));
     let result = tokio::select! {
         result = replica.wait_for_exit() => result,
-        never = follow_ledger_addresses(config_path, host.links.iter().collect()) => match never {},
+        never = follow_ledger_addresses(config_path, update_links) => match never {},
         () = shut_down => anyhow::bail!("the replica did not stop within {SHUTDOWN_TIMEOUT:?}"),
     };
     let Err(error) = result else { return Ok(()) };

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
+use leafsign_process::SystemClock;
+use leafsign_process::config::read_text;
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::operator::{
     OperatorRequest, Receipt, RecoveryPlan, RestoreRequest, StoresAssertion,
 };
-use leafsign_transport::SystemClock;
-use leafsign_transport::config::read_text;
 use serde_json::{Value, json};
 
 use crate::GlobalOptions;

@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use leafsign_client::ClientConfig;
+use leafsign_process::config::{load_toml, read_text};
 use leafsign_signer::SignerConfig;
-use leafsign_transport::config::{load_toml, read_text};
 use leafsign_transport::{Role, TlsFiles};
 use serde::Serialize;
 use toml::{Table, Value};

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
+use leafsign_process::config::{load_toml, read_text};
 use leafsign_transport::authority::{Authority, CertifiedPem};
-use leafsign_transport::config::{load_toml, read_text};
 use leafsign_transport::{CertificateInfo, Revocations, Role};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use leafsign_process::config::load_toml;
 use leafsign_protocol::Slot;
 use leafsign_protocol::limits::check_name;
 use leafsign_store::StoreUrl;
 use leafsign_transport::Role;
-use leafsign_transport::config::load_toml;
 use serde::Deserialize;
 use toml::{Table, Value};
 

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use leafsign_ledger::{KeyEncryptionKey, ReplicaConfig, Timing};
-use leafsign_protocol::Slot;
-use leafsign_transport::TlsFiles;
-use leafsign_transport::config::{
+use leafsign_process::config::{
     ConfigError, check_ledger_addresses, load_toml, read_text, resolve_path,
 };
+use leafsign_protocol::Slot;
+use leafsign_transport::TlsFiles;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_ledger::{Driver, Host};
+use leafsign_process::SystemClock;
 use leafsign_protocol::{Address, Priority, Slot};
-use leafsign_transport::{Credentials, Link, Server, SystemClock};
+use leafsign_transport::{Credentials, Link, Server};
 
 use super::LedgerConfig;
 
@@ -59,7 +60,7 @@ impl Host for SystemHost {
     }
 
     fn fill_random(&self, output: &mut [u8]) {
-        leafsign_transport::fill_random(output);
+        leafsign_process::fill_random(output);
     }
 
     fn send_frame(&self, to: Address, priority: Priority, frame: Bytes) {

@@ -25,7 +25,7 @@ const DEFAULT_LOG_FILTER: &str = "warn,leafsign=info,rustls=off";
 pub fn prepare_node(options: &GlobalOptions) -> anyhow::Result<&Path> {
     let missing_config = || UsageError("pass the node's configuration with --config FILE".into());
     let config_path = options.config.as_deref().ok_or_else(missing_config)?;
-    leafsign_transport::prepare_node_process().context("cannot set the process limits")?;
+    leafsign_process::prepare_node_process().context("cannot set the process limits")?;
     start_logging(options.json || !std::io::stderr().is_terminal())?;
     // A violated invariant must stop the node, not one task. Packaged crates lack the workspace's
     // `panic = "abort"`.

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::process::Command;
 
+use leafsign_process::config::load_toml;
 use leafsign_testkit::cluster::{
     PortBlock, Process, copy_directory, expect_failure, expect_success, wait_until,
 };
-use leafsign_transport::config::load_toml;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 

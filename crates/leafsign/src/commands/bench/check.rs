@@ -58,7 +58,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
 }
 
 fn read_faults(path: &Path) -> anyhow::Result<Vec<Fault>> {
-    serde_json::from_str(&leafsign_transport::config::read_text(path)?)
+    serde_json::from_str(&leafsign_process::config::read_text(path)?)
         .with_context(|| path.display().to_string())
 }
 

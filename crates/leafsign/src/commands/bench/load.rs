@@ -101,12 +101,12 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
         .filter(|_| !is_history_printed)
         .unwrap_or_else(|| temporary_file.path().to_owned());
 
-    let (stop, termination) = (load.stop.clone(), leafsign_transport::wait_for_termination());
+    let (stop, termination) = (load.stop.clone(), leafsign_process::wait_for_termination());
     tokio::spawn(async move {
         termination.await;
         eprintln!("stopping; signal again to exit without a report");
         stop.store(true, Ordering::Relaxed);
-        leafsign_transport::wait_for_termination().await;
+        leafsign_process::wait_for_termination().await;
         std::process::exit(1);
     });
     eprintln!("offering {} signatures per second for {:?}", load.rate, load.duration);

@@ -11,10 +11,10 @@ use leafsign_ledger::transfer::{
     Source, TransferError, complete_checkpoint, copy_archive, read_range,
 };
 use leafsign_ledger::{ReplicaError, Timing};
+use leafsign_process::{SystemClock, wait_for_termination};
 use leafsign_protocol::operator::{Checkpoint, ChunkRequest, OperatorReply, OperatorRequest, Part};
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Mark, Slot};
-use leafsign_transport::{SystemClock, wait_for_termination};
 use parking_lot::Mutex;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;

@@ -42,7 +42,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         let (location, backup, generation) = args.source.open_backup()?;
         let thread_count = std::thread::available_parallelism()?.get();
         let mut options = StorageOptions { thread_count, ..StorageOptions::default() };
-        leafsign_transport::fill_random(&mut options.hash_seed);
+        leafsign_process::fill_random(&mut options.hash_seed);
         let describe_failure = || format!("cannot restore {location} into {data_dir_name}");
         let target = OsFileSystem::open(&args.data_dir).with_context(describe_failure)?;
         (backup.restore_into(&generation, Arc::new(target), &options))

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use leafsign_client::ClientConfig;
-use leafsign_transport::config::load_toml;
+use leafsign_process::config::load_toml;
 use serde::{Deserialize, Serialize};
 
 use super::Args;

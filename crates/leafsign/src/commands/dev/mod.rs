@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use leafsign_client::Client;
+use leafsign_process::wait_for_termination;
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::operator::OperatorRequest;
-use leafsign_transport::wait_for_termination;
 use tokio::time::sleep;
 
 use self::layout::Layout;

@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use leafsign_ledger::storage::OsFileSystem;
 use leafsign_ledger::{Driver, KeyEncryptionKey, Policy, ReplicaConfig};
+use leafsign_process::config::load_toml;
+use leafsign_process::wait_for_termination;
 use leafsign_protocol::Slot;
 use leafsign_testkit::cluster::Node;
-use leafsign_transport::config::load_toml;
-use leafsign_transport::{Credentials, Role, TlsFiles, wait_for_termination};
+use leafsign_transport::{Credentials, Role, TlsFiles};
 use serde::Deserialize;
 
 const CONFIG_VARIABLE: &str = "LEAFSIGN_TEST_REPLICA_CONFIG";

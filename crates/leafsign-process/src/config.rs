@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::Link;
-use crate::credentials::RELOAD_INTERVAL;
+/// How often a running process reads a file again, to apply its changes.
+pub const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A mistake in a configuration file. It never quotes a whole line, which may hold a secret.
 #[derive(Debug, thiserror::Error)]
@@ -78,9 +79,12 @@ pub fn check_ledger_addresses(config_path: &Path, addresses: &[String]) -> Resul
     Ok(())
 }
 
-/// Keeps `links` pointed at the `ledgers` field of `config_path`, so that a replica can move to
-/// another machine without a restart of the other nodes.
-pub async fn follow_ledger_addresses(config_path: &Path, links: Vec<&Link>) -> Infallible {
+/// Calls `on_addresses` periodically with the `ledgers` field of `config_path`, so that a replica can
+/// move to another machine without a restart of the other nodes.
+pub async fn follow_ledger_addresses(
+    config_path: &Path,
+    on_addresses: impl Fn(&[String]),
+) -> Infallible {
     #[derive(Deserialize)]
     struct AddressFields {
         ledgers: Vec<String>,
@@ -96,11 +100,7 @@ pub async fn follow_ledger_addresses(config_path: &Path, links: Vec<&Link>) -> I
         match tokio::task::spawn_blocking(load).await {
             Ok(Ok(addresses)) => {
                 has_warned = false;
-                for link in &links {
-                    if let Some(address) = addresses.get(usize::from(link.get_slot().0)) {
-                        link.set_address(address);
-                    }
-                }
+                on_addresses(&addresses);
             }
             Ok(Err(error)) if !has_warned => {
                 has_warned = true;

@@ -8,8 +8,6 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::socket::create_socket;
-
 const BACKLOG_LEN: u32 = 4096;
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 
@@ -18,7 +16,13 @@ pub fn bind_listener(listen: impl ToSocketAddrs) -> io::Result<TcpListener> {
     listen_on(listen, create_socket)
 }
 
-pub(crate) fn listen_on(
+/// Returns a TCP socket of the family of `address`.
+pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// Like [`bind_listener`], on a socket from `create_socket`.
+pub fn listen_on(
     listen: impl ToSocketAddrs,
     create_socket: fn(SocketAddr) -> io::Result<TcpSocket>,
 ) -> io::Result<TcpListener> {
@@ -42,7 +46,7 @@ pub(crate) fn listen_on(
 
 /// Runs `handle_socket` for each connection. Past `max_task_count` the oldest is cancelled, so
 /// idle connections cannot lock out new ones.
-pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
+pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     max_task_count: usize,
     handle_socket: impl Fn(TcpStream, SocketAddr) -> F,

@@ -1,0 +1,13 @@
+//! The operating-system services that every leafsign process needs: configuration files, clocks,
+//! randomness, signals, listening sockets and a metrics port.
+
+#![forbid(unsafe_code)]
+
+pub mod config;
+pub mod listener;
+mod metrics;
+mod system;
+
+pub use listener::bind_listener;
+pub use metrics::serve_metrics;
+pub use system::{SystemClock, fill_random, prepare_node_process, wait_for_termination};
