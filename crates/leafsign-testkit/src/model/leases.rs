@@ -1,18 +1,18 @@
 //! The checks of applying, against a leader that decides anything, and signers that are cloned.
 //!
-//! The leader proposes every range and every leaf, so the results hold for any policy. The Raft and
-//! decisions models justify treating the ledger as one log. It has one key, and one session per
+//! The leader proposes every range and every leaf, so the results hold for any policy. The `heads`
+//! model justifies treating the ledger as one log. It has one key, and one session per
 //! signer.
 
-use stateright::{Model, Property};
+use stateright::Property;
 
-use super::{LOWER_LEAVES, insert_sorted};
+use super::{LOWER_LEAVES, Model, Protocol, insert_sorted};
 
 pub const BOUND_IN_LEDGER: &str = "P2: a returned signature is bound in the ledger";
 pub const SAME_LEAF_ON_RETRY: &str = "P3: a retry gets the same leaf";
 pub const CONSISTENT_COUNTERS: &str = "P4: each leaf is free, leased, spent or skipped";
 pub const CURRENT_FENCING_TOKEN: &str = "P5: a stale fencing token binds nothing";
-/// The ownership model assumes this.
+/// The `heads` model assumes this.
 pub const BELOW_CEILING: &str = "S1: no leaf at or above the ceiling signs";
 
 const ALL_LEAVES: u8 = 0b1111;
@@ -21,11 +21,7 @@ const LEASE_RANGES: [u8; 4] = [0b0011, 0b0110, 0b0100, 0b1100];
 const SIGNER_COUNT: usize = 2;
 const REQUEST_COUNT: usize = 2;
 
-#[derive(Clone, Copy, Debug)]
-pub struct LeasesModel {
-    pub bounds: Bounds,
-    pub mutant: Option<Mutant>,
-}
+pub type LeasesModel = Model<State>;
 
 /// How often each action can occur in one trace.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -124,92 +120,41 @@ struct Binding {
     leaf: u8,
 }
 
-impl Model for LeasesModel {
-    type State = State;
+impl Protocol for State {
+    type Config = Bounds;
     type Action = Action;
+    type Mutant = Mutant;
 
-    fn init_states(&self) -> Vec<State> {
+    fn new(model: &LeasesModel) -> Self {
         let signers = (0..SIGNER_COUNT).map(|session| Signer { session, ..Signer::default() });
-        let (signers, remaining) = (signers.collect(), self.bounds);
-        vec![State { signers, remaining, free_leaves: ALL_LEAVES, ..State::default() }]
+        let (signers, remaining) = (signers.collect(), model.config);
+        Self { signers, remaining, free_leaves: ALL_LEAVES, ..Self::default() }
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+    fn list_actions(&self, _: &LeasesModel, actions: &mut Vec<Action>) {
         for session in 0..SIGNER_COUNT {
-            if state.remaining.leases > 0 {
+            if self.remaining.leases > 0 {
                 actions.extend(LEASE_RANGES.map(|leaves| Action::GrantLease { session, leaves }));
             }
-            if state.remaining.expiries > 0 {
+            if self.remaining.expiries > 0 {
                 actions.push(Action::Expire { session });
             }
         }
-        for (signer, own) in state.signers.iter().enumerate() {
+        for (signer, own) in self.signers.iter().enumerate() {
             actions.push(Action::RenewFencingToken { signer });
-            if state.remaining.clones > 0 {
+            if self.remaining.clones > 0 {
                 actions.push(Action::CloneSigner { signer });
             }
-            for request in (0..REQUEST_COUNT).filter(|_| state.remaining.submissions > 0) {
+            for request in (0..REQUEST_COUNT).filter(|_| self.remaining.submissions > 0) {
                 let leaves = (0..ALL_LEAVES.count_ones()).map(|index| 1 << index);
                 actions.extend(leaves.map(|leaf| Action::Bind { signer, request, leaf }));
             }
-            for (submitter, other) in state.signers.iter().enumerate() {
+            for (submitter, other) in self.signers.iter().enumerate() {
                 if own.session == other.session {
                     actions.push(Action::ReceiveReply { signer, submitter });
                 }
             }
         }
-    }
-
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = state.clone();
-        next.apply_action(self, action);
-        Some(next)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(LOWER_LEAVES, |_, state: &State| {
-                state.get_signed_leaves().count_ones() as usize == state.signatures.len()
-            }),
-            Property::always(BOUND_IN_LEDGER, |_, state: &State| {
-                state.signatures.iter().all(|it| state.bindings[it.request] == Some(it.leaf))
-            }),
-            Property::always(SAME_LEAF_ON_RETRY, |_, state: &State| {
-                state.signatures.windows(2).all(|pair| pair[0].request != pair[1].request)
-            }),
-            Property::always(CONSISTENT_COUNTERS, |_, state: &State| {
-                let [first, second] = state.sessions.map(|session| session.leased_leaves);
-                let sets =
-                    [first, second, state.free_leaves, state.spent_leaves, state.skipped_leaves];
-                // The sets are disjoint if their union equals their sum.
-                sets.iter().fold(0, |union, set| union | set) == ALL_LEAVES
-                    && sets.iter().sum::<u8>() == ALL_LEAVES
-            }),
-            Property::always(CURRENT_FENCING_TOKEN, |_, state: &State| !state.has_stale_binding),
-            Property::always(BELOW_CEILING, |_, state: &State| {
-                state.get_signed_leaves() & !RESERVED_LEAVES == 0
-            }),
-            Property::sometimes("two requests are signed after a refusal", |_, state: &State| {
-                state.signatures.len() == 2 && state.skipped_leaves != 0
-            }),
-            Property::sometimes("a returned lease signs", |model, state: &State| {
-                state.signatures.len() == 2
-                    && state.remaining.expiries < model.bounds.expiries
-                    && state.spent_leaves | state.free_leaves == ALL_LEAVES
-            }),
-        ]
-    }
-}
-
-impl LeasesModel {
-    fn has_mutant(&self, mutant: Mutant) -> bool {
-        self.mutant == Some(mutant)
-    }
-}
-
-impl State {
-    fn get_signed_leaves(&self) -> u8 {
-        self.signatures.iter().fold(0, |leaves, signature| leaves | signature.leaf)
     }
 
     fn apply_action(&mut self, model: &LeasesModel, action: Action) {
@@ -264,6 +209,46 @@ impl State {
                 self.signers.push(self.signers[signer]);
             }
         }
+    }
+
+    fn list_properties() -> Vec<Property<LeasesModel>> {
+        vec![
+            Property::always(LOWER_LEAVES, |_, state: &State| {
+                state.get_signed_leaves().count_ones() as usize == state.signatures.len()
+            }),
+            Property::always(BOUND_IN_LEDGER, |_, state: &State| {
+                state.signatures.iter().all(|it| state.bindings[it.request] == Some(it.leaf))
+            }),
+            Property::always(SAME_LEAF_ON_RETRY, |_, state: &State| {
+                state.signatures.windows(2).all(|pair| pair[0].request != pair[1].request)
+            }),
+            Property::always(CONSISTENT_COUNTERS, |_, state: &State| {
+                let [first, second] = state.sessions.map(|session| session.leased_leaves);
+                let sets =
+                    [first, second, state.free_leaves, state.spent_leaves, state.skipped_leaves];
+                // The sets are disjoint if their union equals their sum.
+                sets.iter().fold(0, |union, set| union | set) == ALL_LEAVES
+                    && sets.iter().sum::<u8>() == ALL_LEAVES
+            }),
+            Property::always(CURRENT_FENCING_TOKEN, |_, state: &State| !state.has_stale_binding),
+            Property::always(BELOW_CEILING, |_, state: &State| {
+                state.get_signed_leaves() & !RESERVED_LEAVES == 0
+            }),
+            Property::sometimes("two requests are signed after a refusal", |_, state: &State| {
+                state.signatures.len() == 2 && state.skipped_leaves != 0
+            }),
+            Property::sometimes("a returned lease signs", |model, state: &State| {
+                state.signatures.len() == 2
+                    && state.remaining.expiries < model.config.expiries
+                    && state.spent_leaves | state.free_leaves == ALL_LEAVES
+            }),
+        ]
+    }
+}
+
+impl State {
+    fn get_signed_leaves(&self) -> u8 {
+        self.signatures.iter().fold(0, |leaves, signature| leaves | signature.leaf)
     }
 
     /// Returns the leaf of `request`, unless the decision fails a check.

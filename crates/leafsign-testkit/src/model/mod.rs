@@ -3,20 +3,27 @@
 //! Each model has bounds that make it finite, and mutants that each remove one rule.
 //! journal/model.md has the rules (D1, S1 and so on), the abstractions and the results.
 
-pub mod decisions;
+pub mod head_writes;
+pub mod heads;
 pub mod lease_and_timeout;
 pub mod leases;
-pub mod ownership;
+pub mod log;
+mod protocol;
 pub mod raft;
-pub mod replies;
 pub mod restore;
 mod search;
 pub mod skip_cost;
 
-pub use self::search::{CheckedModel, Report, Search, check_model};
+pub use self::protocol::{Model, Protocol};
+pub use self::search::Report;
 
 pub const LOWER_LEAVES: &str = "P1: no lower leaf signs two messages";
 pub const TOP_LEAVES: &str = "P1: no top leaf signs two roots";
+pub const COMMITTED_ENTRIES: &str = "P3: only a restore loses a committed entry";
+
+fn is_majority(count: usize, total_count: usize) -> bool {
+    count > total_count / 2
+}
 
 fn get_common_len<T: PartialEq>(left: &[T], right: &[T]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()

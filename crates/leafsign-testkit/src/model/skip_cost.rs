@@ -3,7 +3,9 @@
 //! The real reservation of 1/65,536 to 1/256 of a key's capacity is scaled to 1/32 to 1/8 here.
 //! Demand is arbitrary. Leaves are spent in order, which does not change how many are unspent.
 
-use stateright::{Model, Property};
+use stateright::Property;
+
+use super::{Model, Protocol};
 
 /// The bound is the largest reservation, the most requests that have waited at once, and for a
 /// restore of a two-level key the rest of a tree whose certificate the log lacks.
@@ -15,12 +17,13 @@ const MIN_RESERVATION_DIVISOR: u8 = 32;
 const MAX_RESERVATION_DIVISOR: u8 = 8;
 const MAX_WAITING_COUNT: u8 = 2;
 
+pub type SkipCostModel = Model<State>;
+
 #[derive(Clone, Copy, Debug)]
-pub struct SkipCostModel {
+pub struct Config {
     pub capacity: u8,
     /// Equals `capacity` for a one-level key.
     pub tree_leaf_count: u8,
-    pub mutant: Option<Mutant>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -62,58 +65,57 @@ pub struct State {
     violated_invariant: Option<&'static str>,
 }
 
-impl Model for SkipCostModel {
-    type State = State;
+impl Protocol for State {
+    type Config = Config;
     type Action = Action;
+    type Mutant = Mutant;
 
-    fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+    fn new(_: &SkipCostModel) -> Self {
+        Self::default()
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let is_active = !state.is_frozen;
+    fn list_actions(&self, model: &SkipCostModel, actions: &mut Vec<Action>) {
+        let is_active = !self.is_frozen;
         let cold_start = |is_mark_missing, has_certificate| Action::ColdStart {
             is_mark_missing,
             has_certificate,
         };
         let all_actions = [
-            (Action::ReceiveRequest, is_active && state.waiting_count < MAX_WAITING_COUNT),
-            (Action::Reserve, is_active || self.has_mutant(Mutant::ReservesForFrozenKey)),
-            (Action::LeaseLeaf, is_active && state.frontier < state.ceiling),
+            (Action::ReceiveRequest, is_active && self.waiting_count < MAX_WAITING_COUNT),
+            (Action::Reserve, is_active || model.has_mutant(Mutant::ReservesForFrozenKey)),
+            (Action::LeaseLeaf, is_active && self.frontier < self.ceiling),
             (
                 Action::SpendLeaf,
-                is_active && state.waiting_count > 0 && state.lowest_unspent_leaf < state.frontier,
+                is_active && self.waiting_count > 0 && self.lowest_unspent_leaf < self.frontier,
             ),
             (Action::Freeze, is_active),
             (cold_start(false, true), true),
             (cold_start(true, true), true),
             // The entry that creates a key holds the certificate of its first tree.
-            (cold_start(true, false), is_active && state.ceiling > self.tree_leaf_count),
+            (cold_start(true, false), is_active && self.ceiling > model.config.tree_leaf_count),
         ];
         actions.extend(all_actions.iter().filter(|pair| pair.1).map(|pair| pair.0));
     }
 
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = *state;
+    fn apply_action(&mut self, model: &SkipCostModel, action: Action) {
         match action {
             Action::ReceiveRequest => {
-                (next.waiting_count, next.has_demand) = (state.waiting_count + 1, true)
+                (self.waiting_count, self.has_demand) = (self.waiting_count + 1, true)
             }
-            Action::Reserve => next.ceiling = state.ceiling.max(self.get_target_ceiling(state)),
-            Action::LeaseLeaf => next.frontier += 1,
+            Action::Reserve => self.ceiling = self.ceiling.max(model.get_target_ceiling(self)),
+            Action::LeaseLeaf => self.frontier += 1,
             Action::SpendLeaf => {
-                next.waiting_count -= 1;
-                next.lowest_unspent_leaf += 1;
+                self.waiting_count -= 1;
+                self.lowest_unspent_leaf += 1;
             }
-            Action::Freeze => next.is_frozen = true,
+            Action::Freeze => self.is_frozen = true,
             Action::ColdStart { is_mark_missing, has_certificate } => {
-                next = self.start_epoch(state, is_mark_missing, has_certificate);
+                *self = model.start_epoch(self, is_mark_missing, has_certificate);
             }
         }
-        Some(next)
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
+    fn list_properties() -> Vec<Property<SkipCostModel>> {
         vec![
             Property::always(BOUNDED_SKIP, |_, state: &State| {
                 state.violated_invariant != Some(BOUNDED_SKIP)
@@ -127,7 +129,7 @@ impl Model for SkipCostModel {
             Property::sometimes(
                 "a key too small to reserve ahead signs",
                 |model, state: &State| {
-                    model.capacity < MAX_RESERVATION_DIVISOR
+                    model.config.capacity < MAX_RESERVATION_DIVISOR
                         && state.lowest_unspent_leaf > 0
                         && state.has_demand
                         && state.waiting_count == 0
@@ -138,36 +140,34 @@ impl Model for SkipCostModel {
 }
 
 impl SkipCostModel {
-    fn has_mutant(&self, mutant: Mutant) -> bool {
-        self.mutant == Some(mutant)
-    }
-
     fn get_target_ceiling(&self, state: &State) -> u8 {
         let leaf_count = match self.mutant {
-            _ if state.has_demand => self.capacity / MAX_RESERVATION_DIVISOR,
-            Some(Mutant::IgnoresDemand) => self.capacity / MAX_RESERVATION_DIVISOR,
-            Some(Mutant::RoundsReservationUp) => self.capacity.div_ceil(MIN_RESERVATION_DIVISOR),
-            _ => self.capacity / MIN_RESERVATION_DIVISOR,
+            _ if state.has_demand => self.config.capacity / MAX_RESERVATION_DIVISOR,
+            Some(Mutant::IgnoresDemand) => self.config.capacity / MAX_RESERVATION_DIVISOR,
+            Some(Mutant::RoundsReservationUp) => {
+                self.config.capacity.div_ceil(MIN_RESERVATION_DIVISOR)
+            }
+            _ => self.config.capacity / MIN_RESERVATION_DIVISOR,
         };
         let start = match self.mutant {
             Some(Mutant::ReservesBeyondLeases) => state.frontier,
             _ => state.lowest_unspent_leaf,
         };
-        (start + leaf_count + state.waiting_count).min(self.capacity)
+        (start + leaf_count + state.waiting_count).min(self.config.capacity)
     }
 
     fn start_epoch(&self, state: &State, is_mark_missing: bool, has_certificate: bool) -> State {
         let skips_tree = !has_certificate || self.has_mutant(Mutant::SkipsCertifiedTree);
-        let unit = if is_mark_missing && skips_tree { self.tree_leaf_count } else { 1 };
+        let unit = if is_mark_missing && skips_tree { self.config.tree_leaf_count } else { 1 };
         let skip_end = state.ceiling.next_multiple_of(unit);
         let (invariant, max_skipped_count) = if state.has_started_frozen {
             (FROZEN_KEY_KEEPS_LEAVES, 0)
         } else if state.has_demand {
-            (BOUNDED_SKIP, self.capacity / MAX_RESERVATION_DIVISOR + MAX_WAITING_COUNT)
+            (BOUNDED_SKIP, self.config.capacity / MAX_RESERVATION_DIVISOR + MAX_WAITING_COUNT)
         } else {
-            (BOUNDED_IDLE_SKIP, self.capacity / MIN_RESERVATION_DIVISOR)
+            (BOUNDED_IDLE_SKIP, self.config.capacity / MIN_RESERVATION_DIVISOR)
         };
-        let rest_of_tree = if has_certificate { 0 } else { self.tree_leaf_count - 1 };
+        let rest_of_tree = if has_certificate { 0 } else { self.config.tree_leaf_count - 1 };
         let is_violated = skip_end - state.lowest_unspent_leaf > max_skipped_count + rest_of_tree;
         State {
             lowest_unspent_leaf: skip_end,

@@ -1,7 +1,5 @@
 use leafsign_testkit::model::lease_and_timeout::{REGION_NAMES, Scheme, Workload, simulate_scheme};
 
-use crate::is_deep_run;
-
 const ONE_HOT_KEY: Workload = Workload {
     seed: 1,
     signer_count: 6,
@@ -14,6 +12,8 @@ const ONE_HOT_KEY: Workload = Workload {
     retry_probability: 0.0,
     snapshot_and_revert_us: None,
 };
+const CHURN: Workload =
+    Workload { key_count: 100, kill_count: 20, retry_probability: 0.001, ..ONE_HOT_KEY };
 
 #[test]
 fn lease_saves_the_round_trip() {
@@ -37,27 +37,34 @@ fn only_lease_and_timeout_reuses_leaves_after_memory_snapshot() {
 
 #[test]
 fn only_lease_and_timeout_wastes_leaves_and_changes_retries_under_churn() {
-    let churn =
-        Workload { key_count: 100, kill_count: 20, retry_probability: 0.001, ..ONE_HOT_KEY };
+    compare_schemes(&[CHURN]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn only_lease_and_timeout_wastes_leaves_on_release_day() {
     let release_day =
-        Workload { signer_count: 60, requests_per_second: 12_000, duration_seconds: 300, ..churn };
-    let workloads = if is_deep_run() {
-        let settings = [
-            (1, 10, 2000, 10_000),
-            (1, 1000, 2000, 10_000),
-            (1, 1000, 250, 10_000),
-            (1000, 10, 2000, 10_000),
-            (1000, 1000, 2000, 10_000),
-            (1000, 1000, 30_000, 120_000),
-        ];
-        let create_workload = |(key_count, kill_count, lease_duration_ms, lease_timeout_ms)| {
-            Workload { key_count, kill_count, lease_duration_ms, lease_timeout_ms, ..release_day }
-        };
-        settings.map(create_workload).to_vec()
-    } else {
-        vec![churn]
+        Workload { signer_count: 60, requests_per_second: 12_000, duration_seconds: 300, ..CHURN };
+    let settings = [
+        (1, 10, 2000, 10_000),
+        (1, 1000, 2000, 10_000),
+        (1, 1000, 250, 10_000),
+        (1000, 10, 2000, 10_000),
+        (1000, 1000, 2000, 10_000),
+        (1000, 1000, 30_000, 120_000),
+    ];
+    let create_workload = |(key_count, kill_count, lease_duration_ms, lease_timeout_ms)| Workload {
+        key_count,
+        kill_count,
+        lease_duration_ms,
+        lease_timeout_ms,
+        ..release_day
     };
-    for workload in workloads {
+    compare_schemes(&settings.map(create_workload));
+}
+
+fn compare_schemes(workloads: &[Workload]) {
+    for &workload in workloads {
         println!("{workload:?}");
         for scheme in [Scheme::Binding, Scheme::LeaseAndTimeout] {
             let outcome = simulate_scheme(scheme, workload);

@@ -1,74 +1,89 @@
 //! Checks each model, and that it finds a counterexample for each mutant.
 //!
-//! `LEAFSIGN_MODEL_DEPTH=deep` selects the larger bounds; use it with `--release -- --nocapture`.
+//! `-- --ignored` runs the larger bounds, and `-- --nocapture` prints state counts and traces.
 
-mod decisions;
+mod head_writes;
+mod heads;
 mod lease_and_timeout;
 mod leases;
-mod ownership;
 mod raft;
-mod replies;
 mod restore;
 mod skip_cost;
 
-use std::collections::BTreeSet;
-use std::fmt::Debug;
+use std::collections::BTreeMap;
 
-use leafsign_testkit::model::{CheckedModel, Report, Search, check_model};
+use leafsign_testkit::model::{Model, Protocol};
 
-const EXHAUSTIVE: Search = Search::Exhaustive { thread_count: 4 };
-
-fn is_deep_run() -> bool {
-    std::env::var("LEAFSIGN_MODEL_DEPTH").is_ok_and(|depth| depth == "deep")
+/// Searches every state of `model`, and returns which reachability properties hold.
+fn assert_safe<P: Protocol>(model: Model<P>) -> BTreeMap<&'static str, bool> {
+    let description = format!("{model:?}");
+    let report = model.search_exhaustively();
+    println!("{} states: {description}", report.state_count);
+    assert!(
+        report.counterexamples.is_empty(),
+        "{description} violates {:#?}",
+        report.counterexamples
+    );
+    report.reachability
 }
 
-fn get_random_search() -> Search {
-    Search::Random { seed: 1, state_count: if is_deep_run() { 10_000_000 } else { 300_000 } }
-}
-
-/// Searches every state of `models`, and in a deep run also of `deep_models`.
-fn assert_safe_exhaustively<M: CheckedModel + Copy + Debug>(models: &[M], deep_models: &[M]) {
-    let models = models.iter().chain(deep_models.iter().filter(|_| is_deep_run()));
-    assert_safe_and_reachable(models.map(|model| (model, check_model(*model, EXHAUSTIVE))));
-}
-
-fn assert_safe<M: CheckedModel + Copy + Debug>(model: M) {
-    assert_no_counterexample(&model, &check_model(model, EXHAUSTIVE));
-}
-
-/// Asserts that no report has a counterexample, and that each reachability property holds in one.
-fn assert_safe_and_reachable<M: Debug>(reports: impl IntoIterator<Item = (M, Report)>) {
-    let (mut reached, mut unreached) = (BTreeSet::new(), BTreeSet::new());
-    for (model, report) in reports {
-        assert_no_counterexample(&model, &report);
-        reached.extend(report.examples.into_keys());
-        unreached.extend(report.unreached);
+/// Also asserts that each reachability property holds in one of `models`.
+fn assert_safe_and_reachable<P: Protocol>(models: impl IntoIterator<Item = Model<P>>) {
+    let mut reachability = BTreeMap::<_, bool>::new();
+    for (property, is_reached) in models.into_iter().flat_map(assert_safe) {
+        *reachability.entry(property).or_default() |= is_reached;
     }
-    let missing: Vec<_> = unreached.difference(&reached).collect();
-    assert!(missing.is_empty(), "no search reached {missing:?}");
+    reachability.retain(|_, is_reached| !*is_reached);
+    assert!(reachability.is_empty(), "no search reached {:?}", reachability.keys());
 }
 
-fn assert_no_counterexample(model: &impl Debug, report: &Report) {
-    println!("{} states: {model:?}", report.state_count);
-    assert!(report.counterexamples.is_empty(), "{model:?} violates {:#?}", report.counterexamples);
+fn assert_counterexample<P: Protocol>(model: Model<P>, invariant: &'static str) {
+    let report = model.find_counterexample(invariant);
+    let state_count = report.state_count;
+    let Some(trace) = report.counterexamples.get(invariant) else {
+        panic!("expected a counterexample to {invariant:?} in {state_count} states")
+    };
+    println!("{invariant:?} fails after {state_count} states: {}", trace.join("; "));
 }
 
-fn assert_counterexample(model: impl CheckedModel, invariant: &'static str) {
-    let report = check_model(model, Search::Counterexample { invariant });
-    let trace = report.counterexamples.get(invariant);
-    let trace = trace.unwrap_or_else(|| {
-        panic!("expected a counterexample to {invariant:?} in {} states", report.state_count)
-    });
-    println!("{invariant:?} fails after {} states: {}", report.state_count, trace.join("; "));
+/// Builds a model from `config`, `config, mutant` or either followed by `; prefix`.
+macro_rules! create_model {
+    ($model:ty: $config:expr $(, $mutant:expr)? $(; $prefix:expr)?) => {
+        <$model>::new($config)$(.with_mutant($mutant))?$(.with_prefix($prefix))?
+    };
 }
 
-/// Defines one test per `name: model => invariant`, which expects a counterexample to `invariant`.
-macro_rules! define_counterexample_tests {
-    ($($name:ident: $model:expr => $invariant:expr;)*) => {$(
+/// Defines the tests of one model type. Each model is a list of `create_model!`'s arguments.
+///
+/// No invariant may fail in the models of `safe` and `deep`. Each line of `counterexamples` is a
+/// test that expects its invariant to fail.
+macro_rules! define_model_tests {
+    (
+        $model:ty;
+        safe: [$(($($safe:tt)*)),* $(,)?]
+        $(deep: [$(($($deep:tt)*)),* $(,)?])?
+        counterexamples: [$($name:ident: ($($broken:tt)*) => $invariant:expr),* $(,)?]
+    ) => {
         #[test]
-        fn $name() {
-            crate::assert_counterexample($model, $invariant);
+        fn invariants_hold_in_every_state() {
+            crate::assert_safe_and_reachable([$(crate::create_model!($model: $($safe)*)),*]);
         }
-    )*};
+
+        $(
+            #[test]
+            #[ignore = "takes minutes"]
+            fn invariants_hold_with_larger_bounds() {
+                $(crate::assert_safe(crate::create_model!($model: $($deep)*));)*
+            }
+        )?
+
+        $(
+            #[test]
+            fn $name() {
+                crate::assert_counterexample(crate::create_model!($model: $($broken)*), $invariant);
+            }
+        )*
+    };
 }
-use define_counterexample_tests;
+
+use {create_model, define_model_tests};

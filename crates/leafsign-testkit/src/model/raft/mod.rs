@@ -8,25 +8,22 @@
 mod log;
 mod state;
 
-use stateright::{Model, Property};
-
 pub use self::log::Ballot;
 pub use self::state::State;
-use super::search::replay_actions;
+use super::Model;
 
 /// No two nodes commit different entries at one index.
 pub const AGREEMENT: &str = "committed entries agree";
 
+pub type RaftModel = Model<State>;
+
 #[derive(Clone, Copy, Debug)]
-pub struct RaftModel {
+pub struct Config {
     /// The slot of each machine. Two machines in one slot are a replaced replica that still runs.
     pub machine_slots: &'static [u8],
     /// Whether a leader may replicate less than its whole log.
     pub splits_appends: bool,
     pub bounds: Bounds,
-    /// The search starts after these actions.
-    pub prefix: &'static [Action],
-    pub mutant: Option<Mutant>,
 }
 
 /// How often each action can occur in one trace.
@@ -155,65 +152,6 @@ pub enum Action {
 
 impl RaftModel {
     fn get_slot_count(&self) -> usize {
-        self.machine_slots.iter().max().map_or(0, |slot| usize::from(*slot) + 1)
-    }
-
-    fn has_mutant(&self, mutant: Mutant) -> bool {
-        self.mutant == Some(mutant)
-    }
-}
-
-impl Model for RaftModel {
-    type State = State;
-    type Action = Action;
-
-    fn init_states(&self) -> Vec<State> {
-        vec![replay_actions(self, State::new(self), self.prefix)]
-    }
-
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        state.list_actions(self, actions);
-    }
-
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = state.clone();
-        next.apply_action(self, action);
-        Some(next)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(AGREEMENT, |_, state: &State| !state.has_conflict),
-            Property::sometimes("a second leader commits", |_, state: &State| {
-                state.committed.last().is_some_and(|entry| entry.ballot.term > 1)
-            }),
-            Property::sometimes("a follower commits before its leader can", |_, state: &State| {
-                state.is_follower_ahead
-            }),
-            Property::sometimes("a joint change finishes", |_, state: &State| {
-                state
-                    .committed
-                    .windows(2)
-                    .any(|pair| pair[0].members.is_joint() && pair[1].members.change.is_none())
-            }),
-            Property::sometimes("a second leader finishes a joint change", |_, state: &State| {
-                state
-                    .committed
-                    .windows(2)
-                    .any(|pair| pair[1].members.is_joint() && pair[0].members.is_joint())
-            }),
-            Property::sometimes("a cold start commits", |_, state: &State| {
-                state.count_committed_epochs() >= 1
-            }),
-            Property::sometimes("two cold starts commit", |_, state: &State| {
-                state.count_committed_epochs() >= 2
-            }),
-            Property::sometimes(
-                "a founding entry loses to a competing attempt",
-                |_, state: &State| {
-                    state.count_committed_epochs() >= 1 && state.has_superseded_founding_entry()
-                },
-            ),
-        ]
+        self.config.machine_slots.iter().max().map_or(0, |slot| usize::from(*slot) + 1)
     }
 }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use stateright::Property;
+
 use super::log::{
     Acknowledgement, Ballot, Change, Entry, MAX_SLOT_COUNT, Members, RaftId, UNHELD_ID, Vote,
     get_first_id, get_last_position, get_membership_len,
 };
-use super::{Action, Bounds, Mutant, RaftModel};
-use crate::model::{get_common_len, insert_sorted};
+use super::{AGREEMENT, Action, Bounds, Config, Mutant, RaftModel};
+use crate::model::{Protocol, get_common_len, insert_sorted};
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct State {
@@ -23,10 +25,10 @@ pub struct State {
     claimed_epochs: u8,
     remaining: Bounds,
     /// The longest log that any node can know to be committed.
-    pub(super) committed: Arc<[Entry]>,
-    pub(super) has_conflict: bool,
+    committed: Arc<[Entry]>,
+    has_conflict: bool,
     /// Whether in the last action a follower committed an entry that no leader could.
-    pub(super) is_follower_ahead: bool,
+    is_follower_ahead: bool,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -59,9 +61,13 @@ enum Role {
     },
 }
 
-impl State {
+impl Protocol for State {
+    type Config = Config;
+    type Action = Action;
+    type Mutant = Mutant;
+
     /// Returns a bootstrapped cluster that machine 0 leads.
-    pub(super) fn new(model: &RaftModel) -> Self {
+    fn new(model: &RaftModel) -> Self {
         let slot_count = model.get_slot_count();
         let ballot = Ballot { epoch: 0, term: 1, candidate: 0 };
         let voters =
@@ -81,20 +87,20 @@ impl State {
             },
         };
         Self {
-            machines: (0..model.machine_slots.len()).map(create_machine).collect(),
+            machines: (0..model.config.machine_slots.len()).map(create_machine).collect(),
             acknowledgements: Vec::new(),
             votes: Vec::new(),
             disk_copy: None,
             proposed_epochs: 0,
             claimed_epochs: 1,
-            remaining: model.bounds,
+            remaining: model.config.bounds,
             committed: log,
             has_conflict: false,
             is_follower_ahead: false,
         }
     }
 
-    pub(super) fn list_actions(&self, model: &RaftModel, actions: &mut Vec<Action>) {
+    fn list_actions(&self, model: &RaftModel, actions: &mut Vec<Action>) {
         for (index, machine) in self.machines.iter().enumerate() {
             self.list_faults(index, actions);
             self.list_cold_start_actions(model, index, actions);
@@ -107,7 +113,7 @@ impl State {
         }
     }
 
-    pub(super) fn apply_action(&mut self, model: &RaftModel, action: Action) {
+    fn apply_action(&mut self, model: &RaftModel, action: Action) {
         match action {
             Action::Nominate { voter, ballot } => {
                 self.remaining.elections -= 1;
@@ -128,8 +134,10 @@ impl State {
             }
             Action::Promote { leader, machine } => {
                 self.remaining.promotions -= 1;
-                let change =
-                    Change { slot: model.machine_slots[machine], id: self.machines[machine].id };
+                let change = Change {
+                    slot: model.config.machine_slots[machine],
+                    id: self.machines[machine].id,
+                };
                 let joint = Members { change: Some(change), ..self.machines[leader].get_members() };
                 let is_direct = model.has_mutant(Mutant::SkipsJointMembership);
                 self.append_entry(leader, if is_direct { joint.finish_change() } else { joint });
@@ -191,11 +199,49 @@ impl State {
         self.advance_commit(model);
     }
 
-    pub(super) fn count_committed_epochs(&self) -> usize {
+    fn list_properties() -> Vec<Property<RaftModel>> {
+        vec![
+            Property::always(AGREEMENT, |_, state: &State| !state.has_conflict),
+            Property::sometimes("a second leader commits", |_, state: &State| {
+                state.committed.last().is_some_and(|entry| entry.ballot.term > 1)
+            }),
+            Property::sometimes("a follower commits before its leader can", |_, state: &State| {
+                state.is_follower_ahead
+            }),
+            Property::sometimes("a joint change finishes", |_, state: &State| {
+                state
+                    .committed
+                    .windows(2)
+                    .any(|pair| pair[0].members.is_joint() && pair[1].members.change.is_none())
+            }),
+            Property::sometimes("a second leader finishes a joint change", |_, state: &State| {
+                state
+                    .committed
+                    .windows(2)
+                    .any(|pair| pair[1].members.is_joint() && pair[0].members.is_joint())
+            }),
+            Property::sometimes("a cold start commits", |_, state: &State| {
+                state.count_committed_epochs() >= 1
+            }),
+            Property::sometimes("two cold starts commit", |_, state: &State| {
+                state.count_committed_epochs() >= 2
+            }),
+            Property::sometimes(
+                "a founding entry loses to a competing attempt",
+                |_, state: &State| {
+                    state.count_committed_epochs() >= 1 && state.has_superseded_founding_entry()
+                },
+            ),
+        ]
+    }
+}
+
+impl State {
+    fn count_committed_epochs(&self) -> usize {
         self.committed.windows(2).filter(|pair| pair[0].ballot.epoch < pair[1].ballot.epoch).count()
     }
 
-    pub(super) fn has_superseded_founding_entry(&self) -> bool {
+    fn has_superseded_founding_entry(&self) -> bool {
         self.machines.iter().any(|machine| {
             let common_len = get_common_len(&machine.disk.log, &self.committed);
             common_len < self.committed.len()
@@ -307,8 +353,9 @@ impl State {
             }
             if other.vote <= own.vote {
                 let first_len = get_common_len(log, &other.disk.log) + 1;
-                let lens = if model.splits_appends { first_len } else { first_len.max(log.len()) }
-                    ..=log.len();
+                let lens =
+                    if model.config.splits_appends { first_len } else { first_len.max(log.len()) }
+                        ..=log.len();
                 actions.extend(lens.map(|len| Action::Replicate { leader, follower, len }));
             }
         }
@@ -324,7 +371,7 @@ impl State {
         if self.remaining.cold_starts > 0 && !own.disk.log.is_empty() {
             // Clock error can order the epochs of two attempts either way.
             let owner = self.claimed_epochs.ilog2() as u8;
-            let epochs = own.vote.epoch.max(owner) + 1..=model.bounds.cold_starts;
+            let epochs = own.vote.epoch.max(owner) + 1..=model.config.bounds.cold_starts;
             let unused_epochs = epochs.filter(|epoch| self.proposed_epochs & (1 << epoch) == 0);
             actions.extend(unused_epochs.map(|epoch| Action::ProposeEpoch { founder, epoch }));
         }
@@ -337,7 +384,7 @@ impl State {
             actions.push(Action::Found { founder });
         }
         for (promiser, other) in self.list_peers(founder) {
-            if voters[usize::from(model.machine_slots[promiser])] == UNHELD_ID
+            if voters[usize::from(model.config.machine_slots[promiser])] == UNHELD_ID
                 && other.vote.epoch < own.vote.epoch
             {
                 actions.push(Action::Promise { founder, promiser });
@@ -424,7 +471,7 @@ impl State {
         machine.vote = vote;
         machine.role = Role::Follower;
         machine.id += u8::from(!model.has_mutant(Mutant::PromiseKeepsRaftId));
-        let slot = model.machine_slots[promiser];
+        let slot = model.config.machine_slots[promiser];
         counted_slots |= u8::from(machine.disk.is_counted) << slot;
         if machine.disk.is_counted || model.has_mutant(Mutant::UncountedPromiserVotes) {
             voters[usize::from(slot)] = machine.id;

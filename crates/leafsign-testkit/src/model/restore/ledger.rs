@@ -63,7 +63,8 @@ impl Ledger {
     /// Returns a leaf index that no history had passed at `end_time`, by the wall clock.
     pub fn get_time_bound(&self, model: &RestoreModel, receipt: Receipt, end_time: u8) -> u8 {
         let Some(key) = self.key else { return 0 };
-        let margin = if model.has_mutant(Mutant::OmitsMargin) { 0 } else { model.clock_error };
+        let margin =
+            if model.has_mutant(Mutant::OmitsMargin) { 0 } else { model.config.clock_error };
         let extend_line =
             |line: Line| line.ceiling + (end_time + margin).saturating_sub(line.wall_time);
         let is_from_last_entry = model.has_mutant(Mutant::BoundsFromLastEntry);

@@ -7,14 +7,13 @@
 mod ledger;
 mod state;
 
-use stateright::{Model, Property};
-
 pub use self::state::State;
-use super::search::replay_actions;
-use super::{LOWER_LEAVES, TOP_LEAVES};
+use super::Model;
+
+pub type RestoreModel = Model<State>;
 
 #[derive(Clone, Copy, Debug)]
-pub struct RestoreModel {
+pub struct Config {
     pub bounds: Bounds,
     /// How far apart two wall clocks can be; the margin of the skip by time is the same.
     pub clock_error: u8,
@@ -22,9 +21,6 @@ pub struct RestoreModel {
     pub allows_stopped_at: bool,
     /// The stated limit that traces may pass.
     pub passed_limit: Option<Limit>,
-    /// The search starts after these actions.
-    pub prefix: &'static [Action],
-    pub mutant: Option<Mutant>,
 }
 
 /// How often each action can occur in one trace.
@@ -151,51 +147,4 @@ pub enum Action {
         backup: Option<usize>,
     },
     ColdStart(ColdStart),
-}
-
-impl RestoreModel {
-    fn has_mutant(&self, mutant: Mutant) -> bool {
-        self.mutant == Some(mutant)
-    }
-}
-
-impl Model for RestoreModel {
-    type State = State;
-    type Action = Action;
-
-    fn init_states(&self) -> Vec<State> {
-        vec![replay_actions(self, State::new(self), self.prefix)]
-    }
-
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        state.list_actions(self, actions);
-    }
-
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = state.clone();
-        next.apply_action(self, action);
-        Some(next)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(LOWER_LEAVES, |_, state: &State| !state.has_lower_reuse),
-            Property::always(TOP_LEAVES, |_, state: &State| !state.has_top_reuse),
-            Property::sometimes("the third restore spends leaves", |_, state: &State| {
-                state.ledger.restore_number == 3 && state.has_spent_since_restore()
-            }),
-            Property::sometimes("a restore skips no unused leaf", |_, state: &State| {
-                let is_gapless = (state.used_leaves[0] + 1).is_power_of_two();
-                state.has_spent_since_restore() && is_gapless
-            }),
-            Property::sometimes("a dropped key returns with a restore", |_, state: &State| {
-                state.key_count == 2 && state.ledger.key.is_some_and(|key| key.index == 0)
-            }),
-            Property::sometimes("a key from before the upgrade is restored", |_, state: &State| {
-                state.ledger.key.is_some_and(|key| key.is_from_version_1)
-                    && state.remaining.upgrades == 0
-                    && state.has_spent_since_restore()
-            }),
-        ]
-    }
 }

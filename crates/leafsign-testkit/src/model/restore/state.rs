@@ -1,12 +1,15 @@
 //! The state of the restore model and its transitions.
 
+use stateright::Property;
+
 use super::ledger::{BURST, Key, Ledger, Line, MAX_KEY_COUNT, Receipt, Record, TREE_LEAF_COUNT};
-use super::{Action, Answer, Bounds, ColdStart, Limit, Mutant, RestoreModel};
+use super::{Action, Answer, Bounds, ColdStart, Config, Limit, Mutant, RestoreModel};
+use crate::model::{LOWER_LEAVES, Protocol, TOP_LEAVES};
 
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
 pub struct State {
     time: u8,
-    pub(super) ledger: Ledger,
+    ledger: Ledger,
     record: Option<Record>,
     /// The highest epoch that was claimed. Epochs follow the wall clock, so no restore lowers it.
     owner: u8,
@@ -15,14 +18,14 @@ pub struct State {
     backups: Vec<Backup>,
     receipt: Receipt,
     restore_count: u8,
-    pub(super) key_count: u8,
-    pub(super) remaining: Bounds,
+    key_count: u8,
+    remaining: Bounds,
 
     // The remaining fields are for the checker only.
-    pub(super) used_leaves: [u64; MAX_KEY_COUNT],
+    used_leaves: [u64; MAX_KEY_COUNT],
     certified_trees: [u32; MAX_KEY_COUNT],
-    pub(super) has_lower_reuse: bool,
-    pub(super) has_top_reuse: bool,
+    has_lower_reuse: bool,
+    has_top_reuse: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -35,16 +38,20 @@ struct Backup {
     has_signer_mark: bool,
 }
 
-impl State {
-    pub(super) fn new(model: &RestoreModel) -> Self {
-        let is_version_1 = model.bounds.upgrades > 0;
+impl Protocol for State {
+    type Config = Config;
+    type Action = Action;
+    type Mutant = Mutant;
+
+    fn new(model: &RestoreModel) -> Self {
+        let is_version_1 = model.config.bounds.upgrades > 0;
         let mut state = State {
             ledger: Ledger { is_version_1, ..Ledger::default() },
             record: (!is_version_1).then(Record::default),
-            remaining: model.bounds,
+            remaining: model.config.bounds,
             ..State::default()
         };
-        if model.bounds.key_creations == 0 {
+        if model.config.bounds.key_creations == 0 {
             state.create_key();
             state.certify_trees();
         }
@@ -52,13 +59,7 @@ impl State {
         state
     }
 
-    pub(super) fn has_spent_since_restore(&self) -> bool {
-        self.ledger.key.is_some_and(|key| {
-            self.receipt.lines[key.index].is_some_and(|line| key.frontier > line.ceiling)
-        })
-    }
-
-    pub(super) fn list_actions(&self, model: &RestoreModel, actions: &mut Vec<Action>) {
+    fn list_actions(&self, model: &RestoreModel, actions: &mut Vec<Action>) {
         let (remaining, ledger) = (self.remaining, self.ledger);
         let is_serving =
             ledger.is_version_1 || (self.record.is_some() && ledger.epoch == self.owner);
@@ -75,7 +76,7 @@ impl State {
             (Action::Upgrade { backup: None }, !is_upgraded),
         ];
         actions.extend(simple_actions.iter().filter(|pair| pair.1).map(|pair| pair.0));
-        for clock_offset in 0..=model.clock_error {
+        for clock_offset in 0..=model.config.clock_error {
             if remaining.ticks > 0 && ledger.key.is_some() {
                 let pauses = 0..=remaining.time_units.min(1);
                 actions.extend(pauses.map(|pause| Action::Tick { clock_offset, pause }));
@@ -94,7 +95,7 @@ impl State {
         }
     }
 
-    pub(super) fn apply_action(&mut self, model: &RestoreModel, action: Action) {
+    fn apply_action(&mut self, model: &RestoreModel, action: Action) {
         match action {
             Action::AdvanceTime => {
                 self.remaining.time_units -= 1;
@@ -145,12 +146,42 @@ impl State {
             Action::ColdStart(cold_start) => self.start_epoch(model, cold_start),
         }
         self.certify_trees();
-        if model.allows_stopped_at {
+        if model.config.allows_stopped_at {
             self.last_entry_time = self.time;
         }
         if self.remaining.cold_starts == 0 && !model.has_mutant(Mutant::UpgradeReplacesRecord) {
             self.backups.clear();
         }
+    }
+
+    fn list_properties() -> Vec<Property<RestoreModel>> {
+        vec![
+            Property::always(LOWER_LEAVES, |_, state: &State| !state.has_lower_reuse),
+            Property::always(TOP_LEAVES, |_, state: &State| !state.has_top_reuse),
+            Property::sometimes("the third restore spends leaves", |_, state: &State| {
+                state.ledger.restore_number == 3 && state.has_spent_since_restore()
+            }),
+            Property::sometimes("a restore skips no unused leaf", |_, state: &State| {
+                let is_gapless = (state.used_leaves[0] + 1).is_power_of_two();
+                state.has_spent_since_restore() && is_gapless
+            }),
+            Property::sometimes("a dropped key returns with a restore", |_, state: &State| {
+                state.key_count == 2 && state.ledger.key.is_some_and(|key| key.index == 0)
+            }),
+            Property::sometimes("a key from before the upgrade is restored", |_, state: &State| {
+                state.ledger.key.is_some_and(|key| key.is_from_version_1)
+                    && state.remaining.upgrades == 0
+                    && state.has_spent_since_restore()
+            }),
+        ]
+    }
+}
+
+impl State {
+    fn has_spent_since_restore(&self) -> bool {
+        self.ledger.key.is_some_and(|key| {
+            self.receipt.lines[key.index].is_some_and(|line| key.frontier > line.ceiling)
+        })
     }
 
     fn list_cold_starts(
@@ -169,7 +200,7 @@ impl State {
                     ColdStart { backup, answer, restores_stores, clock_offset, uses_stopped_at };
                 if self.is_authorized(model, start) {
                     actions.push(Action::ColdStart(start));
-                    if answer == StoresLost && model.allows_stopped_at {
+                    if answer == StoresLost && model.config.allows_stopped_at {
                         actions
                             .push(Action::ColdStart(ColdStart { uses_stopped_at: true, ..start }));
                     }
@@ -188,8 +219,8 @@ impl State {
             backup.ledger.is_version_1 || !(start.restores_stores || backup.has_stored_mark);
         let has_survivor =
             backup.has_signer_mark || model.has_mutant(Mutant::IgnoresMarkOfSurvivor);
-        let is_plausible =
-            !start.restores_stores || model.passed_limit == Some(Limit::RestoredStoresDenied);
+        let is_plausible = !start.restores_stores
+            || model.config.passed_limit == Some(Limit::RestoredStoresDenied);
         match start.answer {
             Answer::StoresLost => true,
             _ if !is_record_complete => false,
@@ -287,7 +318,7 @@ impl State {
             self.claim_lost_stores(model);
         }
         let is_restore = !matches!(start.answer, Answer::Automatic | Answer::NothingLost);
-        let is_false = model.passed_limit == Some(Limit::FalseStopTime);
+        let is_false = model.config.passed_limit == Some(Limit::FalseStopTime);
         let stop_time = self.last_entry_time.saturating_sub(is_false.into());
         let end_time = if start.uses_stopped_at { stop_time } else { self.time };
         let time_bound = ledger.get_time_bound(model, self.receipt, end_time + start.clock_offset);
@@ -333,7 +364,7 @@ impl State {
     fn write_receipt(&mut self, model: &RestoreModel, ledger: &mut Ledger) {
         self.restore_count += 1;
         ledger.restore_number = self.restore_count;
-        if self.restore_count > 1 && model.passed_limit == Some(Limit::OlderReceipt) {
+        if self.restore_count > 1 && model.config.passed_limit == Some(Limit::OlderReceipt) {
             return;
         }
         self.receipt.restore_number = self.restore_count;
