@@ -56,7 +56,9 @@ use crate::ReplicaError;
 use crate::consensus::Members;
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
-pub const CLUSTER_VERSION: u32 = 2;
+pub const CLUSTER_VERSION: u32 = 3;
+/// The first version with heads, and with an [`Extension`].
+pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.
 pub const PROVISIONAL_VERSION: u32 = 1;
 
@@ -89,7 +91,13 @@ pub struct LedgerState {
     /// Bindings of a provisional state that no signer is known to have seen committed. A restore
     /// voids them, until the first accepted mark.
     pub unconfirmed_leaves: Arc<Vec<(KeyIndex, std::ops::Range<u64>)>>,
+    #[serde(skip)]
+    pub extension: Extension,
 }
+
+/// The fields that the state has from [`HEADS_VERSION`] on. Until then they keep their defaults.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Extension {}
 
 /// The part of the state that is small enough to copy after every entry.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -148,14 +156,21 @@ impl LedgerState {
     /// Returns a zero byte, with which no state of release 0.1.0 starts, the cluster version, and
     /// the state. Replicas at the same entry return the same bytes.
     pub fn encode(&self) -> Bytes {
-        encode(&(0u8, self.header.cluster_version, self))
+        match self.header.cluster_version {
+            version @ ..HEADS_VERSION => encode(&(0u8, version, self)),
+            version => encode(&(0u8, version, self, &self.extension)),
+        }
     }
 
     /// Reverses [`Self::encode`], for a build whose highest cluster version is `max_version`.
     pub fn decode(bytes: &[u8], max_version: u32) -> Result<Self, ReplicaError> {
         let (_, version): (u8, u32) = decode(bytes)?;
         ReplicaError::check_version(version, max_version)?;
-        Ok(decode::<(u8, u32, Self)>(bytes)?.2)
+        if version < HEADS_VERSION {
+            return Ok(decode::<(u8, u32, Self)>(bytes)?.2);
+        }
+        let (_, _, state, extension): (u8, u32, Self, Extension) = decode(bytes)?;
+        Ok(Self { extension, ..state })
     }
 
     pub fn get_key(&self, key_index: KeyIndex) -> &Key {
