@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 pub mod admin;
+mod appended;
 mod attributes;
 pub mod audit;
 pub mod formats;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use appended::Appended;
 pub use attributes::Attributes;
 pub use ids::*;
 pub use profile::DeviceProfile;
