@@ -1,0 +1,197 @@
+//! Verification of TLS servers, with the results that curl and libpq give.
+//!
+//! rustls refuses a server certificate that is itself a CA certificate. OpenSSL accepts it if it is
+//! trusted, and `openssl req -x509` creates such certificates by default.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{
+    WantsClientCert, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
+use rustls::crypto::{self, CryptoProvider, WebPkiSupportedAlgorithms};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{
+    CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore,
+    SignatureScheme,
+};
+
+pub type Certificates = Vec<CertificateDer<'static>>;
+
+/// Which properties of a server's certificate are verified.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Verification {
+    /// The chain to a trusted certificate, and the host name.
+    Full,
+    /// Only the chain, as with libpq's `sslmode=verify-ca`.
+    Chain,
+    /// Nothing, so the connection is encrypted but the server is not authenticated.
+    None,
+}
+
+/// Returns the certificates of the PEM file at `path`, of which there is at least one.
+pub fn load_certificates(path: &Path) -> io::Result<Certificates> {
+    parse_certificates(&std::fs::read(path)?)
+}
+
+/// Returns the certificates in `pem`, of which there is at least one.
+pub fn parse_certificates(pem: &[u8]) -> io::Result<Certificates> {
+    let pem = pem.strip_prefix(b"\xef\xbb\xbf").unwrap_or(pem);
+    let certificates: Result<Certificates, _> = CertificateDer::pem_slice_iter(pem).collect();
+    let certificates = certificates.map_err(io::Error::other)?;
+    if create_root_store(&certificates).is_empty() {
+        return Err(io::Error::other("contains no PEM certificate"));
+    }
+    Ok(certificates)
+}
+
+/// Returns the system's certificates, or those that `SSL_CERT_FILE` and `SSL_CERT_DIR` name.
+pub fn load_system_certificates() -> io::Result<Certificates> {
+    let result = rustls_native_certs::load_native_certs();
+    if result.certs.is_empty() {
+        let cause = result.errors.first().map(|error| format!(" ({error})")).unwrap_or_default();
+        return Err(io::Error::other(format!(
+            "the system's trust store has no certificate{cause}"
+        )));
+    }
+    Ok(result.certs)
+}
+
+/// Starts a client configuration that trusts exactly `trusted_certificates`.
+pub fn create_config_builder(
+    trusted_certificates: Certificates,
+    verification: Verification,
+    provider: CryptoProvider,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let verifier = Verifier::new(trusted_certificates, verification, &provider);
+    ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports the default protocol versions")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+}
+
+fn create_root_store(certificates: &Certificates) -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates.iter().cloned());
+    roots
+}
+
+#[derive(Debug)]
+struct Verifier {
+    roots: RootCertStore,
+    trusted_certificates: Certificates,
+    verification: Verification,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl Verifier {
+    fn new(
+        trusted_certificates: Certificates,
+        verification: Verification,
+        provider: &CryptoProvider,
+    ) -> Self {
+        let roots = create_root_store(&trusted_certificates);
+        let algorithms = provider.signature_verification_algorithms;
+        Self { roots, trusted_certificates, verification, algorithms }
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if self.verification == Verification::None {
+            return Ok(ServerCertVerified::assertion());
+        }
+        let parsed = ParsedCertificate::try_from(certificate)?;
+        let (roots, algorithms) = (&self.roots, self.algorithms.all);
+        match verify_server_cert_signed_by_trust_anchor(
+            &parsed,
+            roots,
+            intermediates,
+            now,
+            algorithms,
+        ) {
+            // webpki checks the validity period before this error can occur.
+            Err(rustls::Error::InvalidCertificate(CertificateError::Other(error)))
+                if error.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
+            {
+                if !self.trusted_certificates.contains(certificate) {
+                    return Err(CertificateError::UnknownIssuer.into());
+                }
+            }
+            result => result?,
+        }
+        if self.verification == Verification::Full {
+            verify_server_name(&parsed, server_name)?;
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn create_ca_certificate() -> CertificateDer<'static> {
+        let mut params = rcgen::CertificateParams::new(["balancer.test".into()]).unwrap();
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.not_after = rcgen::date_time_ymd(2001, 1, 1);
+        params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().into()
+    }
+
+    #[test]
+    fn accepts_a_ca_certificate_as_the_servers_only_if_it_is_trusted_current_and_has_the_name() {
+        let (trusted, other) = (create_ca_certificate(), create_ca_certificate());
+        let provider = crypto::aws_lc_rs::default_provider();
+        for (verification, certificate, name, seconds, is_expected_valid) in [
+            (Verification::Full, &trusted, "balancer.test", 900_000_000, true),
+            (Verification::Full, &trusted, "balancer.test", 1_000_000_000, false),
+            (Verification::Full, &trusted, "other.test", 900_000_000, false),
+            (Verification::Full, &other, "balancer.test", 900_000_000, false),
+            (Verification::Chain, &trusted, "other.test", 900_000_000, true),
+            (Verification::Chain, &other, "balancer.test", 900_000_000, false),
+            (Verification::None, &other, "other.test", 1_000_000_000, true),
+        ] {
+            let verifier = Verifier::new(vec![trusted.clone()], verification, &provider);
+            let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            let result =
+                verifier.verify_server_cert(certificate, &[], &name.try_into().unwrap(), &[], now);
+            assert_eq!(result.is_ok(), is_expected_valid, "{name} at {seconds}: {result:?}");
+        }
+    }
+}
