@@ -17,21 +17,45 @@ const MAX_RULE_CLAIM_COUNT: usize = 16;
 /// Of an issuer, an audience, a claim's name or a pattern.
 const MAX_TEXT_LEN: usize = 256;
 
-/// Anyone can get an ID token from these issuers, so a rule must name an owner.
-const PUBLIC_ISSUERS: [&str; 2] =
-    ["https://token.actions.githubusercontent.com", "https://gitlab.com"];
-const OWNER_CLAIMS: [&str; 11] = [
+/// Claims that name the project which runs a job, or its owner. `job_workflow_ref` is not one: it
+/// names a reusable workflow, which another owner's repository can call.
+const OWNER_CLAIMS: [&str; 18] = [
+    // GitHub Actions
     "repository",
     "repository_id",
     "repository_owner",
     "repository_owner_id",
     "workflow_ref",
-    "job_workflow_ref",
+    // GitLab CI
     "project_path",
     "project_id",
     "namespace_path",
     "namespace_id",
-    "sub",
+    "job_project_path",
+    "job_project_id",
+    "job_namespace_path",
+    "job_namespace_id",
+    // Buildkite, CircleCI and Bitbucket Pipelines
+    "organization_slug",
+    "organization_id",
+    "oidc.circleci.com/project-id",
+    "repositoryUuid",
+    "workspaceUuid",
+];
+/// A repository on GitHub chooses which claims form its `sub`, as `NAME:VALUE:NAME:VALUE`. Any
+/// repository can get a `sub` that has only claims with these prefixes.
+const OWNERLESS_SUBJECT_PREFIXES: [&str; 11] = [
+    "job_workflow_",
+    "workflow",
+    "environment",
+    "ref",
+    "sha",
+    "head_ref",
+    "base_ref",
+    "event_name",
+    "pull_request",
+    "repository_visibility",
+    "runner_environment",
 ];
 /// Claims of GitHub Actions and GitLab CI that are recorded even if the rule does not name them.
 const DESCRIPTIVE_CLAIMS: [&str; 10] = [
@@ -110,19 +134,23 @@ impl LoginRule {
                 ));
             }
         }
-        // The prefix `acme` would match the owner `acme-other` too.
-        let names_owner = |(name, pattern): (&String, &String)| {
-            OWNER_CLAIMS.contains(&name.as_str())
-                && (!pattern.ends_with('*') || pattern.contains('/'))
-        };
-        if PUBLIC_ISSUERS.contains(&self.issuer.as_str()) && !self.claims.iter().any(names_owner) {
+        if !self.names_owner() {
             return refuse(format!(
-                "anyone can get an ID token from {}, so the rule needs a claim with a whole owner, such as \
-                 repository=OWNER/NAME or project_path=GROUP/*",
+                "any project of {} could match this rule, so it needs a claim with a whole owner, such as \
+                 repository=OWNER/NAME, project_path=GROUP/*, or the exact sub of the job",
                 self.issuer
             ));
         }
         Ok(())
+    }
+
+    /// Returns whether a claim limits the rule to one owner's jobs. Release 0.2.0 stored rules that
+    /// lack one, and these admit no login.
+    pub fn names_owner(&self) -> bool {
+        self.claims.iter().any(|(name, pattern)| match name.as_str() {
+            "sub" => is_owner_subject(pattern),
+            name => is_owner_claim(name, pattern),
+        })
     }
 
     pub fn matches(&self, login: &Login) -> bool {
@@ -160,6 +188,21 @@ impl LoginRule {
     }
 }
 
+/// The prefix `acme` would match the owner `acme-other` too, so a prefix must include the `/`.
+fn is_owner_claim(name: &str, pattern: &str) -> bool {
+    OWNER_CLAIMS.contains(&name) && (!pattern.ends_with('*') || pattern.contains('/'))
+}
+
+fn is_owner_subject(pattern: &str) -> bool {
+    let parts: Vec<_> = pattern.split(':').collect();
+    let has_owner_claim = parts.chunks_exact(2).any(|pair| {
+        is_owner_claim(if pair[0] == "repo" { "repository" } else { pair[0] }, pair[1])
+    });
+    let is_ownerless = parts.len() > 1
+        && OWNERLESS_SUBJECT_PREFIXES.iter().any(|prefix| pattern.starts_with(prefix));
+    has_owner_claim || !(is_ownerless || pattern.ends_with('*'))
+}
+
 /// Parses a URL from which a signer may take an issuer's keys.
 pub fn parse_issuer_url(text: &str) -> Result<Url, String> {
     let is_loopback = |host| match host {
@@ -195,18 +238,34 @@ mod tests {
 
     #[test]
     fn refuses_rules_that_strangers_could_match() {
+        const ISSUER: &str = "https://ci.example";
+        const WORKFLOW: &str = "acme/shared/.github/workflows/sign.yml@refs/heads/main";
+        let workflow_subject = format!("job_workflow_ref:{WORKFLOW}");
         for (issuer, name, pattern, is_expected_valid) in [
-            (PUBLIC_ISSUERS[0], "repository", "acme/boot", true),
-            (PUBLIC_ISSUERS[0], "repository", "acme/*", true),
-            (PUBLIC_ISSUERS[0], "repository", "acme*", false),
-            (PUBLIC_ISSUERS[0], "sub", "repo:*", false),
-            (PUBLIC_ISSUERS[1], "ref", "main", false),
-            ("https://ci.example", "ref", "main", true),
-            ("https://ci.example", "ref", "*", false),
-            ("https://ci.example", "ref", "a*b", false),
-            ("http://ci.example", "ref", "main", false),
-            ("http://127.0.0.1.example", "ref", "main", false),
-            ("http://[::1]:9400", "ref", "main", true),
+            (ISSUER, "repository", "acme/boot", true),
+            (ISSUER, "repository", "acme/*", true),
+            (ISSUER, "repository", "acme*", false),
+            (ISSUER, "repository", "*", false),
+            (ISSUER, "repository", "a/*b", false),
+            (ISSUER, "project_id", "17", true),
+            (ISSUER, "project_id", "17*", false),
+            (ISSUER, "ref", "main", false),
+            (ISSUER, "workflow_ref", WORKFLOW, true),
+            (ISSUER, "job_workflow_ref", WORKFLOW, false),
+            (ISSUER, "sub", &workflow_subject, false),
+            (ISSUER, "sub", &format!("{workflow_subject}:repo:acme/boot"), true),
+            (ISSUER, "sub", "environment:production", false),
+            (ISSUER, "sub", "repo:*", false),
+            (ISSUER, "sub", "repo:acme*", false),
+            (ISSUER, "sub", "repo:acme/*", true),
+            (ISSUER, "sub", "repository_owner:acme:*", true),
+            (ISSUER, "sub", "project_path:acme/boot:ref_type:tag:*", true),
+            (ISSUER, "sub", "https://jenkins.example/*", false),
+            (ISSUER, "sub", "https://jenkins.example/job/boot/", true),
+            (ISSUER, "sub", "system:serviceaccount:boot:builder", true),
+            ("http://ci.example", "sub", "job", false),
+            ("http://127.0.0.1.example", "sub", "job", false),
+            ("http://[::1]:9400", "sub", "job", true),
         ] {
             let result = create_rule(issuer, name, pattern).check_fields();
             assert_eq!(result.is_ok(), is_expected_valid, "{issuer} {name}={pattern}: {result:?}");

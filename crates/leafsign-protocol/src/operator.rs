@@ -1,5 +1,7 @@
 //! Messages between an operator's command and a replica. They work while the ledger is sealed.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +65,50 @@ pub enum OperatorRequest {
     /// Answered with `Done` once the stores have accepted the change. Copies with the same random
     /// `operation_id` take effect once.
     ChangeAdminTokens { operation_id: u128, change: AdminTokenChange },
+}
+
+impl OperatorRequest {
+    /// Returns whether a backup-only certificate may send this request.
+    pub fn is_for_backup(&self) -> bool {
+        matches!(
+            self,
+            Self::GetStatus
+                | Self::GetCheckpoint { .. }
+                | Self::ReadArchive { .. }
+                | Self::ReadChunk(_)
+                | Self::RecordBackup { .. }
+        )
+    }
+}
+
+/// The certificate that TLS has verified for an operator's connection.
+#[derive(Clone, Debug, Default)]
+pub struct OperatorCertificate {
+    pub id: CertificateId,
+    /// Whether it may only send the requests of [`OperatorRequest::is_for_backup`].
+    pub is_backup_only: bool,
+}
+
+/// Identifies a certificate of the cluster's authority.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct CertificateId {
+    pub generation: u64,
+    /// In hexadecimal.
+    pub serial_number: String,
+}
+
+/// The certificates that a node refuses.
+#[derive(Clone, Debug, Default)]
+pub struct RevokedCertificates {
+    /// Every certificate of a lower generation is revoked.
+    pub generation: u64,
+    pub serial_numbers: BTreeSet<String>,
+}
+
+impl CertificateId {
+    pub fn is_revoked(&self, min_generation: u64, serial_numbers: &BTreeSet<String>) -> bool {
+        self.generation < min_generation || serial_numbers.contains(&self.serial_number)
+    }
 }
 
 /// A change to the tokens of the team `admin`, which the operator's certificate authorizes.

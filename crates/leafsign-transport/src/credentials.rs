@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use leafsign_process::config::{RELOAD_INTERVAL, read_text, resolve_path};
+use leafsign_protocol::operator::RevokedCertificates;
 use parking_lot::RwLock;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -171,7 +172,7 @@ impl Credentials {
             .check_role(files, expected)
     }
 
-    fn check_role(
+    pub fn check_role(
         self: Arc<Self>,
         files: &TlsFiles,
         expected: Role,
@@ -193,6 +194,21 @@ impl Credentials {
     /// Returns the role that peers see.
     pub fn get_role(&self) -> Role {
         self.get_snapshot().info.role
+    }
+
+    /// Calls `on_change` with the revocations in force, now and after every reload of the files.
+    pub async fn follow_revocations(
+        &self,
+        on_change: impl Fn(RevokedCertificates),
+    ) -> std::convert::Infallible {
+        loop {
+            let revocations = self.get_snapshot().revocations.clone();
+            let serial_numbers = revocations.serial_numbers.clone();
+            on_change(RevokedCertificates { generation: revocations.generation, serial_numbers });
+            while Arc::ptr_eq(&revocations, &self.get_snapshot().revocations) {
+                tokio::time::sleep(RELOAD_INTERVAL).await;
+            }
+        }
     }
 
     pub(crate) fn get_snapshot(&self) -> Arc<Snapshot> {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use leafsign_protocol::Slot;
+use leafsign_protocol::operator::CertificateId;
 use rustls::pki_types::CertificateDer;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
@@ -17,6 +18,8 @@ pub enum Role {
     Replica(Slot),
     Signer,
     Operator,
+    /// An operator that can only read the status and take backups.
+    BackupOperator,
 }
 
 /// The fields of a node's certificate that leafsign uses. Parsing verifies nothing.
@@ -43,6 +46,7 @@ impl Role {
         match dns_name.strip_suffix(ROLE_DOMAIN)?.strip_suffix('.')? {
             "signer" => Some(Self::Signer),
             "operator" => Some(Self::Operator),
+            "backup-operator" => Some(Self::BackupOperator),
             label => Some(Self::Replica(Slot(label.strip_prefix("ledger-")?.parse().ok()?))),
         }
     }
@@ -54,11 +58,19 @@ impl fmt::Display for Role {
             Self::Replica(slot) => slot.fmt(formatter),
             Self::Signer => formatter.write_str("signer"),
             Self::Operator => formatter.write_str("operator"),
+            Self::BackupOperator => formatter.write_str("backup-operator"),
         }
     }
 }
 
 impl CertificateInfo {
+    pub fn get_id(&self) -> CertificateId {
+        CertificateId {
+            generation: self.generation,
+            serial_number: hex::encode(&self.serial_number),
+        }
+    }
+
     /// Parses `certificate`, which must name exactly one role.
     pub fn parse(certificate: &CertificateDer<'_>) -> Result<Self, String> {
         let (_, parsed) = X509Certificate::from_der(certificate)

@@ -105,6 +105,6 @@ impl SendQueue {
 pub(crate) fn get_max_frame_len(sender: Role) -> usize {
     match sender {
         Role::Replica(_) => MAX_REPLICA_FRAME_LEN,
-        Role::Signer | Role::Operator => MAX_CLIENT_FRAME_LEN,
+        Role::Signer | Role::Operator | Role::BackupOperator => MAX_CLIENT_FRAME_LEN,
     }
 }

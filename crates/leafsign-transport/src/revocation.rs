@@ -77,8 +77,7 @@ impl Revocations {
     }
 
     pub fn contains(&self, certificate: &CertificateInfo) -> bool {
-        certificate.generation < self.generation
-            || self.serial_numbers.contains(&hex::encode(&certificate.serial_number))
+        certificate.get_id().is_revoked(self.generation, &self.serial_numbers)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

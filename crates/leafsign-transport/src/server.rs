@@ -37,9 +37,11 @@ pub struct Server {
     task: AbortHandle,
 }
 
+type FrameHandler = dyn Fn(Address, &CertificateInfo, Bytes) + Send + Sync;
+
 struct Shared {
     credentials: Arc<Credentials>,
-    on_frame: Box<dyn Fn(Address, Bytes) + Send + Sync>,
+    on_frame: Box<FrameHandler>,
     on_reset: Box<dyn Fn(Address) + Send + Sync>,
     endpoint: Arc<Endpoint>,
     /// The last queue of a peer is its current one. A replica can have several connections, while it
@@ -61,15 +63,21 @@ impl Server {
         credentials: Arc<Credentials>,
         on_frame: impl Fn(Address, Bytes) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        Self::bind_with_resets(listen, credentials, on_frame, drop)
+        Self::bind_with_resets(
+            listen,
+            credentials,
+            move |from, _, frame| on_frame(from, frame),
+            drop,
+        )
     }
 
     /// Like [`Self::bind`], and calls `on_reset` whenever a peer's connection has begun or ended:
     /// after [`Self::get_status`] shows the change, and before its first or after its last frame.
+    /// `on_frame` also gets the peer's verified certificate.
     pub fn bind_with_resets(
         listen: impl ToSocketAddrs,
         credentials: Arc<Credentials>,
-        on_frame: impl Fn(Address, Bytes) + Send + Sync + 'static,
+        on_frame: impl Fn(Address, &CertificateInfo, Bytes) + Send + Sync + 'static,
         on_reset: impl Fn(Address) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let address = listen.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -201,7 +209,7 @@ impl Shared {
         let address = match peer.role {
             Role::Replica(slot) => Address::Replica(slot),
             Role::Signer => Address::Signer(connection_id),
-            Role::Operator => Address::Operator(connection_id),
+            Role::Operator | Role::BackupOperator => Address::Operator(connection_id),
         };
         let token = connection.export_pairing_token();
         if let Role::Replica(_) = peer.role {
@@ -210,7 +218,7 @@ impl Shared {
         let queue = connection.create_queue(&self.credentials, connection_id.0);
         self.queues.write().entry(address).or_default().push(queue.clone());
         (self.on_reset)(address);
-        let on_frame = |frame| (self.on_frame)(address, frame);
+        let on_frame = |frame| (self.on_frame)(address, &peer, frame);
         let error = connection.run(&self.credentials, &queue, on_frame, drop).await;
         tracing::debug!(peer = peer.name, %error, "connection ended");
         self.control_senders.lock().remove(&token);

@@ -91,8 +91,11 @@ impl Operator {
         check_ledger_addresses(config_path, &config.ledgers)?;
         config.tls.resolve_paths(config_path);
         let name_file = || config_path.display().to_string();
-        let credentials =
-            Credentials::load_for_role(&config.tls, Role::Operator).with_context(name_file)?;
+        let mut credentials = Credentials::load(&config.tls).with_context(name_file)?;
+        if credentials.get_role() != Role::BackupOperator {
+            credentials =
+                credentials.check_role(&config.tls, Role::Operator).with_context(name_file)?;
+        }
 
         let pending = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<_>>::new()));
         let connect = |(slot, address): (u8, &String)| {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
+use leafsign_protocol::operator::{OperatorCertificate, RevokedCertificates};
 use leafsign_protocol::{Address, Priority, Slot};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -108,11 +109,21 @@ impl Driver {
     }
 
     /// Decodes a frame on the calling thread. `from` must come from the peer's certificate.
-    pub fn handle_frame(&self, from: Address, frame: &[u8]) {
-        match Input::from_frame(from, frame) {
+    pub fn handle_frame(
+        &self,
+        from: Address,
+        get_certificate: impl FnOnce() -> OperatorCertificate,
+        frame: &[u8],
+    ) {
+        match Input::from_frame(from, get_certificate, frame) {
             Ok(input) => _ = self.inputs.send(input),
             Err(error) => tracing::warn!(?from, %error, "ignoring a frame"),
         }
+    }
+
+    /// Makes this replica, whenever it leads, revoke the admin tokens of these certificates.
+    pub fn set_revocations(&self, revoked: RevokedCertificates) {
+        let _ = self.inputs.send(Input::Revocations(Arc::new(revoked)));
     }
 
     /// Returns `None` once the replica has stopped.

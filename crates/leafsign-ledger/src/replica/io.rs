@@ -1,9 +1,10 @@
 //! What a replica receives from its driver, and what it asks of it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::operator::OperatorFrame;
+use leafsign_protocol::operator::{OperatorCertificate, OperatorFrame, RevokedCertificates};
 use leafsign_protocol::signer::SignerMessage;
 use leafsign_protocol::{Address, ConnectionId, DecodeError, Priority, Slot, decode};
 
@@ -30,7 +31,9 @@ pub enum Input {
     Poll,
     Peer(Slot, Box<PeerFrame>),
     Signer(ConnectionId, Box<SignerMessage>),
-    Operator(ConnectionId, Box<OperatorFrame>),
+    Operator(ConnectionId, Box<OperatorCertificate>, Box<OperatorFrame>),
+    /// The certificates that this replica's TLS files revoke, at the start and after each reload.
+    Revocations(Arc<RevokedCertificates>),
     /// The link to this slot was closed or replaced, so frames on it may be lost.
     LinkReset(Slot),
     Store(StoreResponse),
@@ -58,11 +61,17 @@ pub enum Action {
 
 impl Input {
     /// Decodes a frame. `from` must come from the peer's certificate.
-    pub fn from_frame(from: Address, frame: &[u8]) -> Result<Self, DecodeError> {
+    pub fn from_frame(
+        from: Address,
+        get_certificate: impl FnOnce() -> OperatorCertificate,
+        frame: &[u8],
+    ) -> Result<Self, DecodeError> {
         Ok(match from {
             Address::Replica(slot) => Self::Peer(slot, decode(frame)?),
             Address::Signer(connection) => Self::Signer(connection, decode(frame)?),
-            Address::Operator(connection) => Self::Operator(connection, decode(frame)?),
+            Address::Operator(connection) => {
+                Self::Operator(connection, get_certificate().into(), decode(frame)?)
+            }
         })
     }
 }

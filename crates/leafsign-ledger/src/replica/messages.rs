@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leafsign_protocol::admin::KeySpec;
 use leafsign_protocol::operator::{
-    AdminTokenChange, NodeVersion, OperatorFrame, OperatorReplyFrame, Role,
+    AdminTokenChange, CertificateId, NodeVersion, OperatorFrame, OperatorReplyFrame, Role,
 };
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
 use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, TokenHash, TreeId};
@@ -87,6 +87,12 @@ pub enum Request {
     ChangeAdminTokens {
         operation_id: u128,
         change: AdminTokenChange,
+    },
+    /// Replaces `ChangeAdminTokens` from cluster version 3 on.
+    ChangeAdminTokensAs {
+        operation_id: u128,
+        change: AdminTokenChange,
+        certificate: CertificateId,
     },
 }
 

@@ -35,6 +35,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode, is_mutant};
 
 use self::checkpoints::Checkpoints;
@@ -96,6 +97,7 @@ pub struct Replica {
     searches: Searches,
     key_builds: BTreeMap<u128, KeyBuild>,
     awaited_epoch: Option<AwaitedEpoch>,
+    revoked_certificates: Arc<RevokedCertificates>,
     job_counts: BTreeMap<Lane, usize>,
     /// Since when a better replica than this leader has been ready.
     outranked_since: Option<Duration>,
@@ -162,6 +164,7 @@ impl Replica {
             checkpoints: Checkpoints::default(),
             key_builds: BTreeMap::new(),
             awaited_epoch: None,
+            revoked_certificates: Arc::default(),
             job_counts: BTreeMap::new(),
             outranked_since: None,
             draining_since: None,
@@ -182,9 +185,13 @@ impl Replica {
             Input::Signer(connection, message) => {
                 self.handle_signer_message(connection, *message, actions)
             }
-            Input::Operator(connection, frame) => {
-                self.handle_operator_frame(Address::Operator(connection), *frame, actions)
-            }
+            Input::Operator(connection, certificate, frame) => self.handle_operator_frame(
+                Address::Operator(connection),
+                Some(*certificate),
+                *frame,
+                actions,
+            ),
+            Input::Revocations(revoked) => self.revoked_certificates = revoked,
             Input::LinkReset(slot) => self.handle_link_reset(slot),
             Input::Store(response) => self.stores.handle_response(now.monotonic, response),
             Input::Completion(completion) => self.handle_completion(*completion, actions),
@@ -263,8 +270,10 @@ impl Replica {
             self.check_evidence(actions);
             let (last_refused_index, common_version) = self.survey_versions_and_refusals();
             let is_full = self.is_ledger_full();
+            let revoked = self.revoked_certificates.clone();
             self.with_leader(actions, |leader, context| {
                 leader.is_ledger_full = is_full;
+                leader.revoke_operator_tokens(&revoked);
                 leader.run_maintenance(context, last_refused_index, common_version)
             });
             self.place_leadership();

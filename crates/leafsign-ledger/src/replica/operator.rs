@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use leafsign_protocol::operator::{
-    OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
+    OperatorCertificate, OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame,
+    OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Address, Epoch, Priority, encode};
@@ -26,14 +27,22 @@ pub struct AwaitedEpoch {
 }
 
 impl Replica {
+    /// `certificate` is `None` for a peer.
     pub(super) fn handle_operator_frame(
         &mut self,
         address: Address,
+        certificate: Option<OperatorCertificate>,
         frame: OperatorFrame,
         actions: &mut Vec<Action>,
     ) {
         let (caller, is_peer) =
             (Caller { address, sequence: frame.sequence }, matches!(address, Address::Replica(_)));
+        if certificate.as_ref().is_some_and(|certificate| certificate.is_backup_only)
+            && !frame.request.is_for_backup()
+        {
+            let cause = "the certificate of backup-operator can only back up; use the operator's";
+            return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
+        }
         let is_started = match frame.request {
             // A replica that is not ready may lag, or hold a history that a restore has replaced.
             OperatorRequest::GetCheckpoint { base } => {
@@ -71,8 +80,15 @@ impl Replica {
                 self.propose_for(caller, Request::MoveStores { urls })
             }
             OperatorRequest::ChangeAdminTokens { operation_id, change } => {
-                self.get_readiness() == Readiness::Ready
-                    && self.propose_for(caller, Request::ChangeAdminTokens { operation_id, change })
+                let request = match certificate {
+                    Some(OperatorCertificate { id, .. })
+                        if self.summary.header.cluster_version >= 3 =>
+                    {
+                        Request::ChangeAdminTokensAs { operation_id, change, certificate: id }
+                    }
+                    _ => Request::ChangeAdminTokens { operation_id, change },
+                };
+                self.get_readiness() == Readiness::Ready && self.propose_for(caller, request)
             }
             OperatorRequest::Bootstrap { admin_token_hash } => {
                 return self.request_recovery(

@@ -146,7 +146,7 @@ impl Replica {
             PeerMessage::Promise { epoch, disk } => self.record_promise(epoch, *disk),
             PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
             PeerMessage::CopyRequest(frame) => {
-                self.handle_operator_frame(Address::Replica(from), frame, actions)
+                self.handle_operator_frame(Address::Replica(from), None, frame, actions)
             }
             PeerMessage::CopyReply(frame) if self.scrub.awaits_reply(&frame) => {
                 self.handle_repair_reply(frame, actions)

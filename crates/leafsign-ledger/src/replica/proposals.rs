@@ -200,7 +200,7 @@ impl Replica {
             (
                 Proposer::Operator(caller),
                 Reply::Answer(Answer::Admin { operation_id, result, .. }),
-            ) if matches!(request, Request::ChangeAdminTokens { operation_id: id, .. } if id == *operation_id) =>
+            ) if matches!(request, Request::ChangeAdminTokens { operation_id: id, .. } | Request::ChangeAdminTokensAs { operation_id: id, .. } if id == *operation_id) =>
             {
                 let result = result.clone().map_err(|refusal| refusal.to_string());
                 return self.replies.add_operator_reply(caller, result, index, deadline);

@@ -199,7 +199,9 @@ impl ReplicaMachine {
     }
 
     pub fn receive_frame(&mut self, from: Address, frame: &[u8]) {
-        self.receive_input(Input::from_frame(from, frame).expect("a node sends valid frames"));
+        self.receive_input(
+            Input::from_frame(from, Default::default, frame).expect("a node sends valid frames"),
+        );
     }
 
     pub fn receive_store_response(&mut self, process_id: u64, response: StoreResponse) {

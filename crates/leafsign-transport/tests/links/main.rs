@@ -289,7 +289,8 @@ async fn reports_a_reset_at_both_ends_instead_of_dropping_a_frame() {
     let (server_sender, mut server_resets) = mpsc::unbounded_channel();
     let on_reset = move |peer| _ = server_sender.send(peer);
     let credentials = authority.load_credentials(REPLICA_0);
-    let server = Server::bind_with_resets("127.0.0.1:0", credentials, |_, _| {}, on_reset).unwrap();
+    let server =
+        Server::bind_with_resets("127.0.0.1:0", credentials, |_, _, _| {}, on_reset).unwrap();
     let (link_sender, mut link_resets) = mpsc::unbounded_channel();
     let on_reset = move || _ = link_sender.send(());
     let (address, peer) = (server.get_local_address().to_string(), Address::Replica(Slot(1)));

@@ -76,6 +76,7 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
                     .is_some_and(|metrics| metrics.status.readiness == Readiness::Ready)
             }
         };
+        let credentials = credentials.clone();
         let render = move || {
             let (replica, host, credentials) = (replica.clone(), host.clone(), credentials.clone());
             async move {
@@ -101,6 +102,7 @@ async fn run_replica(config: &LedgerConfig, config_path: &Path) -> anyhow::Resul
     let result = tokio::select! {
         result = replica.wait_for_exit() => result,
         never = follow_ledger_addresses(config_path, update_links) => match never {},
+        never = credentials.follow_revocations(|revoked| replica.set_revocations(revoked)) => match never {},
         () = shut_down => anyhow::bail!("the replica did not stop within {SHUTDOWN_TIMEOUT:?}"),
     };
     let Err(error) = result else { return Ok(()) };

@@ -63,6 +63,13 @@ pub async fn run_rule_action(
         }
         RuleAction::List => {
             let list = LoginRuleList { rules: client.list_login_rules().await? };
+            for rule in list.rules.iter().filter(|rule| !rule.names_owner()) {
+                eprintln!(
+                    "warning: rule {} admits no login, because it names no owner; delete it, and create it \
+                     again with a claim such as project_path=GROUP/NAME",
+                    rule.name
+                );
+            }
             print_result(options, &list, |list| format_rules(&list.rules))
         }
         RuleAction::Delete { name } => {

@@ -3,7 +3,8 @@
 //! ```text
 //! authority/            the CA's key, the key-encryption key, the record of certificates
 //! ledger-0/, signer-*/  all that one machine needs
-//! operator.toml, operator/, client.toml, client-REGION.toml, ca.pem
+//! operator.toml, operator/, backup-operator.toml, backup-operator/
+//! client.toml, client-REGION.toml, ca.pem
 //! ```
 
 mod registry;
@@ -30,7 +31,9 @@ use crate::operator::OperatorConfig;
 pub const OPERATOR_FILE: &str = "operator.toml";
 pub const CLIENT_FILE: &str = "client.toml";
 pub const CA_FILE: &str = "ca.pem";
-pub const OPERATOR_NAME: &str = "operator";
+/// The name of each has a directory and a configuration file.
+pub const OPERATORS: [(Role, &str); 2] =
+    [(Role::Operator, "operator"), (Role::BackupOperator, "backup-operator")];
 const CONFIG_FILE: &str = "config.toml";
 const HEADER: &str =
     "# Written by `leafsign cluster init`; a rerun overwrites changes to this file.\n";
@@ -66,16 +69,17 @@ pub fn write_deployment(
     check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
     registry.set_ledger_addresses(spec.list_ledger_addresses())?;
     let is_new_generation = registry.merge_output(output_directory)?;
+    let nodes = spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
+    let identities: Vec<_> =
+        nodes.chain(OPERATORS.map(|(role, name)| (role, name, &[][..]))).collect();
     let revoked = registry.revoke_certificates(|name| {
-        let is_known = name == OPERATOR_NAME || spec.list_nodes().any(|node| node.name == name);
+        let is_known = identities.iter().any(|(_, known_name, _)| *known_name == name);
         !is_known || changes.replaced_node == Some(name)
     })?;
     let trust_file = registry.format_trust_file()?;
     let mut report = Report { issued: Vec::new(), revoked, is_new_generation };
 
-    let identities =
-        spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
-    for (role, name, hosts) in identities.chain([(Role::Operator, OPERATOR_NAME, &[][..])]) {
+    for (role, name, hosts) in identities {
         let files = list_tls_files(&output_directory.join(name));
         replace_file(&files.ca_file, &trust_file, PUBLIC_MODE)?;
         let certificate = read_text(&files.certificate_file).unwrap_or_default();
@@ -96,13 +100,13 @@ pub fn write_deployment(
             create_file(&path, &registry.key_encryption_key, SECRET_MODE)?;
         }
     }
-    let tls = list_tls_files(Path::new(OPERATOR_NAME));
-    let operator = toml::to_string(&OperatorConfig { ledgers: spec.list_ledger_addresses(), tls })?;
-    replace_file(
-        &output_directory.join(OPERATOR_FILE),
-        &format!("{HEADER}{operator}"),
-        PUBLIC_MODE,
-    )?;
+    for (_, name) in OPERATORS {
+        let tls = list_tls_files(Path::new(name));
+        let config =
+            toml::to_string(&OperatorConfig { ledgers: spec.list_ledger_addresses(), tls })?;
+        let path = output_directory.join(name).with_extension("toml");
+        replace_file(&path, &format!("{HEADER}{config}"), PUBLIC_MODE)?;
+    }
     replace_file(&output_directory.join(CA_FILE), &registry.ca_certificate, PUBLIC_MODE)?;
     write_client_files(spec, output_directory)?;
     Ok(report)

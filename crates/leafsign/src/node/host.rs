@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_ledger::{Driver, Host};
 use leafsign_process::SystemClock;
+use leafsign_protocol::operator::OperatorCertificate;
 use leafsign_protocol::{Address, Priority, Slot};
-use leafsign_transport::{Credentials, Link, Server};
+use leafsign_transport::{CertificateInfo, Credentials, Link, Role, Server};
 
 use super::LedgerConfig;
 
@@ -25,11 +26,16 @@ impl SystemHost {
     pub fn start(config: &LedgerConfig, credentials: &Arc<Credentials>) -> std::io::Result<Self> {
         let replica = Arc::new(OnceLock::<Driver>::new());
         let receiver = replica.clone();
-        let server = Server::bind(config.listen, credentials.clone(), move |from, frame| {
+        let on_frame = move |from, peer: &CertificateInfo, frame: Bytes| {
+            let get_certificate = || OperatorCertificate {
+                id: peer.get_id(),
+                is_backup_only: peer.role != Role::Operator,
+            };
             if let Some(replica) = receiver.get() {
-                replica.handle_frame(from, &frame);
+                replica.handle_frame(from, get_certificate, &frame);
             }
-        })?;
+        };
+        let server = Server::bind_with_resets(config.listen, credentials.clone(), on_frame, drop)?;
         let peers = (0..).map(Slot).zip(&config.ledgers).filter(|(slot, _)| *slot != config.slot);
         let connect = |(slot, address): (Slot, &String)| {
             Link::connect(address.clone(), slot, credentials.clone(), drop)

@@ -84,3 +84,53 @@ fn the_operator_replaces_admin_tokens_while_the_ledger_serves() {
     fixture.assert_failure(&format!("{auditor} key list"), 1, "HTTP 401");
     fixture.run_shell("LEAFSIGN_TOKEN=$(cat ci) leafsign sign --key key a");
 }
+
+#[test]
+fn the_backup_certificate_can_only_back_up() {
+    let fixture = Fixture::start("h5w4");
+    let config = fixture.cluster.directory().join("backup-operator.toml");
+    let leafsign = format!("LEAFSIGN_OPERATOR_CONFIG={} leafsign", config.display());
+    fixture.run_shell(&format!(
+        "{leafsign} cluster status; {leafsign} cluster backup --output-directory backup
+        leafsign cluster verify-backup --backup backup"
+    ));
+    for arguments in [
+        "cluster admin-token create",
+        "cluster admin-token revoke --all",
+        "cluster bootstrap",
+        "cluster receipt",
+        "cluster refill-stores",
+        "recover --nothing-lost --yes",
+    ] {
+        fixture.assert_failure(&format!("{leafsign} {arguments}"), 1, "can only back up");
+    }
+    assert_eq!(fixture.run_json("token list admin")["tokens"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn revoking_an_operator_certificate_revokes_the_admin_tokens_that_descend_from_it() {
+    let fixture = Fixture::start("h5w4");
+    let (admin, _) = create_token(&fixture, "cluster admin-token create");
+    fixture.run_shell(&format!(
+        "{admin} token create admin > descendant
+        {admin} team create ci --key key; {admin} token create ci > ci"
+    ));
+    let descendant = "LEAFSIGN_TOKEN=$(cat descendant) leafsign";
+    let spec = fixture.cluster.directory().join("spec.toml");
+    let replace = format!("leafsign cluster replace {} --node", spec.display());
+    fixture.run_shell(&format!(
+        "{replace} backup-operator; {descendant} key list; {replace} operator"
+    ));
+    let (successor, _) = create_token(&fixture, "cluster admin-token create");
+
+    wait_until("the token is revoked", || {
+        (!fixture.is_successful(&format!("{admin} key list"))).then_some(())
+    });
+    for leafsign in [&admin, descendant] {
+        fixture.assert_failure(&format!("{leafsign} key list"), 1, "HTTP 401");
+    }
+    fixture.run_shell(&format!(
+        "{successor} audit search | grep 'revoke 2 tokens of team admin'; leafsign key list
+        echo a > a; LEAFSIGN_TOKEN=$(cat ci) leafsign sign --key key a"
+    ));
+}

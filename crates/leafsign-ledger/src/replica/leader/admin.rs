@@ -139,7 +139,7 @@ impl Leader {
         request: AdminRequest,
     ) -> Result<Event, Refusal> {
         let state = &self.state;
-        let caller_role = state.authenticate_admin(token_hash)?.role;
+        let caller = state.authenticate_admin(token_hash)?;
         match request {
             AdminRequest::SetKeyFrozen { name, is_frozen } => Ok((
                 AdminEvent::SetKeyFrozen { key_index: state.find_key(&name)?, is_frozen },
@@ -176,7 +176,8 @@ impl Leader {
                 self.create_suspension(name, is_suspended)
             }
             AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role } => {
-                self.create_token(caller_role, &team, token_hash, role, expires_in_seconds)
+                let creator = (caller.role, caller.login.as_deref().cloned());
+                self.create_token(creator, &team, token_hash, role, expires_in_seconds)
             }
             AdminRequest::CreateLoginRule(rule) => self.create_login_rule(rule),
             AdminRequest::DeleteLoginRule { name } => self.delete_login_rule(name),

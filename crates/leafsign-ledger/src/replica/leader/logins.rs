@@ -106,7 +106,8 @@ impl Leader {
         let is_match = |rule: &&LoginRule| {
             rule.matches(login) && login.team.as_ref().is_none_or(|team| *team == rule.team)
         };
-        let rules: Vec<_> = self.state.login_rules.values().filter(is_match).collect();
+        let (rules, ownerless_rules): (Vec<_>, Vec<_>) =
+            self.state.login_rules.values().filter(is_match).partition(|rule| rule.names_owner());
         let teams: BTreeSet<_> = rules.iter().map(|rule| &rule.team).collect();
         let identity = format!(
             "aud {:?}, sub {:?}",
@@ -114,6 +115,11 @@ impl Leader {
             login.claims.get("sub").unwrap_or_default()
         );
         match teams.len() {
+            0 if !ownerless_rules.is_empty() => Err(Refusal::Forbidden(
+                "the matching login rule is disabled because it names no owner; an admin must replace \
+                 it, see `leafsign login-rule list`"
+                    .into(),
+            )),
             0 => Err(Refusal::Forbidden(format!(
                 "no login rule{} matches the ID token ({:.512}); see `leafsign login-rule list`",
                 login.team.as_ref().map(|team| format!(" of team {team:?}")).unwrap_or_default(),

@@ -322,7 +322,10 @@ impl Leader {
                 self.answer(origin, Answer::Operator(Ok(())));
             }
             Request::ChangeAdminTokens { operation_id, change } => {
-                self.decide_admin_token_change(origin, operation_id, change)
+                self.decide_admin_token_change(origin, operation_id, change, None)
+            }
+            Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
+                self.decide_admin_token_change(origin, operation_id, change, Some(certificate))
             }
             Request::RefillStores { are_stores_lost } => {
                 self.request_refill(context, origin, are_stores_lost)

@@ -1,12 +1,18 @@
 //! Validates changes to tokens, by an admin or by the operator, and turns them into events.
 
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::operator::AdminTokenChange;
+use leafsign_protocol::operator::{AdminTokenChange, CertificateId, RevokedCertificates};
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash};
 
 use super::Leader;
 use super::admin::Event;
-use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, Origin, Token};
+use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, Origin, Token, TokenLogin};
+
+/// The login rule of the admin tokens that descend from an operator's certificate. No real rule's
+/// name has a space.
+const OPERATOR_RULE_NAME: &str = "operator certificate";
+const GENERATION_CLAIM: &str = "certificate_generation";
+const SERIAL_NUMBER_CLAIM: &str = "certificate_serial_number";
 
 impl Leader {
     /// Every answer waits for the stores, which also shows that no restore has replaced this history.
@@ -15,12 +21,13 @@ impl Leader {
         origin: Origin,
         operation_id: u128,
         change: AdminTokenChange,
+        certificate: Option<CertificateId>,
     ) {
         let event = match change {
             _ if self.state.recent_operations.contains(&(operation_id, 0)) => None,
             AdminTokenChange::Create { token_hash, role, expires_in_seconds } => {
                 Some(self.create_token(
-                    TokenRole::Admin,
+                    (TokenRole::Admin, certificate.map(create_operator_login)),
                     ADMIN_TEAM,
                     token_hash,
                     Some(role),
@@ -42,9 +49,35 @@ impl Leader {
         self.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
     }
 
+    /// Revokes the admin tokens that descend from a certificate in `revoked`.
+    pub fn revoke_operator_tokens(&mut self, revoked: &RevokedCertificates) {
+        let RevokedCertificates { generation, serial_numbers } = revoked;
+        let is_sealing = self.sealing.is_some() || self.state.header.seal.is_some();
+        if is_sealing || *generation == 0 && serial_numbers.is_empty() {
+            return;
+        }
+        let is_revoked = |token: &Token| {
+            let certificate = token.login.as_deref().and_then(parse_operator_login);
+            certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
+        };
+        let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID);
+        let token_hashes: Vec<_> =
+            tokens.filter(|(_, token)| is_revoked(token)).map(|(hash, _)| *hash).collect();
+        if !token_hashes.is_empty() {
+            let count = token_hashes.len();
+            let description = format!(
+                "revoke {count} tokens of team admin, whose operator certificate is revoked"
+            );
+            let event = (AdminEvent::RevokeTokens { token_hashes }, description);
+            self.decide_change(self.now.entropy.into(), None, event);
+            self.request_acceptance();
+        }
+    }
+
+    /// An admin token inherits `caller_login`, so that it cannot outlive the certificate behind it.
     pub(super) fn create_token(
         &self,
-        caller_role: TokenRole,
+        (caller_role, caller_login): (TokenRole, Option<TokenLogin>),
         team: &str,
         token_hash: TokenHash,
         role: Option<TokenRole>,
@@ -79,8 +112,9 @@ impl Leader {
         if team_id == ADMIN_TEAM_ID {
             description += &format!(" (role {})", role.as_str());
         }
+        let login = caller_login.filter(|_| team_id == ADMIN_TEAM_ID);
         Ok((
-            AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login: None },
+            AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login },
             description,
         ))
     }
@@ -94,4 +128,19 @@ impl Leader {
         let description = format!("revoke token {} of team {team}", token_hash.to_token_id());
         Ok((AdminEvent::RevokeTokens { token_hashes: vec![token_hash] }, description))
     }
+}
+
+fn create_operator_login(certificate: CertificateId) -> TokenLogin {
+    let claims = [
+        (GENERATION_CLAIM, certificate.generation.to_string()),
+        (SERIAL_NUMBER_CLAIM, certificate.serial_number),
+    ];
+    TokenLogin { rule_name: OPERATOR_RULE_NAME.into(), claims: claims.into_iter().collect() }
+}
+
+fn parse_operator_login(login: &TokenLogin) -> Option<CertificateId> {
+    Some(CertificateId {
+        generation: login.claims.get(GENERATION_CLAIM)?.parse().ok()?,
+        serial_number: login.claims.get(SERIAL_NUMBER_CLAIM)?.into(),
+    })
 }

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use leafsign_transport::Role;
 
 use crate::deployment::{
-    Changes, OPERATOR_FILE, OPERATOR_NAME, Report, Spec, has_authority, write_deployment,
+    Changes, OPERATOR_FILE, OPERATORS, Report, Spec, has_authority, write_deployment,
 };
 use crate::files::get_parent_directory;
 use crate::operator::OperatorOptions;
@@ -34,7 +34,7 @@ pub struct ReplaceArgs {
     /// The spec, with the new machine in the position of the lost one
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
-    /// The node to replace, such as ledger-1; also a signer's name, or "operator"
+    /// The node to replace, such as ledger-1; also a signer's name, "operator" or "backup-operator"
     #[arg(long, value_name = "NAME")]
     node: String,
     #[command(flatten)]
@@ -69,8 +69,9 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
 pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::Result<()> {
     let spec = Spec::load(&args.spec)?;
     let node = spec.list_nodes().find(|node| node.name == args.node);
-    if node.is_none() && args.node != OPERATOR_NAME {
-        let names: Vec<_> = spec.list_nodes().map(|node| node.name.as_str()).collect();
+    let node_names = spec.list_nodes().map(|node| node.name.as_str());
+    let names: Vec<_> = node_names.chain(OPERATORS.map(|(_, name)| name)).collect();
+    if !names.contains(&args.node.as_str()) {
         let message = format!("--node {:?} is not one of {}", args.node, names.join(", "));
         return Err(UsageError(message).into());
     }
@@ -89,12 +90,20 @@ pub async fn run_replace(args: ReplaceArgs, options: &GlobalOptions) -> anyhow::
     }
     let changes = Changes { replaced_node: Some(&args.node), ..Changes::default() };
     let report = write_deployment(&spec, directory, &changes)?;
-    let next_steps = format!(
-        "Copy each node's directory to its machine; running nodes need no restart. Start {} with \
+    let next_steps = if node.is_none() {
+        format!(
+            "Copy each node's directory to its machine, and {0}.toml and {0}/ to their users. Once the \
+             replicas have the new ca.pem, they refuse the old certificate and revoke its admin tokens.",
+            args.node
+        )
+    } else {
+        format!(
+            "Copy each node's directory to its machine; running nodes need no restart. Start {} with \
          an empty data directory, then run:\n  leafsign cluster status --operator-config {} --wait",
-        args.node,
-        quote_path(&args.operator.operator_config)
-    );
+            args.node,
+            quote_path(&args.operator.operator_config)
+        )
+    };
     print_report(&spec, directory, &report, &next_steps, options)
 }
 
