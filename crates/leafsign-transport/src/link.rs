@@ -194,12 +194,13 @@ impl Shared {
 
     async fn dial_until_connected(self: &Arc<Self>) -> Connection {
         let mut attempts = JoinSet::new();
-        let mut next_attempt_time = Instant::now();
+        let (mut next_attempt_time, mut attempt_index) = (Instant::now(), 0);
         loop {
             tokio::select! {
                 () = sleep_until(next_attempt_time) => {
                     let shared = self.clone();
-                    attempts.spawn(async move { timeout(HANDSHAKE_TIMEOUT, shared.dial()).await? });
+                    attempts.spawn(async move { timeout(HANDSHAKE_TIMEOUT, shared.dial(attempt_index)).await? });
+                    attempt_index += 1;
                     next_attempt_time = Instant::now() + PARALLEL_ATTEMPT_DELAY;
                 }
                 Some(Ok(result)) = attempts.join_next() => match result {
@@ -215,16 +216,20 @@ impl Shared {
         }
     }
 
-    async fn dial(&self) -> io::Result<Connection> {
+    /// Each attempt starts at the next address of the host name, since one may be silent or stale.
+    async fn dial(&self, attempt_index: usize) -> io::Result<Connection> {
+        let mut addresses = self.resolve_address().await?;
+        let first_index = attempt_index % addresses.len().max(1);
+        addresses.rotate_left(first_index);
         let config = self.credentials.get_snapshot().client_config.clone();
         let handshakes = tokio::try_join!(
-            self.perform_handshake(config.clone()),
-            self.open_control_stream(&config)
+            self.perform_handshake(&addresses, config.clone()),
+            self.open_control_stream(&addresses, &config)
         );
         let (stream, control_stream) = match handshakes {
             Err(error) if versions::is_mismatch_alert(&error) => {
                 return Err(versions::create_mismatch_error(
-                    self.list_peer_versions(&config).await?,
+                    self.list_peer_versions(&addresses, &config).await?,
                 ));
             }
             result => result?,
@@ -248,19 +253,21 @@ impl Shared {
     /// Returns `None` unless this end is a replica: only there does a late frame cause an election.
     async fn open_control_stream(
         &self,
+        addresses: &[SocketAddr],
         config: &ClientConfig,
     ) -> io::Result<Option<TlsStream<TcpStream>>> {
         let Role::Replica(_) = self.credentials.get_role() else { return Ok(None) };
         let mut config = config.clone();
         config.alpn_protocols = vec![versions::CONTROL_PROTOCOL_NAME.into()];
-        self.perform_handshake(config.into()).await.map(Some)
+        self.perform_handshake(addresses, config.into()).await.map(Some)
     }
 
     async fn perform_handshake(
         &self,
+        addresses: &[SocketAddr],
         config: Arc<ClientConfig>,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let socket = connect_link(&self.resolve_address().await?).await?;
+        let socket = connect_link(addresses).await?;
         let server_name = ServerName::try_from(Role::Replica(self.slot).to_dns_name())
             .expect("a role's name is a valid DNS name");
         TlsConnector::from(config).connect(server_name, socket).await
@@ -268,12 +275,16 @@ impl Shared {
 
     /// TLS does not say which protocols a server has. So this offers all versions, and then all below
     /// the one that the server takes, until it takes none.
-    async fn list_peer_versions(&self, config: &ClientConfig) -> io::Result<Vec<u32>> {
+    async fn list_peer_versions(
+        &self,
+        addresses: &[SocketAddr],
+        config: &ClientConfig,
+    ) -> io::Result<Vec<u32>> {
         let (mut offered, mut accepted) = (versions::DIAGNOSTIC_VERSIONS, Vec::new());
         while !offered.is_empty() {
             let mut config = config.clone();
             config.alpn_protocols = versions::list_protocol_names(offered.clone());
-            let version = match self.perform_handshake(config.into()).await {
+            let version = match self.perform_handshake(addresses, config.into()).await {
                 Err(error) if versions::is_mismatch_alert(&error) => None,
                 result => versions::get_negotiated_version(result?.get_ref().1),
             };
