@@ -19,6 +19,8 @@ use crate::signature::{compute_fingerprint, split_signature};
 
 pub const MAGIC: &[u8; 16] = b"leafsign-history";
 pub const VERSION: u32 = 1;
+/// See [`derive_message`]. The ID alone gives the message, so an audit record can be checked by itself.
+pub const MANIFEST_MARKER: &str = "+manifests";
 const BLOCK_EVENT_COUNT: usize = 1024;
 const MAX_BLOCK_LEN: u32 = 64 << 20;
 
@@ -28,7 +30,7 @@ pub struct Header {
     /// Histories with the same label, such as a region's, are reported together.
     pub label: String,
     pub id_prefix: String,
-    /// Unix time in microseconds of the first possible arrival; events count from it.
+    /// Unix time in microseconds of the end of the warm-up; events count from it.
     pub start_time_us: i64,
     /// Probes are sent to signers that are expected to fail; they count only in the checks.
     pub is_probe: bool,
@@ -117,9 +119,12 @@ pub fn format_request_id(id_prefix: &str, sequence: u64) -> String {
     format!("{id_prefix}-{sequence}")
 }
 
-/// Returns the message of a request: a digest, as a build pipeline sends.
-pub fn derive_message(request_id: &str) -> [u8; 32] {
-    Sha256::digest(request_id).into()
+/// Returns the message of a request: a digest, as a build pipeline sends. If the ID contains
+/// [`MANIFEST_MARKER`], one message in ten is instead a manifest of 1 to 8 KiB.
+pub fn derive_message(request_id: &str) -> Bytes {
+    let digest = Sha256::digest(request_id);
+    let is_manifest = digest[0].is_multiple_of(10) && request_id.contains(MANIFEST_MARKER);
+    digest.repeat(if is_manifest { usize::from(digest[1]).max(32) } else { 1 }).into()
 }
 
 pub struct HistoryWriter {

@@ -12,6 +12,8 @@ pub struct Report {
     /// Unix time at which the earliest history starts.
     pub start_time_ms: i64,
     pub total: Figures,
+    /// How late the generators started their requests. It is part of each latency.
+    pub start_delay_p99_ms: f64,
     pub labels: Vec<Figures>,
     /// One window per fault, from its start to the next fault's.
     pub fault_windows: Vec<Figures>,
@@ -112,6 +114,11 @@ impl fmt::Display for Report {
                 _ => writeln!(formatter, "{count} attempts got HTTP status {status}")?,
             }
         }
+        writeln!(
+            formatter,
+            "the generators' own delay was {:.1} ms at p99",
+            self.start_delay_p99_ms
+        )?;
         writeln!(formatter, "{}", self.coverage)?;
         for violation in &self.violations.examples {
             writeln!(formatter, "violation: {violation}")?;

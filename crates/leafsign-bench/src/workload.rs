@@ -9,11 +9,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use leafsign_client::Client;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::{KeyStatus, TeamSpec, TeamUpdate};
-use leafsign_protocol::http::CreateKeyBody;
+use leafsign_protocol::http::{CreateKeyBody, DEFAULT_PARAMS};
 use serde::{Deserialize, Serialize};
 
 use crate::history::KeyInfo;
 
+/// As [`WorkloadSpec::params`], it gives the keys several parameter sets.
+pub const MIXED_PARAMS: &str = "mixed";
 const VERSION: u32 = 1;
 const MIN_TEAMS_PER_KEY: usize = 8;
 const TEAM_CONCURRENCY: usize = 64;
@@ -31,6 +33,19 @@ pub struct WorkloadSpec {
     /// Keys that are created at the same time.
     pub concurrency: usize,
     pub token_lifetime: Duration,
+}
+
+impl WorkloadSpec {
+    /// In a mix, the three hottest keys have the default parameters, and colder ones are smaller.
+    fn get_params(&self, key_index: usize) -> &str {
+        let choices: &[&str] = match key_index {
+            _ if self.params != MIXED_PARAMS => return &self.params,
+            0..3 => &[DEFAULT_PARAMS],
+            3..32 => &["h15w4/h15w8", "h15w4/h15w4", "h15w4/h10w8"],
+            _ => &["h10w8/h10w8", "h10w4/h10w8", "h10w4/h10w4"],
+        };
+        choices[key_index % choices.len()]
+    }
 }
 
 /// The content of a workload file. Not `Debug`, because it holds tokens.
@@ -73,8 +88,9 @@ impl Workload {
         let teams_per_key =
             spec.team_count.div_ceil(spec.key_count).max(MIN_TEAMS_PER_KEY).min(spec.team_count);
         let create_key = async |index: usize| {
-            let name = format!("{}-{}-{index:04}", spec.name_prefix, spec.params.replace('/', "-"));
-            let status = ensure_key(admin, spec, &name, existing_keys.get(&name)).await;
+            let params = spec.get_params(index);
+            let name = format!("{}-{}-{index:04}", spec.name_prefix, params.replace('/', "-"));
+            let status = ensure_key(admin, spec, &name, params, existing_keys.get(&name)).await;
             let status = status.with_context(|| format!("cannot set up key {name}"))?;
             on_key_ready();
             let teams = (index * teams_per_key..).take(teams_per_key);
@@ -151,11 +167,12 @@ async fn ensure_key(
     admin: &Client,
     spec: &WorkloadSpec,
     name: &str,
+    params: &str,
     existing: Option<&KeyStatus>,
 ) -> Result<KeyStatus> {
     let body = CreateKeyBody {
         name: name.to_owned(),
-        params: Some(spec.params.clone()),
+        params: Some(params.to_owned()),
         hash: None,
         max_rate: Some(spec.max_rate),
         ..CreateKeyBody::default()

@@ -46,6 +46,7 @@ pub use error::Error;
 pub use message::{Message, MessageFile};
 pub use retry::{Attempt, AttemptOutcome};
 pub use signing::{BatchRequest, Signature, UnverifiedReply};
+pub use tls::create_tls_config;
 
 use endpoints::EndpointPool;
 

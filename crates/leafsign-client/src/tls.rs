@@ -9,7 +9,7 @@ use crate::Error;
 use crate::key_exchange::create_provider;
 
 /// Trusts only the certificates in `ca_file`, or the system's if it is empty.
-pub(crate) fn create_tls_config(ca_file: &Path) -> Result<ClientConfig, Error> {
+pub fn create_tls_config(ca_file: &Path) -> Result<ClientConfig, Error> {
     if ca_file.as_os_str().is_empty() {
         return load_system_roots();
     }

@@ -18,6 +18,7 @@ pub struct LatencyTables {
     labels: BTreeMap<String, LabelTable>,
     /// A fault's window lasts until the next fault starts.
     windows: Vec<(String, Range<i64>, Tally)>,
+    start_delays: Tally,
 }
 
 #[derive(Default)]
@@ -64,7 +65,7 @@ impl LatencyTables {
                 (name.to_string(), *start_us..end_us, Tally::default())
             })
             .collect();
-        Self { origin_us, labels, windows }
+        Self { origin_us, labels, windows, start_delays: Tally::default() }
     }
 
     /// Adds the interval in which one history offered load.
@@ -109,6 +110,14 @@ impl LatencyTables {
         }
     }
 
+    /// Adds the time from a request's scheduled time to its first attempt.
+    pub fn add_start_delay(&mut self, delay_us: u32) {
+        self.start_delays
+            .latencies_us
+            .record(delay_us.into())
+            .expect("the histogram resizes itself");
+    }
+
     /// Fills in the figures of `report`. `skips` has the time and size of each increase of `skipped`.
     pub fn fill_report(&self, skips: &[(i64, u64)], report: &mut Report) {
         let all_labels: Vec<_> = self.labels.values().collect();
@@ -149,6 +158,7 @@ impl LatencyTables {
             report.seconds.insert(label.clone(), seconds.collect());
         }
         report.start_time_ms = self.origin_us / 1000;
+        report.start_delay_p99_ms = self.start_delays.get_quantile_ms(0.99);
         report.total = compute_figures("total", &total, &all_labels, i64::MIN..i64::MAX);
         for (name, range, tally) in &self.windows {
             report.fault_windows.push(compute_figures(name, tally, &all_labels, range.clone()));

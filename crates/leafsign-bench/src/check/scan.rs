@@ -135,8 +135,11 @@ impl<'a> Scan<'a> {
         let is_signed = leaf_use.is_some();
         self.check_attempts(request, request_key, is_signed)?;
         let (label, attempt_count) = (&self.header.label, request.attempts.len());
-        if !self.header.is_probe {
+        if !self.header.is_probe && request.scheduled_us >= 0 {
             self.checker.latency.add_request(label, sent_us, latency_us, attempt_count, is_signed);
+            if let Some(attempt) = request.attempts.first() {
+                self.checker.latency.add_start_delay(attempt.delay_us);
+            }
         }
         let call = Evidence::Call { sent_us, latency_us, leaf_use };
         self.checker.by_request.push(request_key, &(request_key, call))
@@ -158,7 +161,7 @@ impl<'a> Scan<'a> {
             self.unverified.push(SavedSignature {
                 description: format!("the signature of request {request_id}"),
                 public_key: chain.bottom_public_key.clone(),
-                message: Bytes::copy_from_slice(&derive_message(&request_id)),
+                message: derive_message(&request_id),
                 signature,
             });
         }

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 
-use super::LoadOptions;
+use super::options::LoadOptions;
 use crate::workload::Workload;
 
 const POOL_LEN: usize = 4096;
@@ -28,6 +28,7 @@ pub struct Arrivals<'a> {
     workload: &'a Workload,
     options: &'a LoadOptions,
     rng: StdRng,
+    /// The time that the calls so far would have taken without a warm-up.
     time_s: f64,
     next_sequence: u64,
 }
@@ -46,12 +47,18 @@ impl<'a> Arrivals<'a> {
         Self { workload, options, rng, time_s: 0.0, next_sequence: 0 }
     }
 
-    /// Returns the next call with its time from the start, and whether to send a retry instead.
+    /// Returns the next call with its time from the start of the warm-up, and whether to send a retry instead.
     pub fn draw_call(&mut self) -> (Duration, Call, bool) {
         let interval: f64 = self.rng.sample(Exp1);
         self.time_s += interval * self.options.batch_len as f64 / self.options.rate;
-        let time = Duration::from_secs_f64(self.time_s);
-        let key = draw_key(self.workload, self.options, time, &mut self.rng);
+        // A rate that rises linearly offers half of the calls.
+        let warm_up_s = self.options.warm_up.as_secs_f64();
+        let time = Duration::from_secs_f64(match self.time_s < warm_up_s / 2.0 {
+            true => (2.0 * self.time_s * warm_up_s).sqrt(),
+            false => self.time_s + warm_up_s / 2.0,
+        });
+        let measured_time = time.saturating_sub(self.options.warm_up);
+        let key = draw_key(self.workload, self.options, measured_time, &mut self.rng);
         let teams = &self.workload.keys[key].teams;
         let team = teams[draw_rank(teams.len(), self.options.skew, &mut self.rng)];
         let call = Call {

@@ -1,32 +1,35 @@
 //! The open-loop load generator.
 //!
 //! One thread starts each call at its scheduled time, whether or not earlier calls have finished,
-//! and latency counts from that time. The calls run on the caller's tokio runtime.
+//! and latency counts from that time. The calls run on the threads of [`callers`].
 
 mod arrivals;
+mod callers;
+mod options;
+mod plain;
 mod recorder;
 
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use jiff::Timestamp;
-use leafsign_client::{AttemptOutcome, BatchRequest, Client, ClientConfig, Error};
+use leafsign_client::{AttemptOutcome, Client, ClientConfig};
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::limits::check_request_id;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::arrivals::{Arrivals, Call, RetryPool, draw_key};
+use self::callers::Caller;
+pub use self::options::{ClientKind, LoadOptions};
 use self::recorder::{Completion, Recorder};
-use crate::history::{
-    Attempt, Header, HistoryWriter, Request, StatusSample, derive_message, format_request_id,
-};
+use crate::history::{Attempt, Header, HistoryWriter, Request, StatusSample, format_request_id};
 use crate::workload::{Workload, WorkloadKey};
 
 /// Requests in flight or awaiting verification, at about 5 KB each. Further arrivals fail at once.
@@ -35,59 +38,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 /// Separates the first and last status samples from all requests, whatever the clocks' error.
 const SETTLE_TIME: Duration = Duration::from_millis(100);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Debug)]
-pub struct LoadOptions {
-    /// Signatures per second.
-    pub rate: f64,
-    pub duration: Duration,
-    /// By default the load starts as soon as it can.
-    pub start_time: Option<Timestamp>,
-    pub label: String,
-    /// A run with the ID prefix and the seed of an earlier one repeats its requests.
-    pub id_prefix: String,
-    pub seed: u64,
-    /// Exponent of the Zipf distributions.
-    pub skew: f64,
-    pub hot_key_period: Duration,
-    /// Share of the calls that repeat an earlier call, on another signer.
-    pub retry_share: f64,
-    /// Above 1, calls use `sign-batch`.
-    pub batch_len: usize,
-    /// Gives each call a client of its own, as a run of the CLI has: it opens a connection with a
-    /// full handshake, and knows nothing of the signers' health.
-    pub is_connection_per_request: bool,
-    /// The history keeps the whole signature of one request ID in this many.
-    pub keep_interval: u64,
-    pub verifier_count: usize,
-    /// See [`Header::is_probe`]. A probe reads no key status.
-    pub is_probe: bool,
-    /// Ends the load before `duration` when set.
-    pub stop: Arc<AtomicBool>,
-}
-
-impl LoadOptions {
-    /// Returns the default options, with a random ID prefix and seed.
-    pub fn new(rate: f64, duration: Duration) -> Self {
-        Self {
-            rate,
-            duration,
-            start_time: None,
-            label: "all".into(),
-            id_prefix: format!("{:012x}", rand::random::<u64>() >> 16),
-            seed: rand::random(),
-            skew: 1.2,
-            hot_key_period: duration / 3,
-            retry_share: 0.02,
-            batch_len: 1,
-            is_connection_per_request: false,
-            keep_interval: 1000,
-            verifier_count: std::thread::available_parallelism().map_or(1, usize::from),
-            is_probe: false,
-            stop: Arc::default(),
-        }
-    }
-}
 
 /// Makes `region` the preferred one. Without regions, all endpoints share the load.
 pub fn prefer_region(config: &mut ClientConfig, region: Option<&str>) -> Result<()> {
@@ -112,25 +62,29 @@ pub async fn run_load(
     history_path: &Path,
 ) -> Result<()> {
     check_request_id(&format_request_id(&options.id_prefix, u64::MAX))?;
-    let endpoints = config.endpoints.clone();
-    let admin = Client::new(config.clone())?;
-    let teams = workload.teams.iter().map(|team| admin.with_token(&team.token));
-    let teams = teams.collect::<Result<_, _>>()?;
-    admin.probe_endpoints().await;
+    ensure!(
+        options.batch_len == 1 || options.get_http_version().is_none(),
+        "only the library's client sends batches, on kept connections"
+    );
+    let (admin, options) = (Client::new(config.clone())?, Arc::new(options));
+    let callers = (0..options.count_caller_threads())
+        .map(|_| Caller::start(&config, workload.clone(), options.clone()));
+    let callers = futures_util::future::try_join_all(callers).await?;
     let mut readings = read_all_keys(&admin, &workload, &options).await?;
 
     let (now, wall_time) = (Instant::now(), Timestamp::now());
-    let start_time = options.start_time.unwrap_or(wall_time + SETTLE_TIME);
-    let delay = Duration::try_from(start_time.duration_since(wall_time));
-    let delay = delay.ok().with_context(|| format!("the start time {start_time} has passed"))?;
-    let header = create_header(&workload, &options, endpoints, start_time);
+    let start_time = options.start_time.unwrap_or(wall_time + SETTLE_TIME + options.warm_up);
+    let warm_up_time = start_time.checked_sub(options.warm_up)?;
+    let delay = Duration::try_from(warm_up_time.duration_since(wall_time));
+    let delay = delay.ok().with_context(|| format!("the start time {warm_up_time} has passed"))?;
+    let header = create_header(&workload, &options, config.endpoints, start_time);
     let writer = HistoryWriter::create(history_path, header.clone(), options.keep_interval)?;
     let (recorder, completions) = Recorder::start(writer, header, options.verifier_count);
-    let (start, retry_pool) = (now + delay, Mutex::default());
-    let load = Arc::new(Load { config, workload, options, teams, start, retry_pool, completions });
+    let (start, retry_pool) = (now + delay + options.warm_up, Mutex::default());
+    let load = Arc::new(Load { workload, options, start, retry_pool, completions });
 
     let scheduler = load.clone();
-    let scheduler = tokio::task::spawn_blocking(move || scheduler.schedule_calls());
+    let scheduler = tokio::task::spawn_blocking(move || scheduler.schedule_calls(&callers));
     let duration = tokio::select! {
         duration = scheduler => duration?,
         never = load.sample_status(&admin, &mut readings) => never,
@@ -145,10 +99,9 @@ pub async fn run_load(
 }
 
 struct Load {
-    config: ClientConfig,
     workload: Arc<Workload>,
-    options: LoadOptions,
-    teams: Vec<Client>,
+    options: Arc<LoadOptions>,
+    /// The end of the warm-up.
     start: Instant,
     retry_pool: Mutex<RetryPool>,
     completions: Sender<Completion>,
@@ -161,41 +114,44 @@ struct Reading {
 }
 
 impl Load {
-    /// Blocks until every call has ended, and returns how long load was offered.
-    fn schedule_calls(self: Arc<Self>) -> Duration {
-        let runtime = tokio::runtime::Handle::current();
+    /// Blocks until every call has ended, and returns how long load was offered after the warm-up.
+    fn schedule_calls(self: Arc<Self>, callers: &[Arc<Caller>]) -> Duration {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_COUNT));
         let mut arrivals = Arrivals::new(&self.workload, &self.options);
+        let (origin, end) = (self.start - self.options.warm_up, self.start + self.options.duration);
         let duration = loop {
             let (time, call, is_retry) = arrivals.draw_call();
-            if !self.sleep_until(time.min(self.options.duration)) || time >= self.options.duration {
-                break self.start.elapsed().min(time).min(self.options.duration);
+            let scheduled_at = (origin + time).min(end);
+            if !self.sleep_until(scheduled_at) || scheduled_at == end {
+                break scheduled_at.min(Instant::now()) - self.start;
             }
             let retry = is_retry.then(|| self.retry_pool.lock().draw_retry());
             let call = retry.flatten().unwrap_or(call);
-            match pending.clone().try_acquire_many_owned(self.options.batch_len as u32) {
-                Ok(permit) => drop(runtime.spawn(self.clone().make_call(call, time, permit))),
-                Err(_) => {
-                    let cause =
-                        format!("not sent, because {MAX_PENDING_COUNT} requests were pending");
-                    self.record_call(
-                        call,
-                        time,
-                        &[],
-                        vec![Err(cause); self.options.batch_len],
-                        None,
-                    );
-                }
-            }
+            let Ok(permit) = pending.clone().try_acquire_many_owned(self.options.batch_len as u32)
+            else {
+                let cause = format!("not sent, because {MAX_PENDING_COUNT} requests were pending");
+                let results = vec![Err(cause); self.options.batch_len];
+                self.record_call(call, scheduled_at, &[], results, None);
+                continue;
+            };
+            // The calls of one millisecond wake one thread.
+            let caller = &callers[time.as_millis() as usize % callers.len()];
+            caller.runtime.spawn(self.clone().make_call(
+                caller.clone(),
+                call,
+                scheduled_at,
+                permit,
+            ));
         };
+        let runtime = tokio::runtime::Handle::current();
         drop(runtime.block_on(pending.acquire_many(MAX_PENDING_COUNT as u32)));
         duration
     }
 
     /// Returns false if the load was stopped.
-    fn sleep_until(&self, time: Duration) -> bool {
+    fn sleep_until(&self, time: Instant) -> bool {
         while !self.options.stop.load(Ordering::Relaxed) {
-            match (self.start + time).checked_duration_since(Instant::now()) {
+            match time.checked_duration_since(Instant::now()) {
                 Some(delay) => std::thread::sleep(delay.min(STOP_POLL_INTERVAL)),
                 None => return true,
             }
@@ -203,33 +159,15 @@ impl Load {
         false
     }
 
-    async fn make_call(self: Arc<Self>, call: Call, time: Duration, permit: OwnedSemaphorePermit) {
-        let client = match self.create_client(&call) {
-            Ok(client) => client,
-            Err(error) => {
-                let results = vec![Err(format_cause(error)); self.options.batch_len];
-                return self.record_call(call, time, &[], results, Some(permit));
-            }
-        };
-        let key = &self.workload.keys[call.key as usize].name;
-        let create_request = |sequence| {
-            let request_id = format_request_id(&self.options.id_prefix, sequence);
-            let message = Bytes::copy_from_slice(&derive_message(&request_id));
-            BatchRequest { request_id: Some(request_id), message }
-        };
-        let (results, attempts) = if self.options.batch_len == 1 {
-            let BatchRequest { request_id, message } = create_request(call.first_sequence);
-            let reply = client.sign_unverified(key, request_id.as_deref(), message).await;
-            (vec![reply.result.map_err(format_cause)], reply.attempts)
-        } else {
-            let sequences = (call.first_sequence..).take(self.options.batch_len);
-            let requests: Vec<_> = sequences.map(create_request).collect();
-            let reply = client.sign_batch_unverified(key, &requests).await;
-            let results = reply.result.unwrap_or_else(|error| vec![Err(error); requests.len()]);
-            let results = results.into_iter().map(|result| Ok(result.map_err(format_cause)?.bytes));
-            (results.collect(), reply.attempts)
-        };
-        self.record_call(call, time, &attempts, results, Some(permit));
+    async fn make_call(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        call: Call,
+        scheduled_at: Instant,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let (results, attempts) = caller.make_call(call).await;
+        self.record_call(call, scheduled_at, &attempts, results, Some(permit));
         if call.earlier_endpoint.is_none() {
             let answered = attempts.iter().rfind(|attempt| get_status(attempt.outcome) == 200);
             let earlier_endpoint =
@@ -238,32 +176,18 @@ impl Load {
         }
     }
 
-    fn create_client(&self, call: &Call) -> Result<Client, Error> {
-        let team_index = call.team as usize;
-        let client = if self.options.is_connection_per_request {
-            let mut config = self.config.clone();
-            config.token.clone_from(&self.workload.teams[team_index].token);
-            Client::new(config)?
-        } else {
-            self.teams[team_index].clone()
-        };
-        Ok(match call.earlier_endpoint {
-            Some(index) => client.with_avoided_endpoint(index),
-            None => client,
-        })
-    }
-
     fn record_call(
         &self,
         call: Call,
-        time: Duration,
+        scheduled_at: Instant,
         attempts: &[leafsign_client::Attempt],
         results: Vec<Result<Bytes, String>>,
         mut permit: Option<OwnedSemaphorePermit>,
     ) {
-        let scheduled_at = self.start + time;
         let to_micros = |duration: Duration| duration.as_micros().try_into().unwrap_or(u32::MAX);
-        let latency_us = to_micros(scheduled_at.elapsed());
+        // A call's end is its last attempt's, since a read of the status may follow.
+        let end = attempts.iter().map(|attempt| attempt.end).max().filter(|_| results[0].is_ok());
+        let latency_us = to_micros(end.unwrap_or_else(Instant::now) - scheduled_at);
         let attempts = attempts.iter().map(|attempt| Attempt {
             endpoint: attempt.endpoint_index as u16,
             delay_us: to_micros(attempt.start - scheduled_at),
@@ -275,7 +199,7 @@ impl Load {
                 sequence,
                 team: call.team,
                 key: call.key,
-                scheduled_us: time.as_micros() as i64,
+                scheduled_us: compute_offset_us(self.start, scheduled_at),
                 latency_us,
                 attempts: attempts.clone().collect(),
             };
@@ -306,15 +230,11 @@ impl Load {
 
 impl Reading {
     fn to_sample(&self, origin: Instant) -> StatusSample {
-        let to_offset_us =
-            |time: Instant| (time - origin).as_micros() as i64 - (origin - time).as_micros() as i64;
         let KeyStatus { capacity, spent, skipped, leased, remaining, .. } = self.status;
-        let (start_us, end_us) =
-            (to_offset_us(self.interval.start), to_offset_us(self.interval.end));
         StatusSample {
             key: self.key as u32,
-            start_us,
-            end_us,
+            start_us: compute_offset_us(origin, self.interval.start),
+            end_us: compute_offset_us(origin, self.interval.end),
             capacity,
             spent,
             skipped,
@@ -375,13 +295,6 @@ fn get_status(outcome: AttemptOutcome) -> u16 {
     }
 }
 
-/// Leaves times and endpoints out, so that the report can count equal causes.
-fn format_cause(error: Error) -> String {
-    match error {
-        Error::Unavailable { problem: Some(problem), .. } => {
-            format!("timed out after {:?} (HTTP {})", problem.code, problem.status)
-        }
-        Error::Unavailable { problem: None, .. } => "timed out without a reply".into(),
-        error => error.to_string(),
-    }
+fn compute_offset_us(origin: Instant, time: Instant) -> i64 {
+    (time - origin).as_micros() as i64 - (origin - time).as_micros() as i64
 }

@@ -76,7 +76,7 @@ fn record_completions(
         let signed: Vec<_> = signed.collect();
         let jobs = signed.iter().map(|(public_key, message, signature)| VerifyJob {
             public_key,
-            message: message.into(),
+            message: message[..].into(),
             signature,
         });
         let mut verdicts = verify_hss_batch(&jobs.collect::<Vec<_>>()).into_iter();

@@ -29,7 +29,7 @@ fn run_for_failure(cluster: &Cluster, line: &str) -> Value {
 #[test]
 fn plain_run_sets_up_its_workload_and_can_be_repeated() {
     let cluster = start_cluster();
-    for option in ["--batch 1", "--batch 5", "--connection-per-request"] {
+    for option in ["--batch 1", "--batch 5", "--connection-per-request", "--client http2"] {
         let line = format!("bench --rate 200 --duration 2 --params h10w2/h5w2 --teams 5 {option}");
         let earlier_count = count_connections(&cluster);
         let report = run_for_json(&cluster, &line);
@@ -39,6 +39,18 @@ fn plain_run_sets_up_its_workload_and_can_be_repeated() {
         let connection_count = count_connections(&cluster) - earlier_count;
         assert_eq!(connection_count > 100.0, option == "--connection-per-request");
     }
+}
+
+#[test]
+fn warm_up_of_mixed_clients_is_checked_but_not_timed() {
+    let cluster = start_cluster();
+    let line =
+        "bench --rate 200 --duration 1 --warm-up 2 --params h10w2/h5w2 --client mixed --seed 1";
+    let report = run_for_json(&cluster, line);
+    let timed_count = report["total"]["request_count"].as_u64().unwrap();
+    let checked_count = report["coverage"]["signatures"].as_u64().unwrap();
+    assert!((150..250).contains(&timed_count), "{report}");
+    assert!((150..250).contains(&(checked_count - timed_count)), "{report}");
 }
 
 #[test]
@@ -98,6 +110,7 @@ fn histories_of_several_runs_are_checked_together() {
 
     for (line, exit_code, expected) in [
         ("bench --rate nan", 2, "expected a number from"),
+        ("bench --client http1 --batch 2", 2, "cannot be used with"),
         ("bench --workload w.json --keys 3", 2, "cannot be used with"),
         ("bench --workload w.json --start-at 1000", 1, "has passed"),
         ("bench --workload w.json --region mars", 1, "no region \"mars\""),

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use leafsign_bench::check::{CheckOptions, Checker};
-use leafsign_bench::load::{LoadOptions, run_load};
+use leafsign_bench::history::MANIFEST_MARKER;
+use leafsign_bench::load::{ClientKind, LoadOptions, run_load};
 use leafsign_bench::workload::Workload;
 use leafsign_protocol::limits::MAX_BATCH_LEN;
 
@@ -31,6 +32,9 @@ pub struct Args {
     /// Seconds, or a time such as 5m
     #[arg(long, default_value = "10", value_parser = parse_duration_seconds)]
     duration: u64,
+    /// Raise the rate from 0 for this long first; those requests are checked, but not timed
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_seconds)]
+    warm_up: Option<u64>,
     /// Save the history here, for `bench check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -40,7 +44,7 @@ pub struct Args {
     /// Use the keys and teams of `bench setup`, which other load machines may share
     #[arg(long, value_name = "FILE", conflicts_with = "WorkloadArgs", value_parser = crate::input::create_path_parser())]
     workload: Option<PathBuf>,
-    /// Start at this time: Unix seconds, or 2027-01-07T09:30:00Z
+    /// End the warm-up at this time: Unix seconds, or 2027-01-07T09:30:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_start_time)]
     start_at: Option<Timestamp>,
     /// Prefer the signers of this region of the client file
@@ -64,8 +68,11 @@ pub struct Args {
     /// Messages per call; above 1, calls use sign-batch
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_LEN as i64))]
     batch: u16,
-    /// Open a new connection for each call, as the CLI and curl do
-    #[arg(long)]
+    /// What makes the calls; all but the library are plain HTTP clients without a retry budget
+    #[arg(long, value_enum, default_value = "library", conflicts_with = "batch")]
+    client: ClientArg,
+    /// Open a new connection for each attempt, as curl does; with HTTP/2 unless --client says otherwise
+    #[arg(long, conflicts_with = "batch")]
     connection_per_request: bool,
     /// Threads that verify signatures; one per core by default
     #[arg(long, value_name = "COUNT")]
@@ -80,6 +87,15 @@ pub struct Args {
     new_workload: WorkloadArgs,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum ClientArg {
+    Library,
+    Http1,
+    Http2,
+    /// 20% HTTP/1.1, 10% messages of 1 to 8 KiB, and a status read per 200 requests
+    Mixed,
+}
+
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let load = args.to_load_options()?;
     args.history.as_deref().inspect(|path| reserve_standard_output(path));
@@ -89,7 +105,10 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
         Some(path) => Workload::load(path)?,
         None => {
             args.new_workload
-                .create_workload(config.clone(), load.duration + TOKEN_LIFETIME_MARGIN)
+                .create_workload(
+                    config.clone(),
+                    load.warm_up + load.duration + TOKEN_LIFETIME_MARGIN,
+                )
                 .await?
         }
     };
@@ -120,24 +139,29 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
     let check_options = CheckOptions { has_all_traffic, ..CheckOptions::default() };
     let report = Checker::read_histories(&[history_path], check_options)?.finish()?;
     let exit_code = super::print_report(&report, args.series, options)?;
-    Ok(if report.total.failed_count == 0 { exit_code } else { ExitCode::FAILURE })
+    Ok(if report.failures.is_empty() { exit_code } else { ExitCode::FAILURE })
 }
 
 impl Args {
     fn to_load_options(&self) -> Result<LoadOptions, UsageError> {
         let duration = Duration::from_secs(self.duration);
-        if duration > MAX_DURATION {
-            return Err(UsageError(format!(
-                "--duration is {duration:?}; the limit is {MAX_DURATION:?}"
-            )));
+        let warm_up = Duration::from_secs(self.warm_up.unwrap_or(0));
+        for (option, value) in [("--duration", duration), ("--warm-up", warm_up)] {
+            if value > MAX_DURATION {
+                return Err(UsageError(format!(
+                    "{option} is {value:?}; the limit is {MAX_DURATION:?}"
+                )));
+            }
         }
+        let marker = if self.client == ClientArg::Mixed { MANIFEST_MARKER } else { "" };
         let defaults = LoadOptions::new(self.rate, duration);
         let given_prefix =
             self.id_prefix.as_ref().map_or(String::new(), |prefix| format!("{prefix}-"));
         Ok(LoadOptions {
+            warm_up,
             start_time: self.start_at,
             label: self.label.clone().or(self.region.clone()).unwrap_or(defaults.label),
-            id_prefix: given_prefix + &defaults.id_prefix,
+            id_prefix: given_prefix + &defaults.id_prefix + marker,
             seed: self.seed.unwrap_or(defaults.seed),
             skew: self.skew,
             hot_key_period: self
@@ -145,6 +169,12 @@ impl Args {
                 .map_or(defaults.hot_key_period, Duration::from_secs),
             retry_share: self.retry_share,
             batch_len: self.batch.into(),
+            client: match self.client {
+                ClientArg::Library => ClientKind::Library,
+                ClientArg::Http1 => ClientKind::Http1,
+                ClientArg::Http2 => ClientKind::Http2,
+                ClientArg::Mixed => ClientKind::Mixed,
+            },
             is_connection_per_request: self.connection_per_request,
             keep_interval: self.keep_every.get(),
             verifier_count: self.verifiers.map_or(defaults.verifier_count, NonZeroUsize::get),

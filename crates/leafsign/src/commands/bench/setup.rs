@@ -38,7 +38,7 @@ pub struct WorkloadArgs {
     /// Number of teams
     #[arg(long, value_name = "COUNT", default_value = "300")]
     teams: NonZeroUsize,
-    /// Levels of each key, top first
+    /// Levels of each key, top first; `mixed` gives three default keys, and smaller ones of several kinds
     #[arg(long, default_value = DEFAULT_PARAMS)]
     params: String,
     /// Leaves per second that each key may spend

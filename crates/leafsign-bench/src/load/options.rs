@@ -1,0 +1,102 @@
+//! The settings of one load.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use jiff::Timestamp;
+
+use super::plain::HttpVersion;
+
+/// The calls per second that keep a caller's thread about a third busy.
+const KEPT_CONNECTION_RATE_PER_THREAD: f64 = 4000.0;
+const NEW_CONNECTION_RATE_PER_THREAD: f64 = 400.0;
+
+/// What makes the calls. All but the library are plain HTTP clients without a retry budget.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum ClientKind {
+    Library,
+    Http1,
+    Http2,
+    /// HTTP/2, some HTTP/1.1, and some reads of a key's status.
+    Mixed,
+}
+
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    /// Signatures per second.
+    pub rate: f64,
+    pub duration: Duration,
+    /// The rate rises from 0 for this long before `start_time`. Those requests are checked, but
+    /// count in no figure.
+    pub warm_up: Duration,
+    /// By default the load starts as soon as it can.
+    pub start_time: Option<Timestamp>,
+    pub label: String,
+    /// A run with the ID prefix and the seed of an earlier one repeats its requests.
+    pub id_prefix: String,
+    pub seed: u64,
+    /// Exponent of the Zipf distributions.
+    pub skew: f64,
+    pub hot_key_period: Duration,
+    /// Share of the calls that repeat an earlier call, on another signer.
+    pub retry_share: f64,
+    /// Above 1, calls use `sign-batch`, which only the library sends.
+    pub batch_len: usize,
+    pub client: ClientKind,
+    /// Each attempt is a plain client's, on a new connection with a full handshake.
+    pub is_connection_per_request: bool,
+    /// The history keeps the whole signature of one request ID in this many.
+    pub keep_interval: u64,
+    pub verifier_count: usize,
+    /// See [`crate::history::Header::is_probe`]. A probe reads no key status.
+    pub is_probe: bool,
+    /// Ends the load before `duration` when set.
+    pub stop: Arc<AtomicBool>,
+}
+
+impl LoadOptions {
+    /// Returns the default options, with a random ID prefix and seed.
+    pub fn new(rate: f64, duration: Duration) -> Self {
+        Self {
+            rate,
+            duration,
+            warm_up: Duration::ZERO,
+            start_time: None,
+            label: "all".into(),
+            id_prefix: format!("{:012x}", rand::random::<u64>() >> 16),
+            seed: rand::random(),
+            skew: 1.2,
+            hot_key_period: duration / 3,
+            retry_share: 0.02,
+            batch_len: 1,
+            client: ClientKind::Library,
+            is_connection_per_request: false,
+            keep_interval: 1000,
+            verifier_count: count_cores(),
+            is_probe: false,
+            stop: Arc::default(),
+        }
+    }
+
+    /// Returns `None` if the library makes the calls.
+    pub(super) fn get_http_version(&self) -> Option<HttpVersion> {
+        match self.client {
+            ClientKind::Library if !self.is_connection_per_request => None,
+            ClientKind::Http1 => Some(HttpVersion::Http1),
+            _ => Some(HttpVersion::Http2),
+        }
+    }
+
+    pub(super) fn count_caller_threads(&self) -> usize {
+        let thread_rate = match self.is_connection_per_request {
+            true => NEW_CONNECTION_RATE_PER_THREAD,
+            false => KEPT_CONNECTION_RATE_PER_THREAD,
+        };
+        ((self.rate / thread_rate).ceil() as usize).clamp(1, count_cores())
+    }
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
