@@ -15,4 +15,4 @@ pub use fair_queue::FairQueue;
 pub use round_trip::RoundTripEstimator;
 pub use stage::Stage;
 pub use token_bucket::TokenBucket;
-pub use window::{DelayWindow, Permit};
+pub use window::{DelayWindow, Permit, StageMetrics};

@@ -38,6 +38,19 @@ pub struct DelayWindow {
     in_flight: usize,
     /// The last completion, or the time at which `in_flight` left 0.
     progress_at: Duration,
+    last_delay: Duration,
+}
+
+/// One stage of the request path, for monitoring. The amounts are in the unit that ends its name.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StageMetrics {
+    pub name: &'static str,
+    /// Items that wait in front of the stage.
+    pub queued_count: usize,
+    pub in_flight: usize,
+    pub limit: usize,
+    /// Of the latest completion.
+    pub delay: Duration,
 }
 
 /// Work in flight. Pass it once to [`DelayWindow::complete`] or [`DelayWindow::cancel`].
@@ -66,6 +79,7 @@ impl DelayWindow {
             mean_limit: max_limit as f64,
             in_flight: 0,
             progress_at: Duration::ZERO,
+            last_delay: Duration::ZERO,
         }
     }
 
@@ -75,6 +89,11 @@ impl DelayWindow {
 
     pub fn get_in_flight(&self) -> usize {
         self.in_flight
+    }
+
+    pub fn get_metrics(&self, name: &'static str, queued_count: usize) -> StageMetrics {
+        let Self { in_flight, limit, last_delay: delay, .. } = *self;
+        StageMetrics { name, queued_count, in_flight, limit, delay }
     }
 
     /// Returns how much more work fits under the limit.
@@ -111,6 +130,7 @@ impl DelayWindow {
     /// Records that the server completed the work of `permit`, and adjusts the limit.
     pub fn complete(&mut self, now: Duration, permit: Permit) {
         let delay = now.saturating_sub(permit.sent_at);
+        self.last_delay = delay;
         let completed_in_target = permit.in_flight_at_send as u128 * self.target_delay.as_nanos()
             / delay.as_nanos().max(1);
         let estimate = (completed_in_target + self.min_limit as u128).min(self.max_limit as u128);

@@ -17,4 +17,5 @@ mod process;
 mod state_file;
 
 pub use config::SignerConfig;
+pub use metrics::StageCollector;
 pub use process::{SignerError, run};

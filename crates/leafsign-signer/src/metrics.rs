@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use leafsign_flow::StageMetrics;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::{RELEASE, WIRE_VERSION};
 use leafsign_transport::Credentials;
@@ -119,6 +120,31 @@ impl Collector for StateCollector {
         for (name, help, value) in counters {
             let encoder = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(encoder)?;
+        }
+        StageCollector(core.stages).encode(encoder)
+    }
+}
+
+/// The stages of a signer's or a replica's request path.
+#[derive(Debug)]
+pub struct StageCollector(pub Vec<StageMetrics>);
+
+impl Collector for StageCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        type GetValue = fn(&StageMetrics) -> f64;
+        #[rustfmt::skip]
+        let gauges: [(_, _, GetValue); 4] = [
+            ("stage_queued", "Items that wait in front of the stage", |stage| stage.queued_count as f64),
+            ("stage_in_flight", "Work in the stage, in the unit that ends its name", |stage| stage.in_flight as f64),
+            ("stage_window", "Most work in the stage, or 0", |stage| stage.limit as f64),
+            ("stage_delay_seconds", "Time that the stage took for its latest work", |stage| stage.delay.as_secs_f64()),
+        ];
+        for (name, help, get_value) in gauges {
+            let mut encoder = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for stage in &self.0 {
+                let labels = [("stage", stage.name)];
+                ConstGauge::new(get_value(stage)).encode(encoder.encode_family(&labels)?)?;
+            }
         }
         Ok(())
     }

@@ -183,11 +183,12 @@ impl EventLoop {
             Action::Send { to, priority, frame } => self.host.send_frame(to, priority, frame),
             Action::Run(task) => self.workers.run_task(task),
             Action::Store(request) => self.stores.send_request(request),
-            Action::Metrics(metrics) => self
-                .metrics_requests
-                .lock()
-                .drain(..)
-                .for_each(|sender| _ = sender.send((*metrics).clone())),
+            Action::Metrics(mut metrics) => {
+                metrics.stages = self.replica.list_stage_metrics();
+                for sender in self.metrics_requests.lock().drain(..) {
+                    _ = sender.send((*metrics).clone());
+                }
+            }
             Action::Exit(result) => return Some(result),
         }
         None

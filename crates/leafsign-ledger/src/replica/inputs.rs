@@ -30,6 +30,10 @@ impl Inputs {
         }
     }
 
+    pub fn get_count(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }

@@ -208,6 +208,14 @@ impl Replica {
         }
     }
 
+    pub fn list_stage_metrics(&self) -> Vec<leafsign_flow::StageMetrics> {
+        let mut stages = vec![self.proposals.get_metrics()];
+        if let Phase::Leading(leader) = &self.phase {
+            stages.extend(leader.list_stage_metrics(self.inputs.get_count()));
+        }
+        stages
+    }
+
     /// Returns when [`Input::Poll`] is due, as of the last one.
     pub fn get_deadline(&self) -> Duration {
         self.timers.get_deadline()

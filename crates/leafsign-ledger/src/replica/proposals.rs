@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leafsign_flow::StageMetrics;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
 use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignRequest, SignResult, SignerCommand};
@@ -73,6 +74,11 @@ impl Proposals {
 
     pub fn has_pending(&self) -> bool {
         !self.pending.is_empty()
+    }
+
+    pub fn get_metrics(&self) -> StageMetrics {
+        let (in_flight, limit) = (self.pending_bytes, MAX_PENDING_BYTES);
+        StageMetrics { name: "forward_bytes", in_flight, limit, ..StageMetrics::default() }
     }
 
     pub fn has_room(&self) -> bool {

@@ -47,6 +47,8 @@ pub struct Metrics {
     pub keys: Vec<KeyStatus>,
     /// Memory of the archive's request filters.
     pub filter_bytes: u64,
+    /// The driver adds these.
+    pub stages: Vec<leafsign_flow::StageMetrics>,
 }
 
 impl AdminQuery {
@@ -117,7 +119,12 @@ impl Applier {
                         .map(|(index, _)| snapshot.describe_key(index));
                     let (keys, filter_bytes) =
                         (keys.collect(), context.get_archive().get_filter_len());
-                    JobOutput::Metrics(Box::new(Metrics { keys, filter_bytes, status: *status }))
+                    JobOutput::Metrics(Box::new(Metrics {
+                        keys,
+                        filter_bytes,
+                        status: *status,
+                        stages: Vec::new(),
+                    }))
                 }
             })
         })

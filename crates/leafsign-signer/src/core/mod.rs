@@ -24,6 +24,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
+use leafsign_flow::StageMetrics;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::{
@@ -204,6 +205,7 @@ pub struct CoreMetrics {
     pub demanded_subtree_count: u64,
     pub prefetched_subtree_count: u64,
     pub built_leaf_count: u64,
+    pub stages: Vec<StageMetrics>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -358,6 +360,8 @@ impl Core {
             demanded_subtree_count: self.trees.demand_count,
             prefetched_subtree_count: self.trees.prefetch_count,
             built_leaf_count: self.tree_jobs.built_leaf_count,
+            stages: [self.list_submission_metrics().as_slice(), &self.signing.list_metrics()]
+                .concat(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_flow::{DelayWindow, Permit, Stage};
+use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics};
 use leafsign_lms::{SignError, Subtree};
 use leafsign_protocol::signer::{CONGESTION_DELAY, TreeClaim};
 use leafsign_protocol::{TeamId, TreeId};
@@ -60,6 +60,14 @@ impl SigningQueue {
         let limits = MIN_WINDOW_PER_THREAD * thread_count..=MAX_WINDOW_PER_THREAD * thread_count;
         let stage = Stage::new(DelayWindow::new(TARGET_DELAY, limits));
         Self { stage, waiters: BTreeMap::new(), subtree_permits: BTreeMap::new() }
+    }
+
+    pub fn list_metrics(&self) -> [StageMetrics; 2] {
+        let queued_count = self.waiters.values().map(Vec::len).sum();
+        [
+            self.stage.window.get_metrics("cpu_signatures", self.stage.queue.len()),
+            StageMetrics { name: "subtree_requests", queued_count, ..StageMetrics::default() },
+        ]
     }
 
     /// Returns how many signatures the threads can compute in `duration`.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leafsign_flow::{DelayWindow, Permit, Stage, TokenBucket};
+use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics, TokenBucket};
 use leafsign_protocol::FencingToken;
 use leafsign_protocol::limits::MAX_BATCH_LEN;
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignRequest};
@@ -135,6 +135,21 @@ impl Submissions {
 }
 
 impl Core {
+    pub(super) fn list_submission_metrics(&self) -> [StageMetrics; 3] {
+        let Submissions { stage: Stage { queue, window, .. }, held, .. } = &self.submissions;
+        let queued_count = held.count_requests();
+        [
+            window.get_metrics("ledger_bytes", queue.len()),
+            StageMetrics { name: "held_requests", queued_count, ..StageMetrics::default() },
+            StageMetrics {
+                name: "binding_requests",
+                in_flight: self.admission.get_admitted_count() - queued_count - queue.len(),
+                limit: self.signing.estimate_capacity(window.get_target_delay()),
+                ..StageMetrics::default()
+            },
+        ]
+    }
+
     /// Returns when `send_submissions` next has something to do without another input.
     pub(super) fn get_submission_deadline(&self) -> Option<Duration> {
         self.replicas.get_home()?;

@@ -20,7 +20,7 @@ type KeyGauges = Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>>;
 /// A metric's name, its help text, and how to read it.
 type KeyMetric = (&'static str, &'static str, fn(&KeyStatus) -> Option<u64>);
 
-const KEY_METRICS: [KeyMetric; 12] = [
+const KEY_METRICS: [KeyMetric; 13] = [
     ("capacity_leaves", "Leaves of the key", |key| Some(key.capacity)),
     ("spent_leaves", "Leaves bound to a message", |key| Some(key.spent)),
     ("skipped_leaves", "Leaves that will never be used", |key| Some(key.skipped)),
@@ -28,6 +28,7 @@ const KEY_METRICS: [KeyMetric; 12] = [
     ("remaining_leaves", "Leaves not spent, skipped or leased", |key| Some(key.remaining)),
     ("reserved_leaves", "Unspent leaves that a cold start would skip", |key| Some(key.reserved)),
     ("built_leaves", "Unspent leaves in built trees", |key| Some(key.built_leaves)),
+    ("tree_waits", "Requests that have waited for a tree", |key| Some(key.tree_waits)),
     ("max_rate", "Most leaves per second", |key| Some(key.max_rate)),
     ("ready", "1 if no request would wait for a tree", |key| Some(key.ready.into())),
     ("active", "1 unless frozen or exhausted", |key| Some((key.state == KeyState::Active).into())),
@@ -123,6 +124,7 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     registry.register("key_reuse_suspected", "1 if two histories may have used a leaf", suspects);
     let build = [("release", RELEASE.to_owned()), ("wire_version", WIRE_VERSION.to_string())];
     registry.register("build", "The node's release", Info::new(build));
+    registry.register_collector(Box::new(leafsign_signer::StageCollector(metrics.stages.clone())));
     register_stores(&mut registry, &status.stores);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)

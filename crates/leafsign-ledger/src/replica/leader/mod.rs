@@ -11,6 +11,7 @@ mod maintenance;
 mod reserving;
 mod sealing;
 mod signing;
+mod stages;
 #[cfg(test)]
 mod tests;
 mod tokens;

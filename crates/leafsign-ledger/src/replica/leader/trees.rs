@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_flow::StageMetrics;
 use leafsign_protocol::signer::{TreeJob, TreeJobId};
 use leafsign_protocol::{TreeId, encode};
 
@@ -58,6 +59,27 @@ struct Claim {
     has_result: bool,
     /// Further signers that should build the slice at the same time.
     missing_builder_count: u32,
+}
+
+impl TreeWork {
+    pub fn list_metrics(&self) -> [StageMetrics; 2] {
+        let create_metrics = |name, queued_count, in_flight, limit| StageMetrics {
+            name,
+            queued_count,
+            in_flight,
+            limit,
+            ..StageMetrics::default()
+        };
+        [
+            create_metrics(
+                "build_bytes",
+                self.queue.len(),
+                self.claimed_bytes,
+                MAX_URGENT_CLAIMED_BYTES,
+            ),
+            create_metrics("certify_trees", 0, self.certifying.len(), MAX_CERTIFYING_COUNT),
+        ]
+    }
 }
 
 impl Leader {

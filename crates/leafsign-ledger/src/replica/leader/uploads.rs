@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_flow::{DelayWindow, Permit, RoundTripEstimator};
+use leafsign_flow::{DelayWindow, Permit, RoundTripEstimator, StageMetrics};
 
 use super::{Context, Leader};
 use crate::replica::messages::KeyCreation;
@@ -65,6 +65,10 @@ impl Uploads {
             self.queue
                 .insert(usize::from(self.has_started), (Subject::Key(origin, creation), upload));
         }
+    }
+
+    pub fn get_metrics(&self) -> StageMetrics {
+        self.window.get_metrics("upload_bytes", self.queue.len())
     }
 
     pub fn can_send(&self) -> bool {
