@@ -19,6 +19,9 @@ pub struct FairQueue<K, T> {
     virtual_time: u64,
     next_group_id: u64,
     len: usize,
+    /// The cost of the queued items, and of all items popped so far.
+    queued_cost: usize,
+    popped_cost: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -26,6 +29,7 @@ struct KeyQueue<T> {
     timely: VecDeque<Entry<T>>,
     late: Vec<Entry<T>>,
     started_group_id: Option<u64>,
+    cost: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -39,7 +43,15 @@ struct Entry<T> {
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
         let (queues, turns) = Default::default();
-        Self { queues, turns, virtual_time: 0, next_group_id: 0, len: 0 }
+        Self {
+            queues,
+            turns,
+            virtual_time: 0,
+            next_group_id: 0,
+            len: 0,
+            queued_cost: 0,
+            popped_cost: 0,
+        }
     }
 }
 
@@ -50,6 +62,22 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
 
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    /// Returns the sum of the costs of the queued items.
+    pub fn get_queued_cost(&self) -> usize {
+        self.queued_cost
+    }
+
+    /// Returns the sum of the costs of all items that [`Self::pop_item`] has returned.
+    pub fn get_popped_cost(&self) -> u64 {
+        self.popped_cost
+    }
+
+    /// Returns an upper bound for the cost that leaves, of all keys, until `key` has no item left.
+    pub fn get_backlog_cost(&self, key: K) -> usize {
+        let key_cost = self.queues.get(&key).map_or(0, |queue| queue.cost);
+        self.queued_cost.min(key_cost * self.queues.len())
     }
 
     /// Returns all items, in no particular order.
@@ -72,11 +100,14 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         }
         let queue = self.queues.entry(key).or_insert_with(|| {
             self.turns.insert((self.virtual_time + cost as u64, key));
-            KeyQueue { timely: VecDeque::new(), late: Vec::new(), started_group_id: None }
+            KeyQueue { timely: VecDeque::new(), late: Vec::new(), started_group_id: None, cost: 0 }
         });
         let (group_id, earlier_len) = (self.next_group_id, queue.timely.len());
         queue.timely.extend(items.map(|item| Entry { item, cost, group_id, start_by }));
-        self.len += queue.timely.len() - earlier_len;
+        let item_count = queue.timely.len() - earlier_len;
+        self.len += item_count;
+        queue.cost += item_count * cost;
+        self.queued_cost += item_count * cost;
         self.next_group_id += 1;
     }
 
@@ -87,6 +118,9 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         self.virtual_time = self.virtual_time.max(turn_time);
         let queue = self.queues.get_mut(&key).expect("every key in turns has a queue");
         let entry = queue.pop_entry(now).expect("no queue is empty");
+        queue.cost -= entry.cost;
+        self.queued_cost -= entry.cost;
+        self.popped_cost += entry.cost as u64;
         if queue.is_empty() {
             self.queues.remove(&key);
         } else {
@@ -98,12 +132,27 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
 
     /// Removes and returns the items that `is_removed` accepts. It visits every item.
     pub fn remove_items(&mut self, is_removed: impl Fn(&T) -> bool) -> Vec<T> {
+        self.remove_from_queues(0, is_removed)
+    }
+
+    /// Like [`Self::remove_items`], but spares each key whose queued cost is below the average.
+    pub fn remove_excess_items(&mut self, is_removed: impl Fn(&T) -> bool) -> Vec<T> {
+        self.remove_from_queues(self.queued_cost / self.queues.len().max(1), is_removed)
+    }
+
+    fn remove_from_queues(&mut self, min_cost: usize, is_removed: impl Fn(&T) -> bool) -> Vec<T> {
         let mut removed = Vec::new();
         self.queues.retain(|_, queue| {
+            if queue.cost < min_cost {
+                return true;
+            }
             let mut timely = Vec::from(std::mem::take(&mut queue.timely));
             for entries in [&mut queue.late, &mut timely] {
-                let entries = entries.extract_if(.., |entry| is_removed(&entry.item));
-                removed.extend(entries.map(|entry| entry.item));
+                for entry in entries.extract_if(.., |entry| is_removed(&entry.item)) {
+                    queue.cost -= entry.cost;
+                    self.queued_cost -= entry.cost;
+                    removed.push(entry.item);
+                }
             }
             queue.timely = timely.into();
             !queue.is_empty()
@@ -202,5 +251,6 @@ mod tests {
         assert_eq!(queue.pop_item(NOW, |key| key == 2), Some('X'));
         assert_eq!(queue.remove_items(|item| "aY".contains(*item)), ['a', 'Y']);
         assert_eq!((queue.len(), pop_items(&mut queue, 99)), (1, "b".into()));
+        assert_eq!((queue.get_queued_cost(), queue.get_popped_cost()), (0, 2));
     }
 }

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics, TokenBucket};
-use leafsign_protocol::FencingToken;
 use leafsign_protocol::limits::MAX_BATCH_LEN;
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignRequest};
+use leafsign_protocol::{FencingToken, TokenHash};
 
 use super::{
     Call, Client, Context, Core, CoreConfig, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT,
@@ -34,8 +34,6 @@ const MAX_BATCH_BYTES: usize = 60 << 10;
 const BATCHES_PER_WINDOW: usize = 4;
 /// Batches that may leave at once after a quiet period, so that random arrivals are not delayed.
 const BATCH_BURST_COUNT: u32 = 16;
-/// A backlog that drains within this time, as after a burst or an election, causes no refusal.
-const BURST_TOLERANCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(super) struct Submissions {
@@ -44,7 +42,6 @@ pub(super) struct Submissions {
     batch_tokens: TokenBucket,
     /// The delay of the fastest batch of this process.
     lowest_delay: Duration,
-    overloaded_since: Option<Duration>,
     pub held: HeldRequests,
     /// Unanswered submissions by sequence number.
     in_flight: BTreeMap<u64, InFlight>,
@@ -78,7 +75,6 @@ impl Submissions {
             )),
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
             lowest_delay: Duration::MAX,
-            overloaded_since: None,
             held: HeldRequests::default(),
             in_flight: BTreeMap::new(),
             must_check_copies: false,
@@ -223,27 +219,29 @@ impl Core {
         batch
     }
 
-    /// Removes the requests that would pass their deadline before the next check, once there have
-    /// been such requests for `BURST_TOLERANCE` of service. Their callers then get a refusal instead
-    /// of a timeout, which would cost many of them their connection. An earlier refusal would only
-    /// make a caller without backoff retry more often. A client with fewer requests than the
-    /// average causes no backlog, and is spared.
+    /// Returns whether a sign request with this token would be queued. If not, the driver refuses
+    /// it without reading it.
+    pub fn admit_sign_request(&mut self, now: Duration, token_hash: &TokenHash) -> bool {
+        self.find_client(token_hash)
+            .is_none_or(|client| self.submissions.stage.admit_item(now, client))
+    }
+
+    /// Whether [`Self::admit_sign_request`] can return false.
+    pub fn is_overloaded(&self) -> bool {
+        self.submissions.stage.is_overloaded(self.previous_time.monotonic)
+    }
+
+    /// During overload, removes the requests that would pass their deadline before the next check.
+    /// Their callers then get a refusal instead of a timeout, which would cost many their connection.
     fn shed_requests(&mut self, now: Duration) -> Vec<PendingRequest> {
-        let (submissions, admission) = (&mut self.submissions, &self.admission);
-        let mean_count = admission.get_admitted_count() / admission.get_client_count().max(1);
-        let is_overdue = |pending: &PendingRequest| {
-            now + HEARTBEAT_INTERVAL >= pending.deadline
-                && admission.get_request_count(pending.call.client) >= mean_count
-        };
-        let is_stalled = submissions.stage.window.detect_stall(now)
+        let stage = &mut self.submissions.stage;
+        if stage.window.detect_stall(now)
             || self.replicas.get_home().is_none()
-            || self.session.get_fencing_token().is_none();
-        if is_stalled || !submissions.stage.queue.iter().any(is_overdue) {
-            submissions.overloaded_since = None;
-        } else if now >= *submissions.overloaded_since.get_or_insert(now) + BURST_TOLERANCE {
-            return submissions.stage.queue.remove_items(is_overdue);
+            || self.session.get_fencing_token().is_none()
+        {
+            stage.reset_overload();
         }
-        Vec::new()
+        stage.shed_items(now, |pending| now + HEARTBEAT_INTERVAL >= pending.deadline)
     }
 
     /// Refuses the calls that have expired, or all of them while the ledger is sealed or lost.

@@ -15,6 +15,8 @@ const SIGNER_COUNT: usize = 3;
 const CAPACITY: usize = 9;
 const ROUND_TRIP_MS: u64 = 80;
 const ATTEMPT_TIMEOUT_MS: u64 = 500;
+/// How long the driver holds the refusal of a request that the core does not admit.
+const REFUSAL_DELAY_MS: u64 = 250;
 const REFUSAL_BACKOFF_MS: u64 = 20;
 const LIGHT_TEAM: u8 = 2;
 
@@ -126,9 +128,14 @@ impl Model {
         call.attempt_count += 1;
         call.attempt_ids.push(attempt_id);
         self.attempts.push((call_index, signer_index));
-        let calls = vec![(CallId(attempt_id), create_request(call.team, call_index as u64))];
-        let connection_id = call.team.into();
-        self.signers[signer_index].handle_input(Input::Sign { connection_id, calls });
+        let (request, signer) =
+            (create_request(call.team, call_index as u64), &mut self.signers[signer_index]);
+        if !signer.core.admit_sign_request(signer.time.monotonic, &request.token_hash) {
+            call.attempt_ids.pop();
+            return self.schedule_attempt(call_index, REFUSAL_DELAY_MS + REFUSAL_BACKOFF_MS);
+        }
+        let (connection_id, calls) = (call.team.into(), vec![(CallId(attempt_id), request)]);
+        signer.handle_input(Input::Sign { connection_id, calls });
         self.schedule_attempt(call_index, ATTEMPT_TIMEOUT_MS);
     }
 
