@@ -28,7 +28,7 @@ pub struct SignerConfig {
     pub metrics_listen: Option<String>,
     /// `host:port` of each replica, in slot order.
     pub ledgers: Vec<String>,
-    /// Threads for requests, and as many for trees; one per available core by default.
+    /// Cores to use; all available ones by default.
     pub threads: Option<NonZero<u16>>,
     /// A longer gap in the signer's clocks ends its session; 10,000 by default.
     pub max_pause_ms: Option<u64>,

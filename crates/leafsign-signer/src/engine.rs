@@ -3,8 +3,9 @@
 //! The core sits behind a mutex, and whichever thread has an input takes the step itself. So a
 //! request need not cross threads.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,24 +20,25 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::SignerConfig;
+use crate::budget::Reservation;
 use crate::core::{
-    Action, CallId, Context, Core, Input, SavedState, Time, create_unavailable_problem,
+    Action, CallId, Client, Context, Core, Input, Priority, SavedState, Time,
+    create_unavailable_problem,
 };
-use crate::http::{MessageContent, ReceivedMessage};
-use crate::jobs::{Job, SignJob, SignJobError, SignReceipt, Signature, sign_messages, sign_stream};
-use crate::pool::Pool;
+use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, sign_messages};
+use crate::pool::{Pool, estimate_pass_cost};
+use crate::spool::SpoolFile;
 
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Period at which the core is told of callers that have gone.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
-/// The period under load, when a cancelled replay should be dropped before its subtree is computed.
-const BUSY_SWEEP_INTERVAL: Duration = Duration::from_millis(20);
-const BUSY_CALLER_COUNT: usize = 64;
+/// Least time between two searches for callers that have gone, each after a step. It is short so
+/// that a cancelled replay is dropped before its subtree is computed.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Engine {
     state: Mutex<State>,
     pub links: Vec<Link>,
-    pool: Pool<SignTask, Job>,
+    pub pool: Pool<SignTask>,
+    /// A copy of [`Core::is_overloaded`], which needs no lock.
+    is_overloaded: AtomicBool,
     /// Tells the timer task that `State::timer_deadline` has become earlier.
     timer_reset: Notify,
     runtime: tokio::runtime::Handle,
@@ -46,11 +48,22 @@ pub(crate) struct Engine {
 /// A signature or its refusal, still to come.
 pub(crate) type PendingSignature = oneshot::Receiver<Result<Signature, Problem>>;
 
+/// The bytes to sign, which hold their share of a budget until they are dropped.
+pub(crate) enum Message {
+    /// Without a reservation if its batch has one.
+    Memory {
+        bytes: Vec<u8>,
+        _reservation: Option<Reservation>,
+    },
+    File(Box<SpoolFile>),
+}
+
 struct State {
     core: Core,
     callers: HashMap<CallId, Caller>,
     next_call_id: u64,
     timer_deadline: Duration,
+    next_sweep_at: Duration,
 }
 
 enum Caller {
@@ -59,11 +72,11 @@ enum Caller {
 }
 
 struct SignCaller {
-    message: ReceivedMessage,
+    message: Message,
     reply: oneshot::Sender<Result<Signature, Problem>>,
 }
 
-struct SignTask {
+pub(crate) struct SignTask {
     job: SignJob,
     caller: SignCaller,
 }
@@ -97,12 +110,18 @@ impl Engine {
                     },
                 )
             };
-            let timer_deadline = Duration::ZERO;
             Self {
-                state: State { core, callers: HashMap::new(), next_call_id: 0, timer_deadline }
-                    .into(),
+                state: State {
+                    core,
+                    callers: HashMap::new(),
+                    next_call_id: 0,
+                    timer_deadline: Duration::ZERO,
+                    next_sweep_at: Duration::ZERO,
+                }
+                .into(),
                 links: (0..).map(Slot).zip(&config.ledgers).map(connect).collect(),
                 pool: Pool::new(thread_count),
+                is_overloaded: AtomicBool::new(false),
                 timer_reset: Notify::new(),
                 runtime: tokio::runtime::Handle::current(),
                 this: this.clone(),
@@ -110,12 +129,11 @@ impl Engine {
         });
         for _ in 0..thread_count {
             let engine = engine.clone();
-            std::thread::Builder::new().name("trees".into()).spawn(move || {
-                engine.pool.run_jobs(|job| engine.handle_input(Input::JobFinished(job.run())));
+            std::thread::Builder::new().name("hashing".into()).spawn(move || {
+                engine.pool.run_thread(|tasks| engine.run_sign_tasks(tasks));
             })?;
         }
         tokio::spawn(engine.clone().run_timer());
-        tokio::spawn(engine.clone().sweep_callers());
         Ok(engine)
     }
 
@@ -123,7 +141,7 @@ impl Engine {
     pub fn request_signatures(
         &self,
         connection_id: u64,
-        requests: impl IntoIterator<Item = (SignRequest, ReceivedMessage)>,
+        requests: impl IntoIterator<Item = (SignRequest, Message)>,
     ) -> Vec<PendingSignature> {
         let mut receivers = Vec::new();
         self.take_step(|state| {
@@ -151,6 +169,14 @@ impl Engine {
         receiver.await.expect("the core answers every call")
     }
 
+    /// Returns whether a sign request would be queued. `hash_token` runs only during overload.
+    pub fn admit_sign_request(&self, hash_token: impl FnOnce() -> Option<TokenHash>) -> bool {
+        let Some(token_hash) = self.is_overloaded.load(Relaxed).then(hash_token).flatten() else {
+            return true;
+        };
+        self.state.lock().core.admit_sign_request(SystemClock.get_monotonic_time(), &token_hash)
+    }
+
     pub fn read_core<T>(&self, read: impl FnOnce(&Core) -> T) -> T {
         read(&self.state.lock().core)
     }
@@ -159,12 +185,8 @@ impl Engine {
     pub async fn close_session(&self) {
         self.handle_input(Input::Shutdown);
         while !self.read_core(Core::is_closed) {
-            tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+            tokio::time::sleep(SWEEP_INTERVAL).await;
         }
-    }
-
-    pub fn stop_threads(&self) {
-        self.pool.stop_threads();
     }
 
     async fn run_timer(self: Arc<Self>) {
@@ -178,21 +200,6 @@ impl Engine {
             if tokio::time::timeout(delay, self.timer_reset.notified()).await.is_err() {
                 self.handle_input(Input::Timeout);
             }
-        }
-    }
-
-    async fn sweep_callers(self: Arc<Self>) {
-        loop {
-            let is_busy = self.state.lock().callers.len() >= BUSY_CALLER_COUNT;
-            tokio::time::sleep(if is_busy { BUSY_SWEEP_INTERVAL } else { SWEEP_INTERVAL }).await;
-            self.take_step(|state| {
-                let is_gone = |caller: &Caller| match caller {
-                    Caller::Sign(caller) => caller.reply.is_closed(),
-                    Caller::Admin(reply) => reply.is_closed(),
-                };
-                let gone_callers = state.callers.iter().filter(|(_, caller)| is_gone(caller));
-                Input::Abandon(gone_callers.map(|(&call_id, _)| call_id).collect())
-            });
         }
     }
 
@@ -215,6 +222,8 @@ impl Engine {
         let generate_random = &mut generate_random;
         let context = &mut Context { time: read_clocks(), generate_random, actions: &mut actions };
         state.core.handle_input(input, context);
+        state.sweep_callers(context);
+        self.is_overloaded.store(state.core.is_overloaded(), Relaxed);
         let deadline = state.core.get_next_deadline();
         let is_deadline_earlier = deadline < state.timer_deadline;
         state.timer_deadline = state.timer_deadline.min(deadline);
@@ -224,13 +233,21 @@ impl Engine {
         if is_deadline_earlier {
             self.timer_reset.notify_one();
         }
-        let mut sign_tasks = Vec::new();
-        for (action, caller) in actions.into_iter().zip(callers) {
-            sign_tasks.extend(self.perform_action(action, caller));
+        let actions = actions.into_iter().zip(callers);
+        let sign_tasks: Vec<_> =
+            actions.filter_map(|(action, caller)| self.perform_action(action, caller)).collect();
+        if sign_tasks.is_empty() {
+            return;
         }
-        for _ in 0..self.pool.push_sign_tasks(sign_tasks) {
-            self.runtime.spawn(self.this.upgrade().expect("self is alive").consume_sign_tasks());
+        let sign_tasks =
+            sign_tasks.into_iter().map(|task| (task.get_client(), task.estimate_cost(), task));
+        for _ in 0..self.pool.push_signatures(sign_tasks) {
+            self.runtime.spawn(self.clone_handle().consume_sign_tasks());
         }
+    }
+
+    fn clone_handle(&self) -> Arc<Self> {
+        self.this.upgrade().expect("self is alive")
     }
 
     /// Returns the task of an [`Action::Sign`] that is to be batched with others.
@@ -242,8 +259,13 @@ impl Engine {
                     .send(leafsign_protocol::encode(&message), message.get_priority());
             }
             (Action::Run { job, priority }, _) => {
-                let built_leaf_count = job.count_built_leaves();
-                self.pool.push_job(job, priority, built_leaf_count);
+                let (engine, cost) = (self.clone_handle(), job.estimate_cost());
+                let closure = Box::new(move || engine.handle_input(Input::JobFinished(job.run())));
+                match priority {
+                    Priority::Demand => self.pool.push_closure(None, cost, closure),
+                    Priority::Prefetch => self.pool.push_prefetch(closure),
+                    Priority::Build => self.pool.push_slice(cost, closure),
+                }
             }
             (Action::Warn(text), _) => tracing::warn!("{text}"),
             (Action::Sign(job), Some(Caller::Sign(caller))) => {
@@ -251,8 +273,7 @@ impl Engine {
                 if task.get_message().is_some() {
                     return Some(task);
                 }
-                let engine = self.this.upgrade().expect("self is alive");
-                self.runtime.spawn_blocking(move || engine.sign_spooled_message(task));
+                self.runtime.spawn(self.clone_handle().sign_spooled_message(task));
             }
             (Action::Reply { reply, .. }, Some(Caller::Admin(sender))) => {
                 drop(sender.send(Ok(reply)))
@@ -268,21 +289,53 @@ impl Engine {
         None
     }
 
-    fn sign_spooled_message(&self, mut task: SignTask) {
-        let receipt = match &mut task.caller.message.content {
-            MessageContent::File(file) if !task.caller.reply.is_closed() => {
-                let result = sign_stream(&task.job, file);
-                task.finish(result)
-            }
-            _ => task.job.into_receipt(None),
+    async fn sign_spooled_message(self: Arc<Self>, mut task: SignTask) {
+        if let Some(permit) = task.job.take_permit() {
+            self.handle_input(Input::SignJobDetached(permit));
+        }
+        let (client, SignCaller { message, reply }) = (task.get_client(), &mut task.caller);
+        let Message::File(file) = message else { unreachable!("the message is spooled") };
+        let receipt = tokio::select! {
+            result = self.sign_file(client, &task.job, file) => task.finish(result),
+            () = reply.closed() => task.job.into_receipt(None),
         };
         self.handle_input(Input::SignJobsFinished(vec![receipt]));
     }
 
+    /// Each chunk takes its turn in the pool, while the next one is read.
+    async fn sign_file(
+        &self,
+        client: Client,
+        job: &SignJob,
+        file: &SpoolFile,
+    ) -> Result<Signature, SignJobError> {
+        let (mut hashers, mut offset) = (job.create_hashers(), 0);
+        let mut read_result = file.read_chunk(offset).await;
+        loop {
+            let chunk = Arc::new(read_result.map_err(|error| SignJobError::Read(error.kind()))?);
+            if chunk.bytes.is_empty() {
+                break;
+            }
+            offset += chunk.bytes.len() as u64;
+            // Only the closures keep the chunk, so its memory is free before the next is needed.
+            let [first, second, third] = hashers.map(move |mut hasher| {
+                let chunk = chunk.clone();
+                self.pool.run_closure(client, estimate_pass_cost(chunk.bytes.len()), move || {
+                    hasher.update(&chunk.bytes);
+                    hasher
+                })
+            });
+            read_result = file.read_chunk(offset).await;
+            hashers = [first.await, second.await, third.await];
+        }
+        let job = job.clone();
+        self.pool.run_closure(client, job.estimate_cost(), move || job.sign_stream(hashers)).await
+    }
+
     async fn consume_sign_tasks(self: Arc<Self>) {
-        while let Some(tasks) = self.pool.take_batch() {
+        while let Some((tasks, has_more)) = self.pool.take_batch() {
             self.run_sign_tasks(tasks);
-            if self.pool.has_sign_tasks() {
+            if has_more {
                 // The replies are written, and the sockets are read, before the next batch.
                 tokio::task::yield_now().await;
             }
@@ -308,6 +361,22 @@ impl State {
         CallId(self.next_call_id)
     }
 
+    fn sweep_callers(&mut self, context: &mut Context<'_>) {
+        if context.time.monotonic < self.next_sweep_at {
+            return;
+        }
+        self.next_sweep_at = context.time.monotonic + SWEEP_INTERVAL;
+        let is_gone = |caller: &Caller| match caller {
+            Caller::Sign(caller) => caller.reply.is_closed(),
+            Caller::Admin(reply) => reply.is_closed(),
+        };
+        let gone_callers = self.callers.iter().filter(|(_, caller)| is_gone(caller));
+        let call_ids: BTreeSet<_> = gone_callers.map(|(&call_id, _)| call_id).collect();
+        if !call_ids.is_empty() {
+            self.core.handle_input(Input::Abandon(call_ids), context);
+        }
+    }
+
     fn remove_caller(&mut self, action: &Action) -> Option<Caller> {
         match action {
             Action::Sign(job) => self.callers.remove(&job.get_call_id()),
@@ -321,10 +390,19 @@ impl State {
 
 impl SignTask {
     fn get_message(&self) -> Option<&[u8]> {
-        match &self.caller.message.content {
-            MessageContent::Memory(bytes) => Some(bytes),
-            MessageContent::File(_) => None,
+        match &self.caller.message {
+            Message::Memory { bytes, .. } => Some(bytes),
+            Message::File(_) => None,
         }
+    }
+
+    fn get_client(&self) -> Client {
+        Client::Team(self.job.get_binding().get_leaf().team_id)
+    }
+
+    /// The message is hashed for the binding, for the signature, and to verify it.
+    fn estimate_cost(&self) -> usize {
+        self.job.estimate_cost() + 3 * estimate_pass_cost(self.get_message().map_or(0, <[u8]>::len))
     }
 
     fn finish(self, result: Result<Signature, SignJobError>) -> SignReceipt {

@@ -6,16 +6,21 @@
 
 #![forbid(unsafe_code)]
 
+mod budget;
 mod config;
 pub mod core;
 mod engine;
+mod error;
 mod http;
-pub mod jobs;
 mod metrics;
 mod pool;
 mod process;
+mod spool;
 mod state_file;
 
+pub use core::jobs;
+
 pub use config::SignerConfig;
+pub use error::SignerError;
 pub use metrics::StageCollector;
-pub use process::{SignerError, run};
+pub use process::run;

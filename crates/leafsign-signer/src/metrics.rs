@@ -31,6 +31,7 @@ pub(crate) struct Metrics {
     latencies: Family<[(&'static str, &'static str); 1], Histogram>,
     signatures: Counter,
     connections: Counter,
+    refused_connections: Counter,
 }
 
 type RequestLabels = [(&'static str, &'static str); 2];
@@ -57,10 +58,16 @@ impl Metrics {
         registry.register("signer_signatures", "Signatures returned", signatures.clone());
         let connections = Counter::default();
         registry.register("signer_connections", "Client connections accepted", connections.clone());
+        let refused_connections = Counter::default();
+        registry.register(
+            "signer_refused_connections",
+            "Client connections closed before their handshake because of overload",
+            refused_connections.clone(),
+        );
         let build = [("release", RELEASE.to_owned()), ("wire_version", WIRE_VERSION.to_string())];
         registry.register("build", "The node's release", Info::new(build));
         registry.register_collector(Box::new(StateCollector { engine, credentials }));
-        Self { registry, requests, latencies, signatures, connections }
+        Self { registry, requests, latencies, signatures, connections, refused_connections }
     }
 
     /// `operation` is `sign`, `sign_batch` or `admin`; `error` is `None` for a success.
@@ -81,6 +88,16 @@ impl Metrics {
 
     pub fn count_connection(&self) {
         self.connections.inc();
+    }
+
+    pub fn count_refused_connections(&self, connection_count: usize) {
+        self.refused_connections.inc_by(connection_count as u64);
+    }
+
+    /// Counts sign requests that were refused unread. They have no latency.
+    pub fn count_refused_requests(&self, request_count: usize) {
+        let labels = [("operation", "sign"), ("code", ErrorCode::Unavailable.as_str())];
+        self.requests.get_or_create(&labels).inc_by(request_count as u64);
     }
 
     pub fn render_text(&self) -> String {

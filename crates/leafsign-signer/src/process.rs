@@ -1,6 +1,5 @@
 //! The life of a signer process: start, serve, drain, close the session.
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -8,34 +7,18 @@ use std::time::Duration;
 
 use leafsign_process::config::follow_ledger_addresses;
 use leafsign_process::{serve_metrics, wait_for_termination};
-use leafsign_transport::{Credentials, CredentialsError, Role};
+use leafsign_transport::{Credentials, Role};
 
-use crate::SignerConfig;
 use crate::engine::Engine;
 use crate::http::{Api, bind_https_listener, serve_connections};
 use crate::metrics::Metrics;
+use crate::pool::count_runtime_threads;
 use crate::state_file::StateFile;
+use crate::{SignerConfig, SignerError};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Without an answer the session stays open until the ledger expires it.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Most large messages that are written or signed at once.
-const MAX_BLOCKING_THREAD_COUNT: usize = 64;
-
-/// Why a signer could not start.
-#[derive(Debug, thiserror::Error)]
-pub enum SignerError {
-    #[error("field `{field}`: {value} is too low; set it to at least {minimum}")]
-    ValueTooLow { field: &'static str, value: u64, minimum: u64 },
-    #[error("field `{field}`: {cause}")]
-    Listen { field: &'static str, cause: io::Error },
-    #[error("field `data_dir`: cannot create it: {0}; use a writable path")]
-    DataDir(io::Error),
-    #[error(transparent)]
-    Credentials(#[from] CredentialsError),
-    #[error("cannot start a thread: {0}")]
-    Thread(io::Error),
-}
 
 /// Runs a signer until SIGTERM or SIGINT, then finishes its open requests and returns.
 /// `config_path` is the source of `config`; changes to its `ledgers` take effect at once.
@@ -44,8 +27,7 @@ pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> 
     let credentials = Credentials::load_for_node(&config.tls, Role::Signer, &config.data_dir)?;
     std::fs::create_dir_all(&config.data_dir).map_err(SignerError::DataDir)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.get_thread_count())
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .worker_threads(count_runtime_threads(config.get_thread_count()))
         .thread_name("requests")
         .enable_all()
         .build()
@@ -105,7 +87,7 @@ async fn serve(
     }
     drop(stop_saving);
     saver.await.expect("saving the state does not panic");
-    engine.stop_threads();
+    engine.pool.stop_threads();
     tracing::info!("signer stopped");
     Ok(())
 }

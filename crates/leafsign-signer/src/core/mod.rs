@@ -12,6 +12,7 @@ mod binding;
 mod cache;
 mod evidence;
 mod frames;
+pub mod jobs;
 mod leaves;
 mod replicas;
 mod session;
@@ -141,6 +142,8 @@ pub enum Input {
     JobFinished(JobOutput),
     /// The receipts of [`Action::Sign`] jobs whose callers have been answered.
     SignJobsFinished(Vec<SignReceipt>),
+    /// The job with this permit has a long message, which the driver signs in turns with others.
+    SignJobDetached(leafsign_flow::Permit),
     /// The callers of these sign requests have gone. Those not yet at the ledger or in a job are
     /// refused at once, which frees their share of the queues.
     Abandon(BTreeSet<CallId>),
@@ -272,6 +275,7 @@ impl Core {
             Input::LinkReset(slot) => self.handle_link_reset(slot),
             Input::JobFinished(output) => self.handle_job_output(output, context),
             Input::SignJobsFinished(receipts) => self.finish_sign_jobs(receipts, context),
+            Input::SignJobDetached(permit) => self.signing.cancel_permit(permit),
             Input::Abandon(call_ids) => self.abandon_calls(&call_ids, context),
             Input::Timeout => {}
             Input::Shutdown => self.leave_service(Service::ShuttingDown),
@@ -500,6 +504,10 @@ impl Context<'_> {
     fn run(&mut self, job: Job, priority: Priority) {
         self.actions.push(Action::Run { job, priority });
     }
+}
+
+pub(crate) fn create_overload_problem() -> Problem {
+    create_unavailable_problem("the ledger or this signer's cores are overloaded")
 }
 
 pub(crate) fn create_unavailable_problem(cause: impl AsRef<str>) -> Problem {

@@ -88,6 +88,11 @@ impl SigningQueue {
         removed.into_iter().map(|bound| bound.pending).collect()
     }
 
+    /// Stops counting a job whose duration says nothing about the threads' rate.
+    pub fn cancel_permit(&mut self, permit: Permit) {
+        self.stage.window.cancel(permit);
+    }
+
     fn queue_request(&mut self, bound: BoundRequest, is_costly: bool) {
         let flow = Flow { team_id: bound.binding.get_leaf().team_id, is_costly };
         let cost = if is_costly { SUBTREE_COST } else { 1 };
@@ -146,7 +151,7 @@ impl Core {
                 self.trees.drop_checkpoints(subtree_id);
             }
             let BoundRequest { pending: PendingRequest { call, .. }, binding, .. } = bound;
-            let permit = signing.stage.window.acquire(now, 1);
+            let permit = Some(signing.stage.window.acquire(now, 1));
             return context.actions.push(Action::Sign(SignJob {
                 call,
                 binding,
@@ -176,7 +181,9 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         for SignReceipt { call, subtree_id, leaf_index, permit, error } in receipts {
-            self.signing.stage.window.complete(context.time.monotonic, permit);
+            if let Some(permit) = permit {
+                self.signing.stage.window.complete(context.time.monotonic, permit);
+            }
             self.admission.release(call.client);
             let Some(error) = error else { continue };
             // The cached values may be what is damaged.

@@ -6,15 +6,18 @@ use std::sync::{Arc, OnceLock};
 use bytes::{Buf, Bytes};
 use tokio::sync::Notify;
 
-use super::body::Reservation;
+use crate::budget::Reservation;
 
 /// Above this total, the connections that hold the most are closed.
-pub(super) const MAX_TOTAL_LEN: u64 = 256 << 20;
+pub(super) const MAX_TOTAL_BYTES: u64 = 256 << 20;
+
+/// The memory of an open request, besides its head, its body and its reply.
+pub(super) const STREAM_OVERHEAD_BYTES: u64 = 4 << 10;
 
 /// The sum over all accounts.
 #[derive(Default)]
 pub(super) struct TotalMemory {
-    held_len: AtomicU64,
+    held_bytes: AtomicU64,
     excess: Notify,
 }
 
@@ -26,10 +29,10 @@ pub(super) struct Account {
     /// be taken back, so this lasts as long as the connection.
     pub wide_window: OnceLock<Reservation>,
     total: Arc<TotalMemory>,
-    held_len: AtomicU64,
+    held_bytes: AtomicU64,
     /// Bytes of all replies so far, and those of them that were written or discarded.
-    queued_len: AtomicU64,
-    written_len: AtomicU64,
+    queued_bytes: AtomicU64,
+    written_bytes: AtomicU64,
 }
 
 /// Bytes that count toward an account until this is dropped.
@@ -53,8 +56,15 @@ impl TotalMemory {
 
 impl Account {
     pub fn new(number: u64, total: Arc<TotalMemory>) -> Self {
-        let [held_len, queued_len, written_len] = Default::default();
-        Self { number, wide_window: OnceLock::new(), total, held_len, queued_len, written_len }
+        let [held_bytes, queued_bytes, written_bytes] = Default::default();
+        Self {
+            number,
+            wide_window: OnceLock::new(),
+            total,
+            held_bytes,
+            queued_bytes,
+            written_bytes,
+        }
     }
 
     pub fn create_charge(self: &Arc<Self>, len: u64) -> Charge {
@@ -64,22 +74,22 @@ impl Account {
     }
 
     /// Zero exactly if no request is open.
-    pub fn get_held_len(&self) -> u64 {
-        self.held_len.load(Relaxed)
+    pub fn get_held_bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
     }
 
     /// Returns the bytes of all replies so far, and those of them that are written.
-    pub fn get_reply_lens(&self) -> (u64, u64) {
-        (self.queued_len.load(Relaxed), self.written_len.load(Relaxed))
+    pub fn get_reply_bytes(&self) -> (u64, u64) {
+        (self.queued_bytes.load(Relaxed), self.written_bytes.load(Relaxed))
     }
 }
 
 impl Charge {
     fn add_bytes(&mut self, len: u64) {
-        let Account { held_len, total, .. } = &*self.account;
+        let Account { held_bytes, total, .. } = &*self.account;
         self.len += len;
-        held_len.fetch_add(len, Relaxed);
-        if total.held_len.fetch_add(len, Relaxed) + len > MAX_TOTAL_LEN {
+        held_bytes.fetch_add(len, Relaxed);
+        if total.held_bytes.fetch_add(len, Relaxed) + len > MAX_TOTAL_BYTES {
             total.excess.notify_one();
         }
     }
@@ -87,15 +97,15 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.account.held_len.fetch_sub(self.len, Relaxed);
-        self.account.total.held_len.fetch_sub(self.len, Relaxed);
+        self.account.held_bytes.fetch_sub(self.len, Relaxed);
+        self.account.total.held_bytes.fetch_sub(self.len, Relaxed);
     }
 }
 
 impl ReplyBuffer {
     /// `bytes` are added to the request's `charge`, unless its team's `reservation` covers them.
     pub fn new(bytes: Bytes, mut charge: Charge, reservation: Option<Arc<Reservation>>) -> Self {
-        charge.account.queued_len.fetch_add(bytes.len() as u64, Relaxed);
+        charge.account.queued_bytes.fetch_add(bytes.len() as u64, Relaxed);
         if reservation.is_none() {
             charge.add_bytes(bytes.len() as u64);
         }
@@ -114,7 +124,7 @@ impl Buf for ReplyBuffer {
 
     fn advance(&mut self, len: usize) {
         self.bytes.advance(len);
-        self.charge.account.written_len.fetch_add(len as u64, Relaxed);
+        self.charge.account.written_bytes.fetch_add(len as u64, Relaxed);
     }
 }
 

@@ -1,8 +1,5 @@
 //! Request bodies, received in bounded memory, disk space and time.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,101 +8,45 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::{ErrorCode, MessageDigest};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use super::budgets::WIDE_WINDOW_BYTES;
 use super::extract::Caller;
-use super::http2::WIDE_WINDOW_LEN;
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
-use crate::SignerConfig;
-use crate::core::{Client, FairBudget, create_unavailable_problem};
+use crate::budget::Reservation;
+use crate::core::create_unavailable_problem;
+use crate::engine::Message;
+use crate::spool::Chunk;
 
 /// More of a body is read only once the ledger has accepted the token.
-const MAX_UNCHECKED_LEN: u64 = 16 << 10;
+const MAX_UNCHECKED_BYTES: u64 = 16 << 10;
 /// A longer message is spooled to disk.
-const MAX_MEMORY_MESSAGE_LEN: u64 = 256 << 10;
-const MAX_ADMIN_BODY_LEN: u64 = 1 << 20;
-/// Memory for the bodies and batch replies of accepted tokens, and for those of unknown tokens.
-const KNOWN_MEMORY_LEN: u64 = 256 << 20;
-const UNKNOWN_MEMORY_LEN: u64 = 32 << 20;
-/// The sum of the wide HTTP/2 receive windows. A connection without one is only slower.
-const WINDOW_MEMORY_LEN: u64 = 256 << 20;
+const MAX_MEMORY_MESSAGE_BYTES: u64 = 256 << 10;
+const MAX_ADMIN_BODY_BYTES: u64 = 1 << 20;
 /// Chunks between the network and the thread that writes the spool file.
-const SPOOL_QUEUE_LEN: usize = 32;
-/// Bytes in the queues of all uploads. Beyond them, uploads wait for the disk in turn.
-const SPOOL_MEMORY_LEN: usize = 64 << 20;
+const MAX_QUEUED_CHUNK_COUNT: usize = 32;
 /// A body must not stall for this long, nor fall further behind `MIN_BYTES_PER_SECOND`.
 pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
-
-pub(super) struct BodyLimits {
-    pub max_message_len: u64,
-    spool_directory: PathBuf,
-    known_memory: Arc<Mutex<FairBudget>>,
-    unknown_memory: Arc<Mutex<FairBudget>>,
-    window_memory: Arc<Mutex<FairBudget>>,
-    spool_memory: Semaphore,
-    disk: Arc<Mutex<FairBudget>>,
-}
-
-/// The bytes to sign, which hold their share of a budget until they are dropped.
-pub(crate) struct ReceivedMessage {
-    pub content: MessageContent,
-    _reservation: Option<Reservation>,
-}
-
-pub(crate) enum MessageContent {
-    Memory(Vec<u8>),
-    /// An unlinked temporary file.
-    File(File),
-}
-
-pub(super) struct Reservation {
-    budget: Arc<Mutex<FairBudget>>,
-    client: Client,
-    byte_count: u64,
-}
-
-impl BodyLimits {
-    pub fn new(config: &SignerConfig) -> Self {
-        let create_budget = |capacity| Arc::new(Mutex::new(FairBudget::new(capacity)));
-        Self {
-            max_message_len: config.get_max_message_len(),
-            spool_directory: config.data_dir.clone(),
-            known_memory: create_budget(KNOWN_MEMORY_LEN),
-            unknown_memory: create_budget(UNKNOWN_MEMORY_LEN),
-            window_memory: create_budget(WINDOW_MEMORY_LEN),
-            spool_memory: Semaphore::new(SPOOL_MEMORY_LEN),
-            disk: create_budget(config.get_max_spool_len()),
-        }
-    }
-}
-
-impl ReceivedMessage {
-    /// Wraps a message whose memory the caller has reserved.
-    pub(super) fn from_bytes(bytes: Vec<u8>) -> Self {
-        Self { content: MessageContent::Memory(bytes), _reservation: None }
-    }
-}
 
 /// Receives the message of a request to sign with `key_name`.
 pub(super) async fn receive_message(
     caller: &mut Caller,
     key_name: &str,
     body: Body,
-) -> ApiResult<(ReceivedMessage, MessageDigest)> {
-    let max_len = caller.api.body_limits.max_message_len;
+) -> ApiResult<(Message, MessageDigest)> {
+    let max_len = caller.api.budgets.max_message_len;
     let mut reader = BodyReader::new(body, max_len, "the signer's max_message_len")?;
     let mut bytes = Vec::new();
-    let reservation =
-        reader.read_into_memory(caller, Some(key_name), &mut bytes, MAX_MEMORY_MESSAGE_LEN).await?;
-    if reader.get_min_len() <= MAX_MEMORY_MESSAGE_LEN {
+    let reservation = reader
+        .read_into_memory(caller, Some(key_name), &mut bytes, MAX_MEMORY_MESSAGE_BYTES)
+        .await?;
+    if reader.get_min_len() <= MAX_MEMORY_MESSAGE_BYTES {
         let digest = MessageDigest::from_message(&bytes);
-        let content = MessageContent::Memory(bytes);
-        return Ok((ReceivedMessage { content, _reservation: Some(reservation) }, digest));
+        return Ok((Message::Memory { bytes, _reservation: Some(reservation) }, digest));
     }
     Box::pin(async {
         caller.check_token(Some(key_name)).await?;
@@ -139,18 +80,17 @@ pub(super) async fn reserve_memory(
 ) -> ApiResult<()> {
     if !caller.is_known() && (needs_known_token || reservation.grow_to(byte_count).is_err()) {
         Box::pin(caller.check_token(key_name)).await?;
-        *reservation = Reservation::new(&caller.api.body_limits.known_memory, caller.client);
+        *reservation = caller.api.budgets.known_memory.create_reservation(caller.client);
     }
-    reservation.grow_to(byte_count)
+    Ok(reservation.grow_to(byte_count)?)
 }
 
 /// Lets the connection of a known token receive at full speed, if its team can pay for that.
 fn widen_window(caller: &Caller) {
     let wide_window = &caller.connection.wide_window;
     if caller.is_http2 && wide_window.get().is_none() {
-        let mut reservation =
-            Reservation::new(&caller.api.body_limits.window_memory, caller.client);
-        if reservation.grow_to(WIDE_WINDOW_LEN.into()).is_ok() {
+        let mut reservation = caller.api.budgets.window_memory.create_reservation(caller.client);
+        if reservation.grow_to(WIDE_WINDOW_BYTES.into()).is_ok() {
             wide_window.get_or_init(|| reservation);
         }
     }
@@ -161,7 +101,7 @@ pub(super) async fn receive_json<T: DeserializeOwned>(
     caller: &mut Caller,
     body: Body,
 ) -> ApiResult<T> {
-    let (bytes, _reservation) = receive_bytes(caller, None, body, MAX_ADMIN_BODY_LEN).await?;
+    let (bytes, _reservation) = receive_bytes(caller, None, body, MAX_ADMIN_BODY_BYTES).await?;
     parse_json(if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes })
 }
 
@@ -240,9 +180,9 @@ impl BodyReader {
         bytes: &mut Vec<u8>,
         stop_len: u64,
     ) -> ApiResult<Reservation> {
-        let limits = &caller.api.body_limits;
+        let limits = &caller.api.budgets;
         let budget = if caller.is_known() { &limits.known_memory } else { &limits.unknown_memory };
-        let mut reservation = Reservation::new(budget, caller.client);
+        let mut reservation = budget.create_reservation(caller.client);
         while self.get_min_len() <= stop_len {
             let min_len = self.get_min_len();
             reserve_memory(
@@ -250,10 +190,10 @@ impl BodyReader {
                 key_name,
                 &mut reservation,
                 min_len,
-                min_len > MAX_UNCHECKED_LEN,
+                min_len > MAX_UNCHECKED_BYTES,
             )
             .await?;
-            if min_len > MAX_UNCHECKED_LEN {
+            if min_len > MAX_UNCHECKED_BYTES {
                 widen_window(caller);
             }
             bytes.reserve(min_len as usize - bytes.len());
@@ -263,90 +203,44 @@ impl BodyReader {
         Ok(reservation)
     }
 
-    /// Writes `first_chunk` and the rest of the body to a file, on another thread.
+    /// Writes `first_chunk` and the rest of the body to a file. Reading, hashing and writing overlap.
     async fn spool_to_disk(
         mut self,
         caller: &Caller,
         first_chunk: Bytes,
-    ) -> ApiResult<(ReceivedMessage, MessageDigest)> {
-        let limits = &caller.api.body_limits;
-        let mut reservation = Reservation::new(&limits.disk, caller.client);
-        reservation.grow_to(self.get_min_len())?;
-        let directory = limits.spool_directory.clone();
-        let (chunk_sender, mut chunk_receiver) = mpsc::channel(SPOOL_QUEUE_LEN);
+    ) -> ApiResult<(Message, MessageDigest)> {
+        let spool = &caller.api.budgets.spool;
+        let mut file = spool.create_file(caller.client, self.get_min_len()).await?;
+        let (chunk_sender, mut chunk_receiver) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
         let write_file = async {
-            let create_spool = move || {
-                fs::create_dir_all(&directory)?;
-                Ok((tempfile::tempfile_in(directory)?, Sha256::new()))
-            };
-            let mut spool = run_spool_io(create_spool).await?;
-            let mut queued = Vec::new();
-            // A thread is held only while there is data, so slow uploads cannot use up the threads.
-            while chunk_receiver.recv_many(&mut queued, SPOOL_QUEUE_LEN).await > 0 {
-                let (chunks, _permits): (Vec<Bytes>, Vec<_>) = queued.drain(..).unzip();
-                let (mut file, mut hasher) = spool;
-                spool = run_spool_io(move || {
-                    for chunk in chunks {
-                        hasher.update(&chunk);
-                        file.write_all(&chunk)?;
-                    }
-                    Ok((file, hasher))
-                })
-                .await?;
+            let (mut hasher, mut queued) = (Sha256::new(), Vec::new());
+            while chunk_receiver.recv_many(&mut queued, MAX_QUEUED_CHUNK_COUNT).await > 0 {
+                let chunks: Arc<[Chunk]> = queued.drain(..).collect();
+                let byte_count = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+                let hashed_chunks = chunks.clone();
+                let hashing = caller.run_closure(byte_count, move || {
+                    hashed_chunks.iter().for_each(|chunk| hasher.update(&chunk.bytes));
+                    hasher
+                });
+                file.append_chunks(chunks).await?;
+                hasher = hashing.await;
             }
-            Ok::<_, ApiError>(spool)
+            Ok::<_, ApiError>(MessageDigest(hasher.finalize().into()))
         };
         let read_body = async {
             let chunk_sender = chunk_sender;
             let mut next_chunk = Some(first_chunk);
-            while let Some(chunk) = next_chunk {
-                reservation.grow_to(self.get_min_len())?;
-                let permit = limits.spool_memory.acquire_many(chunk.len() as u32).await;
-                let permit = permit.expect("the semaphore is never closed");
-                chunk_sender
-                    .send((chunk, permit))
-                    .await
-                    .expect("the receiver outlives this future");
+            while let Some(bytes) = next_chunk {
+                let chunk = spool.create_chunk(bytes).await;
+                assert!(
+                    chunk_sender.send(chunk).await.is_ok(),
+                    "the receiver outlives this future"
+                );
                 next_chunk = self.read_chunk().await?;
             }
             Ok(())
         };
-        let ((file, hasher), ()) = tokio::try_join!(write_file, read_body)?;
-        let message = ReceivedMessage {
-            content: MessageContent::File(file),
-            _reservation: Some(reservation),
-        };
-        Ok((message, MessageDigest(hasher.finalize().into())))
-    }
-}
-
-async fn run_spool_io<T: Send + 'static>(
-    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> ApiResult<T> {
-    let result = tokio::task::spawn_blocking(operation).await.map_err(io::Error::other).flatten();
-    Ok(result.map_err(|error| {
-        create_unavailable_problem(format!("cannot spool the message to disk: {error}"))
-    })?)
-}
-
-impl Reservation {
-    fn new(budget: &Arc<Mutex<FairBudget>>, client: Client) -> Self {
-        Self { budget: budget.clone(), client, byte_count: 0 }
-    }
-
-    pub fn grow_to(&mut self, byte_count: u64) -> ApiResult<()> {
-        let increase = byte_count.saturating_sub(self.byte_count);
-        if increase > 0 && !self.budget.lock().try_acquire(self.client, increase) {
-            let cause = "this client's request bodies and unread replies fill its share of the signer's memory or disk";
-            return Err(create_unavailable_problem(cause).into());
-        }
-        self.byte_count += increase;
-        Ok(())
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.budget.lock().release(self.client, self.byte_count);
+        let (digest, ()) = tokio::try_join!(write_file, read_body)?;
+        Ok((Message::File(file.into()), digest))
     }
 }

@@ -9,14 +9,14 @@ use std::task::{Context, Poll};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 
-const BUFFER_LEN: usize = 32 << 10;
+const BUFFER_BYTES: usize = 32 << 10;
 
 /// A stream whose `&Cork` ignores flushes. Only one task uses it, so the lock is never contended.
 pub(super) struct Cork<S>(Mutex<BufWriter<S>>);
 
 impl<S: AsyncWrite + Unpin> Cork<S> {
     pub fn new(stream: S) -> Self {
-        Self(BufWriter::with_capacity(BUFFER_LEN, stream).into())
+        Self(BufWriter::with_capacity(BUFFER_BYTES, stream).into())
     }
 
     /// Runs `protocol`, which uses this stream, and flushes whenever it has nothing more to do.

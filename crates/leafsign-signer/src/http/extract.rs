@@ -10,14 +10,15 @@ use leafsign_protocol::http::Problem;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use serde::de::DeserializeOwned;
 
-use super::Api;
 use super::account::Account;
+use super::api::Api;
 use super::headers::{check_headers, find_bearer_token};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::core::Client;
+use crate::pool::estimate_pass_cost;
 
 /// Names in the path and query enter the ledger's log before the token is checked.
-const MAX_TARGET_LEN: usize = 2048;
+const MAX_TARGET_BYTES: usize = 2048;
 
 /// Sends an [`AdminRequest`] and unwraps the variant of [`AdminReply`] that answers it.
 macro_rules! call_ledger {
@@ -78,6 +79,16 @@ impl Caller {
         Ok(self.api.engine.request_admin(self.connection.number, self.token_hash, request).await?)
     }
 
+    /// Runs `work`, which makes a pass over `byte_count` bytes, off the sockets' threads and in this
+    /// client's turn.
+    pub fn run_closure<R: Send + 'static>(
+        &self,
+        byte_count: usize,
+        work: impl FnOnce() -> R + Send + 'static,
+    ) -> impl Future<Output = R> {
+        self.api.engine.pool.run_closure(self.client, estimate_pass_cost(byte_count), work)
+    }
+
     /// Has the ledger check the token, and its grant for `key_name` if there is one.
     pub async fn check_token(&mut self, key_name: Option<&str>) -> ApiResult<()> {
         let request = match key_name {
@@ -96,9 +107,9 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
         let target_len = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
-        if target_len > MAX_TARGET_LEN {
+        if target_len > MAX_TARGET_BYTES {
             return Err(create_invalid_request_error(format_args!(
-                "the path and query have {target_len} bytes; the limit is {MAX_TARGET_LEN}"
+                "the path and query have {target_len} bytes; the limit is {MAX_TARGET_BYTES}"
             )));
         }
         let connection =

@@ -6,7 +6,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::SystemTime;
 
 use axum::http::Response;
@@ -18,15 +18,16 @@ use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use hyper::body::{Body, Frame, SizeHint};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::account::ReplyBuffer;
-use super::connection::{Connection, MAX_HEADER_LEN, TlsStream};
+use super::budgets::WIDE_WINDOW_BYTES;
 use super::cork::Cork;
+use super::refusals::RefusalQueue;
+use super::requests::{Connection, MAX_HEADER_BYTES};
 
-/// The connection's receive window once a team has reserved it for a long body.
-pub(super) const WIDE_WINDOW_LEN: u32 = 4 << 20;
-const INITIAL_WINDOW_LEN: u32 = 128 << 10;
-const STREAM_WINDOW_LEN: u32 = 2 << 20;
+const INITIAL_WINDOW_BYTES: u32 = 128 << 10;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const MAX_STREAM_COUNT: u32 = 4096;
 /// Stream errors in the life of a connection, after which it is closed with all its requests.
 /// Frames of cancelled streams count, so an ordinary client causes thousands in one failover.
@@ -42,7 +43,7 @@ struct StreamBody {
 /// Serves `stream` until it is closed. After `shutdown`, it finishes the open requests.
 pub(super) async fn serve_http2(
     connection: &Connection,
-    stream: TlsStream,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     shutdown: impl Future<Output = ()>,
 ) {
     let stream = Cork::new(stream);
@@ -51,17 +52,17 @@ pub(super) async fn serve_http2(
 
 async fn serve_streams(
     connection: &Connection,
-    stream: &Cork<TlsStream>,
+    stream: &Cork<impl AsyncRead + AsyncWrite + Unpin>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), h2::Error> {
     let handshake = h2::server::Builder::new()
-        .max_header_list_size(MAX_HEADER_LEN)
+        .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
         // Clients reset the streams of attempts that time out, many at once after a stall.
         .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .max_local_error_reset_streams(Some(MAX_ERROR_RESET_COUNT))
-        .initial_window_size(STREAM_WINDOW_LEN)
-        .initial_connection_window_size(INITIAL_WINDOW_LEN)
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(INITIAL_WINDOW_BYTES)
         .handshake(stream);
     let mut shutdown = pin!(shutdown.fuse());
     let mut protocol = tokio::select! {
@@ -69,29 +70,49 @@ async fn serve_streams(
         () = &mut shutdown => return Ok(()),
     };
     let mut streams = FuturesUnordered::new();
+    let mut refusals = RefusalQueue::new(connection);
     let mut is_window_wide = false;
     poll_fn(|context| {
         if shutdown.as_mut().poll(context).is_ready() {
             protocol.graceful_shutdown();
         }
+        ready!(refusals.poll_refusals(context));
         loop {
             while let Poll::Ready(Some(_)) = streams.poll_next_unpin(context) {}
             if !is_window_wide && connection.account.wide_window.get().is_some() {
                 is_window_wide = true;
-                protocol.set_target_window_size(WIDE_WINDOW_LEN);
+                protocol.set_target_window_size(WIDE_WINDOW_BYTES);
             }
             // This also writes what the streams have queued.
-            let Some(accepted) = ready!(protocol.poll_accept(context)) else {
-                return Poll::Ready(Ok(()));
+            let (mut request, sender) = match protocol.poll_accept(context) {
+                Poll::Ready(Some(accepted)) => accepted?,
+                Poll::Ready(None) => return Poll::Ready(Ok(())),
+                Poll::Pending => {
+                    refusals.schedule_wakeup(context);
+                    return Poll::Pending;
+                }
             };
-            let (request, sender) = accepted?;
+            let is_admitted = connection.admit_request(&request);
+            if !is_admitted && discard_body(request.body_mut()) {
+                refusals.push_stream(sender);
+                continue;
+            }
             let announced_len = request.headers().get(CONTENT_LENGTH);
             let remaining_len = announced_len.and_then(|value| value.to_str().ok()?.parse().ok());
             let request = request.map(|stream| StreamBody { stream, remaining_len });
-            streams.push(send_response(connection.handle_request(request), sender));
+            streams.push(send_response(connection.handle_request(request, is_admitted), sender));
         }
     })
     .await
+}
+
+/// Discards what has arrived of a body, and returns whether that was all of it.
+fn discard_body(stream: &mut RecvStream) -> bool {
+    let context = &mut Context::from_waker(Waker::noop());
+    while let Poll::Ready(Some(Ok(chunk))) = stream.poll_data(context) {
+        let _ = stream.flow_control().release_capacity(chunk.len());
+    }
+    stream.is_end_stream()
 }
 
 /// Dropping `response` on a reset cancels the request.

@@ -19,11 +19,11 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::Api;
+use super::api::Api;
 use super::body::receive_json;
 use super::extract::{Caller, Path, Query, call_ledger};
+use super::openapi::Binary;
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
-use super::signatures::Binary;
 
 /// The pause between checks whether a new key can sign grows by a quarter, up to the maximum.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);

@@ -12,8 +12,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::sync::oneshot;
 
-use super::account::Account;
-use super::connection::STREAM_OVERHEAD_LEN;
+use super::account::{Account, STREAM_OVERHEAD_BYTES};
 
 /// How long the unread body of a refused request is discarded.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,7 +66,7 @@ impl<B: RequestBody> Drop for LingeringBody<B> {
         if let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream())
             && let Some(account) = &self.account
         {
-            let guards = (self.end_guard.take(), account.create_charge(STREAM_OVERHEAD_LEN));
+            let guards = (self.end_guard.take(), account.create_charge(STREAM_OVERHEAD_BYTES));
             let discard_body = async move {
                 while let Some(Ok(_)) = body.frame().await {}
                 drop(guards);

@@ -1,35 +1,58 @@
-//! The accept loop, which keeps the number and the memory of all connections within their limits.
+//! The accept loop: a fair queue of new connections in front of a window of handshakes.
+//!
+//! A handshake costs more than a signature, and one whose client has timed out is wasted. So a new
+//! socket waits here, without a task, until the runtime has served the open connections.
 
-use std::collections::HashMap;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
+use leafsign_flow::{DelayWindow, Permit, Stage};
 use leafsign_process::bind_listener;
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use leafsign_transport::Credentials;
-use parking_lot::Mutex;
-use tokio::net::TcpListener;
-use tokio::task::AbortHandle;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::unconstrained;
 
-use super::Api;
-use super::account::{MAX_TOTAL_LEN, TotalMemory};
-use super::connection::{Connection, Server};
+use super::account::TotalMemory;
+use super::api::Api;
+use super::connection::Acceptor;
+use super::registry::Registry;
+use super::requests::{Connection, Server};
 use super::self_wake::absorb_self_wakes;
+use crate::core::HEARTBEAT_INTERVAL;
 
-const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
+/// The time in which the runtime should serve all sockets once. The window holds the handshakes
+/// that start in one such pass.
+const TARGET_DELAY: Duration = Duration::from_millis(5);
+/// The smallest window still gives handshakes half of a thread that is otherwise signing.
+const MIN_WINDOW_PER_THREAD: usize = 4;
+const MAX_WINDOW_PER_THREAD: usize = 16;
+/// The other half of the client's timeout is for its request.
+const HANDSHAKE_DEADLINE: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
+/// Sockets accepted in one pass, so that a flood of them cannot stop the open connections.
+const MAX_ACCEPT_COUNT: usize = 256;
 /// Unsent bytes that the kernel takes for one connection. By default it takes megabytes from a
 /// client that does not read, which no budget counts.
 #[cfg(target_os = "linux")]
-const MAX_UNSENT_SOCKET_LEN: u32 = 128 << 10;
+const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 
-type Registry = HashMap<u64, (Arc<Connection>, AbortHandle)>;
-
-/// Removes a connection from the registry when its task ends.
-struct Registration {
-    registry: Arc<Mutex<Registry>>,
-    number: u64,
+struct Listener {
+    socket: TcpListener,
+    max_connection_count: usize,
+    /// Its unit is handshakes. Each socket has its deadline.
+    stage: Stage<IpAddr, (TcpStream, Duration)>,
+    next_shed_at: Duration,
+    started_at: Instant,
+    connection_count: u64,
+    registry: Registry,
+    memory: Arc<TotalMemory>,
+    acceptor: Acceptor,
+    server: Arc<Server>,
 }
 
 /// Listens on `address`. Accepted sockets inherit the options of the listener.
@@ -38,108 +61,147 @@ pub(crate) fn bind_https_listener(address: &str) -> io::Result<TcpListener> {
     let socket = socket2::SockRef::from(&listener);
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_LEN)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
     Ok(listener)
 }
 
-/// Serves `listener` until `termination`, and returns once every connection has drained.
+/// Serves `socket` until `termination`, and returns once every connection has drained.
 pub(crate) async fn serve_connections(
-    listener: TcpListener,
+    socket: TcpListener,
     credentials: Arc<Credentials>,
     max_connection_count: usize,
     api: Arc<Api>,
     termination: impl Future<Output = ()>,
 ) {
-    let server = Arc::new(Server::new(credentials, api));
-    let memory = Arc::new(TotalMemory::default());
-    let registry = Arc::new(Mutex::new(Registry::new()));
-    let mut termination = pin!(termination);
-    for number in 0.. {
-        let accepted = tokio::select! {
-            biased;
-            () = &mut termination => break,
-            () = memory.wait_for_excess() => {
-                close_largest_connections(&mut registry.lock());
-                continue;
+    let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let limits = MIN_WINDOW_PER_THREAD * thread_count..=MAX_WINDOW_PER_THREAD * thread_count;
+    let mut listener = Listener {
+        socket,
+        max_connection_count,
+        stage: Stage::new(DelayWindow::new(TARGET_DELAY, limits)),
+        next_shed_at: Duration::ZERO,
+        started_at: Instant::now(),
+        connection_count: 0,
+        registry: Registry::default(),
+        memory: Arc::default(),
+        acceptor: Acceptor::new(credentials),
+        server: Server::new(api).into(),
+    };
+    tokio::select! {
+        biased;
+        () = termination => {}
+        () = listener.admit_connections() => {}
+    }
+    listener.drain_connections().await;
+}
+
+impl Listener {
+    async fn admit_connections(&mut self) {
+        let mut were_handshakes_waiting = false;
+        loop {
+            let is_idle = self.stage.queue.is_empty() && self.make_room();
+            let first_socket = tokio::select! {
+                biased;
+                () = self.memory.wait_for_excess() => {
+                    self.registry.close_largest_connections();
+                    None
+                }
+                accepted = self.socket.accept(), if is_idle => Some(accepted),
+                () = std::future::ready(()), if !is_idle => None,
+            };
+            if let Err(error) = self.queue_sockets(first_socket) {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
-            accepted = listener.accept() => accepted,
-        };
-        let Ok((socket, _)) =
-            accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a connection"))
-        else {
-            tokio::time::sleep(ACCEPT_ERROR_DELAY).await;
-            continue;
-        };
-        server.api.metrics.count_connection();
-        let connection = Arc::new(Connection::new(server.clone(), number, memory.clone()));
-        let registration = Registration { registry: registry.clone(), number };
-        let serve = connection.clone().serve(socket, server.drain_signal.subscribe());
-        let mut connections = registry.lock();
-        if connections.len() >= max_connection_count {
-            close_displaced_connection(&mut connections);
+            self.shed_sockets();
+            let permit = self.start_handshakes();
+            let are_waiting = !self.stage.queue.is_empty();
+            if std::mem::replace(&mut were_handshakes_waiting, are_waiting) != are_waiting {
+                self.server.api.engine.pool.set_handshakes_waiting(are_waiting);
+            }
+            // This resumes once the runtime has polled the sockets, and has served the ready ones.
+            tokio::task::yield_now().await;
+            self.stage.window.complete(self.started_at.elapsed(), permit);
         }
-        let task = tokio::spawn(async move {
-            let _registration = registration;
-            absorb_self_wakes(pin!(serve)).await
-        });
-        connections.insert(number, (connection, task.abort_handle()));
     }
 
-    tracing::info!(connection_count = registry.lock().len(), "draining");
-    drop(listener);
-    server.api.is_draining.store(true, Relaxed);
-    server.drain_signal.send_replace(true);
-    server.drain_signal.closed().await;
-}
-
-/// Makes room for a new connection. Those without a successful request displace each other once
-/// they are half of all, so a flood locks out no client. Until then they displace idle ones, since
-/// a client that opens a connection per request is always among them.
-fn close_displaced_connection(connections: &mut Registry) {
-    let is_unauthenticated = |connection: &Connection| !connection.is_authenticated();
-    let unauthenticated_count =
-        connections.values().filter(|entry| is_unauthenticated(&entry.0)).count();
-    let is_flood = 2 * unauthenticated_count >= connections.len();
-    let displaced = connections.iter().min_by_key(|(_, (connection, _))| {
-        let is_protected = match is_flood {
-            true => connection.is_authenticated(),
-            false => connection.account.get_held_len() > 0,
-        };
-        (is_protected, connection.get_active_at())
-    });
-    if let Some((&number, _)) = displaced {
-        close_connection(connections, number);
+    /// Returns whether a further socket may be accepted, which can exceed the limit by one.
+    fn make_room(&mut self) -> bool {
+        if self.registry.get_socket_count() + self.stage.queue.len() > self.max_connection_count {
+            self.registry.close_displaced_connections();
+            return false;
+        }
+        if !self.is_queue_full() {
+            return true;
+        }
+        // A burst waits in the kernel's queue. During overload, that queue would only grow stale.
+        let now = self.started_at.elapsed();
+        self.stage.record_excess(now);
+        self.stage.is_overloaded(now)
     }
-}
 
-/// Closed connections free their memory a little later, so this sums the open ones.
-fn close_largest_connections(connections: &mut Registry) {
-    let mut lens: Vec<_> = connections
-        .iter()
-        .map(|(&number, entry)| (entry.0.account.get_held_len(), number))
-        .collect();
-    let mut total_len: u64 = lens.iter().map(|(len, _)| len).sum();
-    lens.sort_unstable();
-    // The margin keeps a flood from causing this scan for each of its requests.
-    while total_len > MAX_TOTAL_LEN / 8 * 7
-        && let Some((held_len, number)) = lens.pop()
-    {
-        tracing::warn!(
-            held_len,
-            "closing the connection with the most open requests and unread replies: all connections \
-             hold {total_len} bytes, and the limit is {MAX_TOTAL_LEN}"
-        );
-        close_connection(connections, number);
-        total_len -= held_len;
+    fn is_queue_full(&self) -> bool {
+        2 * self.stage.queue.len() >= self.max_connection_count
     }
-}
 
-fn close_connection(connections: &mut Registry, number: u64) {
-    connections.remove(&number).expect("the number is from the registry").1.abort();
-}
+    /// Moves `first_socket`, and those in the kernel's queue, to the stage.
+    fn queue_sockets(
+        &mut self,
+        mut first_socket: Option<io::Result<(TcpStream, SocketAddr)>>,
+    ) -> io::Result<()> {
+        let now = self.started_at.elapsed();
+        for _ in 0..MAX_ACCEPT_COUNT {
+            let accept_socket =
+                || self.make_room().then(|| unconstrained(self.socket.accept()).now_or_never())?;
+            let Some((socket, address)) = first_socket.take().or_else(accept_socket).transpose()?
+            else {
+                break;
+            };
+            self.server.api.metrics.count_connection();
+            if !self.is_queue_full() && self.stage.admit_item(now, address.ip()) {
+                let deadline = now + HANDSHAKE_DEADLINE;
+                self.stage.push_group(address.ip(), deadline, 1, [(socket, deadline)]);
+            } else {
+                self.server.api.metrics.count_refused_connections(1);
+            }
+        }
+        Ok(())
+    }
 
-impl Drop for Registration {
-    fn drop(&mut self) {
-        self.registry.lock().remove(&self.number);
+    fn shed_sockets(&mut self) {
+        let now = self.started_at.elapsed();
+        if now >= self.next_shed_at {
+            self.next_shed_at = now + HEARTBEAT_INTERVAL;
+            let sockets = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
+            self.server.api.metrics.count_refused_connections(sockets.len());
+        }
+    }
+
+    fn start_handshakes(&mut self) -> Permit {
+        let now = self.started_at.elapsed();
+        let count = self.stage.queue.len().min(self.stage.window.get_available());
+        (0..count).for_each(|_| self.start_connection(now));
+        self.stage.window.acquire(now, count)
+    }
+
+    fn start_connection(&mut self, now: Duration) {
+        let (socket, _) = self.stage.queue.pop_item(now, |_| true).expect("a socket is queued");
+        self.connection_count += 1;
+        let connection =
+            Connection::new(self.server.clone(), self.connection_count, self.memory.clone());
+        let connection = Arc::new(connection);
+        let serve = self.acceptor.serve_socket(connection.clone(), socket);
+        self.registry
+            .spawn_connection(connection, async move { absorb_self_wakes(pin!(serve)).await });
+    }
+
+    async fn drain_connections(mut self) {
+        while !self.stage.queue.is_empty() {
+            self.start_connection(self.started_at.elapsed());
+        }
+        tracing::info!(connection_count = self.registry.get_socket_count(), "draining");
+        drop(self.socket);
+        self.server.api.is_draining.store(true, Relaxed);
+        self.acceptor.drain_connections().await;
     }
 }

@@ -15,7 +15,7 @@ use leafsign_protocol::{ErrorCode, TokenHash, format_token};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::Api;
+use super::api::Api;
 use super::body::receive_json;
 use super::extract::{Caller, Path, call_ledger};
 use super::headers::find_bearer_token;

@@ -29,3 +29,8 @@ fn name_variant_schemas(components: &mut Components) {
     }
     components.schemas.extend(named_schemas);
 }
+
+/// Raw bytes.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);

@@ -11,7 +11,7 @@ use leafsign_protocol::http::Problem;
 use leafsign_protocol::{ErrorCode, Refusal};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 
-const PROBLEM_JSON: &str = "application/problem+json";
+pub(super) const PROBLEM_JSON: &str = "application/problem+json";
 /// Parsers quote the input in their errors, and the input can be megabytes long.
 const MAX_CAUSE_LEN: usize = 500;
 

@@ -23,27 +23,26 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::Api;
-use super::body::{
-    ReceivedMessage, check_len, parse_json, receive_bytes, receive_message, reserve_memory,
-};
+use super::api::Api;
+use super::body::{check_len, parse_json, receive_bytes, receive_message, reserve_memory};
 use super::extract::{Caller, Path, Query};
 use super::headers::{
     check_id_text, find_annotations, find_content_digest, find_expected_key, find_request_id,
     prefers_json,
 };
 use super::keys::fetch_key;
+use super::openapi::Binary;
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::core::create_unavailable_problem;
-use crate::engine::PendingSignature;
+use crate::engine::{Message, PendingSignature};
 use crate::jobs::Signature;
 
-const MAX_BATCH_BODY_LEN: u64 = 16 << 20;
+const MAX_BATCH_BODY_BYTES: u64 = 16 << 20;
 /// Memory reserved for each result of a batch before it is signed: a default key's signature, raw
 /// and in JSON. A longer reply reserves the rest when it is encoded.
-const BATCH_RESULT_LEN: u64 = 8 << 10;
+const BATCH_RESULT_BYTES: u64 = 8 << 10;
 /// Most bytes of a signed result in JSON, besides the signature.
-const RESULT_OVERHEAD_LEN: usize = 80;
+const RESULT_OVERHEAD_BYTES: usize = 80;
 
 pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new().routes(routes!(sign_message)).routes(routes!(sign_batch))
@@ -68,11 +67,6 @@ struct SignQuery {
     #[param(required = false)]
     format: SignatureFormat,
 }
-
-/// Raw bytes.
-#[derive(ToSchema)]
-#[schema(value_type = String, format = Binary)]
-pub(super) struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
 
 /// Sign the request's body
 ///
@@ -181,9 +175,10 @@ async fn sign_batch(
     let template = create_template(&caller, &key_name, &head.headers)?;
     check_key(&caller, &key_name, format).await?;
     let (bytes, mut reservation) =
-        receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_LEN).await?;
-    let (body_len, max_len) = (bytes.len() as u64, caller.api.body_limits.max_message_len);
-    let items = run_off_network_thread(move || parse_batch(&bytes, &template, max_len)).await?;
+        receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_BYTES).await?;
+    let (body_len, max_len) = (bytes.len() as u64, caller.api.budgets.max_message_len);
+    let items =
+        caller.run_closure(bytes.len(), move || parse_batch(&bytes, &template, max_len)).await?;
 
     let mut requests = Vec::with_capacity(items.len());
     let checks = items.into_iter().map(|item| item.map(|request| requests.push(request)));
@@ -191,7 +186,7 @@ async fn sign_batch(
     if requests.is_empty() {
         caller.check_token(Some(&key_name)).await?;
     }
-    let reserved_len = body_len + BATCH_RESULT_LEN * checks.len() as u64;
+    let reserved_len = body_len + BATCH_RESULT_BYTES * checks.len() as u64;
     reserve_memory(&mut caller, Some(&key_name), &mut reservation, reserved_len, false).await?;
     let mut signatures = Vec::with_capacity(requests.len());
     for pending in caller.api.engine.request_signatures(caller.connection.number, requests) {
@@ -201,37 +196,34 @@ async fn sign_batch(
         return Err(problem.clone().into());
     }
     let signed_lens = signatures.iter().flatten().map(|signature| signature.bytes.len());
-    let reply_len = signed_lens.map(|len| len.div_ceil(3) * 4 + RESULT_OVERHEAD_LEN).sum();
-    let reply = run_off_network_thread(move || {
-        let mut signatures = signatures.into_iter();
-        let results = checks.into_iter().map(|check| {
-            match check.and_then(|()| signatures.next().expect("each valid item has a result")) {
-                Ok(signature) => SignBatchResult::Signed(convert_to_json(signature)),
-                Err(ApiError(error)) => SignBatchResult::Failed { error },
-            }
-        });
-        let mut reply = Vec::with_capacity(reply_len);
-        serde_json::to_writer(&mut reply, &SignBatchReply { results: results.collect() })
-            .expect("a reply has a JSON encoding");
-        reply
-    })
-    .await;
+    let reply_len = signed_lens.map(|len| len.div_ceil(3) * 4 + RESULT_OVERHEAD_BYTES).sum();
+    let reply = caller
+        .run_closure(reply_len, move || {
+            let mut signatures = signatures.into_iter();
+            let results = checks.into_iter().map(|check| {
+                match check.and_then(|()| signatures.next().expect("each valid item has a result"))
+                {
+                    Ok(signature) => SignBatchResult::Signed(convert_to_json(signature)),
+                    Err(ApiError(error)) => SignBatchResult::Failed { error },
+                }
+            });
+            let mut reply = Vec::with_capacity(reply_len);
+            serde_json::to_writer(&mut reply, &SignBatchReply { results: results.collect() })
+                .expect("a reply has a JSON encoding");
+            reply
+        })
+        .await;
     reservation.grow_to(reply.capacity() as u64)?;
     // The connection holds the reservation until the client has read the reply.
     Ok(([(CONTENT_TYPE, "application/json")], Extension(Arc::new(reservation)), reply)
         .into_response())
 }
 
-/// Parsing and encoding a batch take milliseconds, during which other requests would wait.
-async fn run_off_network_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(work).await.expect("the work does not panic")
-}
-
 fn parse_batch(
     bytes: &[u8],
     template: &SignRequest,
     max_message_len: u64,
-) -> ApiResult<Vec<ApiResult<(SignRequest, ReceivedMessage)>>> {
+) -> ApiResult<Vec<ApiResult<(SignRequest, Message)>>> {
     let SignBatchBody { requests } = parse_json(bytes)?;
     if requests.len() > MAX_BATCH_LEN {
         let count = requests.len();
@@ -251,7 +243,10 @@ fn parse_batch(
         check_len(message.len() as u64, max_message_len, "the signer's max_message_len")?;
         let digest = MessageDigest::from_message(&message);
         let request = add_digest(add_request_id(template.clone(), request_id.as_deref()), digest);
-        Ok((SignRequest { annotations, ..request }, ReceivedMessage::from_bytes(message)))
+        Ok((
+            SignRequest { annotations, ..request },
+            Message::Memory { bytes: message, _reservation: None },
+        ))
     };
     Ok(requests.into_iter().map(parse_item).collect())
 }

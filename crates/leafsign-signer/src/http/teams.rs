@@ -13,7 +13,7 @@ use leafsign_protocol::{TokenHash, format_token};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::Api;
+use super::api::Api;
 use super::body::receive_json;
 use super::extract::{Caller, Path, call_ledger};
 use super::problem::{ApiError, ApiResult};

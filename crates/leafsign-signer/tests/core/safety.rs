@@ -1,12 +1,11 @@
 //! No signature without a matching binding, or from a history that the signer knows to be lost.
 
-use std::io::Cursor;
 use std::time::Duration;
 
 use leafsign_protocol::signer::*;
 use leafsign_protocol::*;
 use leafsign_signer::core::{Input, SavedState, SavedStateError};
-use leafsign_signer::jobs::{SignJobError, sign_messages, sign_stream};
+use leafsign_signer::jobs::{SignJob, SignJobError, sign_messages};
 
 use crate::harness::*;
 
@@ -65,9 +64,14 @@ fn refuses_to_sign_a_message_other_than_the_bound_one() {
 
     let results = sign_messages(&[(&jobs[0], &message), (&jobs[1], &message)]);
     assert!(matches!(results[1], Err(SignJobError::WrongMessage)));
-    let streamed = sign_stream(&jobs[0], &mut Cursor::new(message)).unwrap();
+    let sign_stream = |job: &SignJob| {
+        let mut hashers = job.create_hashers();
+        hashers.iter_mut().for_each(|hasher| hasher.update(&message));
+        job.sign_stream(hashers)
+    };
+    let streamed = sign_stream(&jobs[0]).unwrap();
     assert_eq!(results[0].as_ref().unwrap(), &streamed);
-    let result = sign_stream(&jobs[1], &mut Cursor::new(message));
+    let result = sign_stream(&jobs[1]);
     assert!(matches!(result, Err(SignJobError::WrongMessage)));
 }
 

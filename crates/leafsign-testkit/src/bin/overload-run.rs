@@ -1,6 +1,6 @@
 //! Measures a cluster's capacity, its recovery from pauses, and its goodput beyond that capacity.
 //!
-//! Each signer has one core. The clients have no retry budget: they cancel an attempt after 500 ms,
+//! The clients have no retry budget: they cancel an attempt after 500 ms,
 //! and send the request to the next signer.
 
 use std::io::{BufRead, BufReader};
@@ -21,16 +21,18 @@ use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use rustix::process::{Pid, Signal, kill_process};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 const KEY: &str = "overload";
 const WARM_UP_TIME: Duration = Duration::from_secs(5);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(20);
-const CONCURRENCY_PER_SIGNER: usize = 256;
+const CONCURRENCY_PER_CORE: usize = 128;
 /// With fewer connections, requests would queue in the clients for a free HTTP/2 stream.
 const CONNECTIONS_PER_SIGNER: usize = 32;
 const VERIFICATION_INTERVAL: u64 = 64;
@@ -42,7 +44,12 @@ struct Args {
     binary: PathBuf,
     #[arg(long, default_value_t = 2)]
     signers: usize,
-    /// The signers use the first of these cores, the replicas the next 4, and the clients the next 8
+    #[arg(long, default_value_t = 1)]
+    cores_per_signer: usize,
+    /// Send each attempt on a new connection, with HTTP/1.1
+    #[arg(long)]
+    new_connections: bool,
+    /// The signers use the first of these cores, the replicas the next 4, and the clients the next 10
     #[arg(long, default_value_t = 0)]
     first_core: usize,
     #[arg(long, default_value_t = 7100)]
@@ -50,12 +57,15 @@ struct Args {
     /// Length of each phase after its warm-up
     #[arg(long, default_value_t = 15)]
     seconds: u64,
-    /// How long all replicas are stopped, at 69% of the capacity
-    #[arg(long, value_delimiter = ',', default_value = "900,3000")]
+    /// How long all replicas, and then all signers, are stopped, at 69% of the capacity
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "900,3000")]
     pauses_ms: Vec<u64>,
     /// Attempts per call at three times the capacity
     #[arg(long, default_value_t = 3)]
     attempts: u64,
+    /// Attempts per call around a pause
+    #[arg(long, default_value_t = 40)]
+    pause_attempts: u64,
     /// The hash family of the key
     #[arg(long, default_value = "sha256")]
     hash: String,
@@ -71,8 +81,10 @@ struct Node {
 struct DevProcess(Child);
 
 struct Load {
-    /// The signers take turns. A general HTTP client would be the bottleneck.
+    /// The signers take turns. A general HTTP client would be the bottleneck. Empty if each attempt
+    /// has a new connection.
     connections: Vec<Mutex<SendRequest<Bytes>>>,
+    connector: TlsConnector,
     config: ClientConfig,
     public_key: Bytes,
     next_request_number: AtomicU64,
@@ -84,18 +96,18 @@ type Call = (Instant, Option<Instant>);
 fn main() -> Result<()> {
     let args = Args::parse();
     let directory = tempfile::tempdir()?;
-    let (_dev_process, ledger_pids) = start_cluster(&args, directory.path())?;
-    let first_client_core = args.first_core + args.signers + 4;
-    pin_process(std::process::id() as i32, first_client_core..first_client_core + 8)?;
+    let (_dev_process, nodes) = start_cluster(&args, directory.path())?;
+    let first_client_core = args.first_core + args.signers * args.cores_per_signer + 4;
+    pin_process(std::process::id() as i32, first_client_core..first_client_core + 10)?;
     let config = ClientConfig::load(directory.path().join("data/client.toml"))?;
-    tokio::runtime::Runtime::new()?.block_on(run_phases(&args, config, &ledger_pids))
+    tokio::runtime::Runtime::new()?.block_on(run_phases(&args, config, &nodes))
 }
 
-/// Returns the process IDs of the replicas too.
-fn start_cluster(args: &Args, directory: &Path) -> Result<(DevProcess, Vec<Pid>)> {
+fn start_cluster(args: &Args, directory: &Path) -> Result<(DevProcess, Vec<Node>)> {
     // A signer starts one thread for each core that it may use.
     let mut command = Command::new("taskset");
-    command.args(["--cpu-list", &args.first_core.to_string()]).arg(&args.binary);
+    let last_core = args.first_core + args.cores_per_signer - 1;
+    command.args(["--cpu-list", &format!("{}-{last_core}", args.first_core)]).arg(&args.binary);
     command.args(["dev", "--signers", &args.signers.to_string()]);
     command.args(["--base-port", &args.base_port.to_string(), "--data-dir"]);
     command.arg(directory.join("data")).env("XDG_STATE_HOME", directory.join("state"));
@@ -110,12 +122,12 @@ fn start_cluster(args: &Args, directory: &Path) -> Result<(DevProcess, Vec<Pid>)
     let nodes: Vec<Node> =
         serde_json::from_slice(&std::fs::read(directory.join("data/nodes.json"))?)?;
     let (signers, ledgers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.role == "signer");
-    for (core, signer) in (args.first_core..).zip(signers) {
-        pin_process(signer.pid, core..core + 1)?;
+    for (core, signer) in (args.first_core..).step_by(args.cores_per_signer).zip(signers) {
+        pin_process(signer.pid, core..core + args.cores_per_signer)?;
     }
-    let first_core = args.first_core + args.signers;
+    let first_core = args.first_core + args.signers * args.cores_per_signer;
     ledgers.iter().try_for_each(|ledger| pin_process(ledger.pid, first_core..first_core + 4))?;
-    Ok((process, ledgers.iter().filter_map(|ledger| Pid::from_raw(ledger.pid)).collect()))
+    Ok((process, nodes))
 }
 
 fn pin_process(pid: i32, cores: Range<usize>) -> Result<()> {
@@ -126,7 +138,7 @@ fn pin_process(pid: i32, cores: Range<usize>) -> Result<()> {
     Ok(())
 }
 
-async fn run_phases(args: &Args, config: ClientConfig, ledger_pids: &[Pid]) -> Result<()> {
+async fn run_phases(args: &Args, config: ClientConfig, nodes: &[Node]) -> Result<()> {
     let admin = Client::new(config.clone())?;
     let (name, hash) = (KEY.into(), Some(args.hash.clone()));
     admin
@@ -138,32 +150,49 @@ async fn run_phases(args: &Args, config: ClientConfig, ledger_pids: &[Pid]) -> R
             ..CreateKeyBody::default()
         })
         .await?;
+    let (protocol, connection_count) =
+        if args.new_connections { ("http/1.1", 0) } else { ("h2", CONNECTIONS_PER_SIGNER) };
+    let connector = create_connector(&config.ca_file, protocol)?;
     let mut connections = Vec::new();
-    for endpoint in (0..CONNECTIONS_PER_SIGNER).flat_map(|_| &config.endpoints) {
-        connections.push(connect_to_signer(endpoint, &config.ca_file).await?.into());
+    for endpoint in (0..connection_count).flat_map(|_| &config.endpoints) {
+        connections.push(connect_http2(&connector, endpoint).await?.into());
     }
     let public_key = admin.get_public_key(KEY).await?;
-    let load = Arc::new(Load { connections, config, public_key, next_request_number: 0.into() });
+    let load = Arc::new(Load {
+        connections,
+        connector,
+        config,
+        public_key,
+        next_request_number: 0.into(),
+    });
     let duration = Duration::from_secs(args.seconds);
 
     // Trees that were built ahead would count as capacity, so the first run only spends them.
-    load.measure_capacity(WARM_UP_TIME).await;
-    let capacity = load.measure_capacity(duration).await;
+    load.measure_capacity(args, 3 * WARM_UP_TIME).await;
+    let capacity = load.measure_capacity(args, duration).await;
     println!("capacity: {capacity:.0}/s");
 
-    for pause in args.pauses_ms.iter().copied().map(Duration::from_millis) {
-        let pause_start = Instant::now() + 2 * WARM_UP_TIME;
+    let pauses = args.pauses_ms.iter().copied().map(Duration::from_millis);
+    for (pause, role) in pauses.flat_map(|pause| [(pause, "ledger"), (pause, "signer")]) {
+        let pids = nodes
+            .iter()
+            .filter(|node| node.role == role)
+            .filter_map(|node| Pid::from_raw(node.pid));
+        let pause_start = Instant::now() + WARM_UP_TIME;
         let pause_end = pause_start + pause;
-        let stop_ledgers = async {
+        let stop_nodes = async {
             for (time, signal) in [(pause_start, Signal::STOP), (pause_end, Signal::CONT)] {
                 sleep_until(time).await;
-                ledger_pids.iter().try_for_each(|&pid| kill_process(pid, signal))?;
+                pids.clone().try_for_each(|pid| kill_process(pid, signal))?;
             }
             anyhow::Ok(())
         };
-        let (calls, result) =
-            tokio::join!(load.offer_load(0.69 * capacity, pause_end + duration, 40), stop_ledgers);
+        let (calls, result) = tokio::join!(
+            load.offer_load(0.69 * capacity, pause_end + duration, args.pause_attempts),
+            stop_nodes
+        );
         result?;
+        print!("{role} ");
         report_recovery(&calls, pause_start..pause_end, duration);
     }
 
@@ -176,7 +205,7 @@ async fn run_phases(args: &Args, config: ClientConfig, ledger_pids: &[Pid]) -> R
     Ok(())
 }
 
-async fn connect_to_signer(endpoint: &str, ca_file: &Path) -> Result<SendRequest<Bytes>> {
+fn create_connector(ca_file: &Path, protocol: &str) -> Result<TlsConnector> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(ca_file)?)?;
     let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(
@@ -185,11 +214,21 @@ async fn connect_to_signer(endpoint: &str, ca_file: &Path) -> Result<SendRequest
     .with_safe_default_protocol_versions()?
     .with_root_certificates(roots)
     .with_no_client_auth();
-    config.alpn_protocols.push(b"h2".to_vec());
+    config.alpn_protocols.push(protocol.into());
+    Ok(Arc::new(config).into())
+}
+
+async fn connect_tls(connector: &TlsConnector, endpoint: &str) -> Result<TlsStream<TcpStream>> {
     let socket = TcpStream::connect(endpoint.trim_start_matches("https://")).await?;
     socket.set_nodelay(true)?;
     let name = socket.peer_addr()?.ip().into();
-    let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
+    // Sockets in TIME_WAIT would use up the local ports.
+    socket.set_zero_linger()?;
+    Ok(connector.connect(name, socket).await?)
+}
+
+async fn connect_http2(connector: &TlsConnector, endpoint: &str) -> Result<SendRequest<Bytes>> {
+    let stream = connect_tls(connector, endpoint).await?;
     let mut builder = h2::client::Builder::new();
     builder.initial_connection_window_size(1 << 24).max_local_error_reset_streams(None);
     let (sender, connection) = builder.handshake(stream).await?;
@@ -221,9 +260,9 @@ fn report_recovery(calls: &[Call], pause: Range<Instant>, duration: Duration) {
 
 impl Load {
     /// Returns the signatures per second of a closed loop.
-    async fn measure_capacity(self: &Arc<Self>, duration: Duration) -> f64 {
+    async fn measure_capacity(self: &Arc<Self>, args: &Args, duration: Duration) -> f64 {
         let (start, mut tasks) = (Instant::now(), JoinSet::new());
-        for _ in 0..CONCURRENCY_PER_SIGNER * self.config.endpoints.len() {
+        for _ in 0..CONCURRENCY_PER_CORE * args.cores_per_signer * args.signers {
             let load = self.clone();
             tasks.spawn(async move {
                 let mut answer_count = 0;
@@ -279,6 +318,9 @@ impl Load {
     /// Returns `None` for a refusal.
     async fn send_attempt(&self, attempt_number: usize, message: Bytes) -> Result<Option<Vec<u8>>> {
         let endpoint = &self.config.endpoints[attempt_number % self.config.endpoints.len()];
+        if self.connections.is_empty() {
+            return self.send_on_new_connection(endpoint, &message).await;
+        }
         let request = http::Request::post(format!("{endpoint}/v1/keys/{KEY}/sign"))
             .header("authorization", format!("Bearer {}", self.config.token))
             .body(())?;
@@ -286,7 +328,7 @@ impl Load {
         let mut sender = match connection.clone().ready().await {
             Ok(sender) => sender,
             Err(_) => {
-                *connection = connect_to_signer(endpoint, &self.config.ca_file).await?;
+                *connection = connect_http2(&self.connector, endpoint).await?;
                 connection.clone().ready().await?
             }
         };
@@ -301,6 +343,26 @@ impl Load {
             bytes.extend_from_slice(&chunk);
         }
         Ok(head.status.is_success().then_some(bytes))
+    }
+
+    async fn send_on_new_connection(
+        &self,
+        endpoint: &str,
+        message: &[u8],
+    ) -> Result<Option<Vec<u8>>> {
+        let mut stream = connect_tls(&self.connector, endpoint).await?;
+        let head = format!(
+            "POST /v1/keys/{KEY}/sign HTTP/1.1\r\nhost: signer\r\nauthorization: Bearer {}\r\n\
+             content-length: {}\r\nconnection: close\r\n\r\n",
+            self.config.token,
+            message.len()
+        );
+        stream.write_all(&[head.as_bytes(), message].concat()).await?;
+        let mut reply = Vec::new();
+        stream.read_to_end(&mut reply).await?;
+        let head_end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n");
+        let body = reply.split_off(head_end.context("the reply has no head")? + 4);
+        Ok(reply.starts_with(b"HTTP/1.1 200").then_some(body))
     }
 }
 

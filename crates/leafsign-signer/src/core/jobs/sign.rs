@@ -1,11 +1,9 @@
 //! The only code of a signer that uses a one-time key. It needs a [`Binding`], checks the message
 //! against it, and verifies each signature from the message before it returns it.
 
-use std::io::{self, Read, Seek};
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::io;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use leafsign_flow::Permit;
 use leafsign_lms::{
     Message, MessageHasher, SignError, Subtree, VerifyJob, sign_batch, verify_batch,
@@ -13,11 +11,8 @@ use leafsign_lms::{
 use leafsign_protocol::MessageDigest;
 use sha2::{Digest, Sha256};
 
-use super::{SubtreeId, Tree};
+use super::{SubtreeId, Tree, estimate_leaf_cost};
 use crate::core::{Binding, Call, CallId};
-
-const READ_BUFFER_LEN: usize = 128 << 10;
-const READ_QUEUE_LEN: usize = 8;
 
 /// Signs each job's message, all in one pass over the hash lanes.
 pub fn sign_messages(jobs: &[(&SignJob, &[u8])]) -> Vec<Result<Signature, SignJobError>> {
@@ -47,30 +42,24 @@ pub fn sign_messages(jobs: &[(&SignJob, &[u8])]) -> Vec<Result<Signature, SignJo
         .collect()
 }
 
-/// Signs a message of any length in fixed memory, with one read.
-pub fn sign_stream(
-    job: &SignJob,
-    message: &mut (impl Read + Seek),
-) -> Result<Signature, SignJobError> {
-    // All digests come from one read, so a changed file cannot get a leaf to sign other bytes.
-    // Verification hashes the message itself, and checks its prefix against the signature.
-    let mut binding_hasher = Sha256::new();
-    let create_hasher = || MessageHasher::new(&job.tree.secret, job.binding.get_leaf().leaf_index);
-    let (mut sign_hasher, mut verify_hasher) = (create_hasher(), create_hasher());
-    let consumers: [Consumer<'_>; 3] = [
-        &mut |chunk| binding_hasher.update(chunk),
-        &mut |chunk| sign_hasher.update(chunk),
-        &mut |chunk| verify_hasher.update(chunk),
-    ];
-    read_in_parallel(message, consumers).map_err(|error| SignJobError::Read(error.kind()))?;
-    if MessageDigest(binding_hasher.finalize().into()) != job.binding.get_message_digest() {
-        return Err(SignJobError::WrongMessage);
+/// One of the three hashes of a message that is signed in fixed memory. Each gets the same chunks,
+/// from one read, so a changed file cannot get a leaf to sign other bytes.
+pub struct StreamHasher(Hasher);
+
+enum Hasher {
+    Binding(Sha256),
+    Signature(MessageHasher),
+    /// Verification hashes the message itself, and checks its prefix against the signature.
+    Verification(MessageHasher),
+}
+
+impl StreamHasher {
+    pub fn update(&mut self, chunk: &[u8]) {
+        match &mut self.0 {
+            Hasher::Binding(hasher) => hasher.update(chunk),
+            Hasher::Signature(hasher) | Hasher::Verification(hasher) => hasher.update(chunk),
+        }
     }
-    let signature =
-        sign_batch(&[job.to_lms_job(Message::Digest(&sign_hasher.finish()))]).swap_remove(0)?;
-    verify_batch(&[job.to_verify_job(Message::Digest(&verify_hasher.finish()), &signature)])[0]
-        .map_err(SignError::SelfVerification)?;
-    Ok(job.to_signature(&signature))
 }
 
 /// A binding with everything that its signature needs, except the message.
@@ -80,7 +69,8 @@ pub struct SignJob {
     pub(crate) binding: Binding,
     pub(crate) tree: Arc<Tree>,
     pub(crate) subtree: Arc<Subtree>,
-    pub(crate) permit: Permit,
+    /// `None` after [`Self::take_permit`].
+    pub(crate) permit: Option<Permit>,
 }
 
 /// A verified signature.
@@ -110,7 +100,7 @@ pub struct SignReceipt {
     pub(crate) call: Call,
     pub(crate) subtree_id: SubtreeId,
     pub(crate) leaf_index: u32,
-    pub(crate) permit: Permit,
+    pub(crate) permit: Option<Permit>,
     pub(crate) error: Option<SignJobError>,
 }
 
@@ -121,6 +111,45 @@ impl SignJob {
 
     pub fn get_binding(&self) -> &Binding {
         &self.binding
+    }
+
+    /// Returns about how many hash compressions the job takes, besides those of its message.
+    pub fn estimate_cost(&self) -> usize {
+        estimate_leaf_cost(self.tree.secret.params())
+    }
+
+    /// Returns the job's part of the core's window, for [`crate::core::Input::SignJobDetached`].
+    pub fn take_permit(&mut self) -> Option<Permit> {
+        self.permit.take()
+    }
+
+    /// Starts to sign a message of any length. Different threads may update the hashers.
+    pub fn create_hashers(&self) -> [StreamHasher; 3] {
+        let create_hasher =
+            || MessageHasher::new(&self.tree.secret, self.binding.get_leaf().leaf_index);
+        let binding_hasher = Hasher::Binding(Sha256::new());
+        [binding_hasher, Hasher::Signature(create_hasher()), Hasher::Verification(create_hasher())]
+            .map(StreamHasher)
+    }
+
+    /// Signs the message that `hashers` have hashed.
+    ///
+    /// # Panics
+    /// If `hashers` are not in the order of [`Self::create_hashers`].
+    pub fn sign_stream(&self, hashers: [StreamHasher; 3]) -> Result<Signature, SignJobError> {
+        let [Hasher::Binding(binding), Hasher::Signature(signing), Hasher::Verification(verifying)] =
+            hashers.map(|hasher| hasher.0)
+        else {
+            panic!("hashers are not in the order of create_hashers");
+        };
+        if MessageDigest(binding.finalize().into()) != self.binding.get_message_digest() {
+            return Err(SignJobError::WrongMessage);
+        }
+        let signature =
+            sign_batch(&[self.to_lms_job(Message::Digest(&signing.finish()))]).swap_remove(0)?;
+        verify_batch(&[self.to_verify_job(Message::Digest(&verifying.finish()), &signature)])[0]
+            .map_err(SignError::SelfVerification)?;
+        Ok(self.to_signature(&signature))
     }
 
     /// Ends the job. One whose caller is gone may end without having run.
@@ -155,34 +184,4 @@ impl SignJob {
             is_replayed: leaf.is_replayed,
         }
     }
-}
-
-type Consumer<'a> = &'a mut (dyn FnMut(&[u8]) + Send);
-
-/// Passes all of `message` to each consumer, on a thread of its own.
-fn read_in_parallel(
-    message: &mut (impl Read + Seek),
-    consumers: [Consumer<'_>; 3],
-) -> io::Result<()> {
-    message.rewind()?;
-    thread::scope(|scope| {
-        let mut senders = Vec::new();
-        for consume in consumers {
-            let (sender, receiver) = mpsc::sync_channel::<Bytes>(READ_QUEUE_LEN);
-            let consume_all = move || receiver.iter().for_each(|chunk| consume(&chunk));
-            thread::Builder::new().spawn_scoped(scope, consume_all)?;
-            senders.push(sender);
-        }
-        loop {
-            let mut chunk = vec![0; READ_BUFFER_LEN];
-            match message.read(&mut chunk)? {
-                0 => return Ok(()),
-                byte_count => chunk.truncate(byte_count),
-            }
-            let chunk = Bytes::from(chunk);
-            for sender in &senders {
-                sender.send(chunk.clone()).expect("a consumer runs until its sender is dropped");
-            }
-        }
-    })
 }

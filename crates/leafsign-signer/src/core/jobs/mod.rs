@@ -7,11 +7,11 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
+use leafsign_lms::{Checkpoints, Subtree, TreeParams, TreeSecret};
 use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{TreeJobId, TreeMaterial, has_stored_leaves};
 
-pub use sign::{SignJob, SignJobError, SignReceipt, Signature, sign_messages, sign_stream};
+pub use sign::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 pub(crate) use tree::{MaterialError, Tree};
 
 /// A few milliseconds of work on a tree.
@@ -23,10 +23,14 @@ pub struct Job(pub(crate) Task);
 pub struct JobOutput(pub(crate) Output);
 
 impl Job {
-    /// Returns the leaves of a new tree that this job computes.
-    pub fn count_built_leaves(&self) -> u32 {
-        let Task::BuildSlice { secret, slice } = &self.0 else { return 0 };
-        slice.subtrees.len() as u32 * secret.params().subtree_leaf_count()
+    /// Returns about how many hash compressions the job takes.
+    pub fn estimate_cost(&self) -> usize {
+        let (params, subtree_count) = match &self.0 {
+            Task::CheckTree(material) => return estimate_leaf_cost(material.key_params.top()),
+            Task::ComputeSubtree { tree, .. } => (tree.secret.params(), 1),
+            Task::BuildSlice { secret, slice } => (secret.params(), slice.subtrees.len()),
+        };
+        subtree_count * params.subtree_leaf_count() as usize * estimate_leaf_cost(params)
     }
 
     pub fn run(self) -> JobOutput {
@@ -58,6 +62,11 @@ impl Job {
             }
         })
     }
+}
+
+/// Returns the hash compressions of one leaf. Signing and verifying with it take as many.
+fn estimate_leaf_cost(params: TreeParams) -> usize {
+    params.chain_count() << params.w()
 }
 
 #[derive(Clone)]

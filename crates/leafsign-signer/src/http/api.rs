@@ -1,0 +1,37 @@
+//! The state behind the routes.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+
+use super::budgets::BodyBudgets;
+use super::id_tokens::IssuerKeys;
+use crate::SignerConfig;
+use crate::engine::Engine;
+use crate::metrics::Metrics;
+
+/// What every handler shares.
+pub(crate) struct Api {
+    pub(super) engine: Arc<Engine>,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) budgets: BodyBudgets,
+    /// Names of the keys known to have one level, which `format=lms` requires.
+    pub(super) one_level_keys: Mutex<HashSet<String>>,
+    pub(super) issuer_keys: IssuerKeys,
+    pub(super) is_draining: AtomicBool,
+}
+
+impl Api {
+    pub fn new(config: &SignerConfig, engine: Arc<Engine>, metrics: Arc<Metrics>) -> Self {
+        Self {
+            engine,
+            metrics,
+            budgets: BodyBudgets::new(config),
+            one_level_keys: Mutex::default(),
+            issuer_keys: Default::default(),
+            is_draining: AtomicBool::new(false),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! What happens to every request of a connection, in either version of HTTP.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
+use axum::http::{HeaderValue, Method, Request, Response, Version};
+use axum::response::IntoResponse;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use http_body_util::BodyExt;
+use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, check_name};
+use leafsign_protocol::{ErrorCode, TokenHash};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tower_service::Service;
+
+use super::account::{Account, Charge, ReplyBuffer, STREAM_OVERHEAD_BYTES, TotalMemory};
+use super::api::Api;
+use super::extract::Caller;
+use super::headers::find_bearer_token;
+use super::linger::{LingeringBody, RequestBody};
+use super::problem::ApiError;
+use super::router::create_router;
+use super::signatures::{SignCall, SignatureFormat};
+use crate::core::create_overload_problem;
+
+pub(super) const MAX_HEADER_BYTES: u32 = 32 << 10;
+/// The memory of a header besides its bytes: two entries in a table, and two allocations.
+const HEADER_OVERHEAD_BYTES: usize = 128;
+/// How long a refusal waits for the rest of its request's body. If it arrives during the upload,
+/// curl 7.88 can fail with a protocol error instead.
+const UNREAD_BODY_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a refusal for overload is held. A client without backoff would otherwise retry as fast
+/// as the signer can refuse.
+pub(super) const REFUSAL_DELAY: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
+
+/// What all connections share.
+pub(super) struct Server {
+    pub api: Arc<Api>,
+    router: Router,
+    started_at: Instant,
+}
+
+pub(super) struct Connection {
+    pub account: Arc<Account>,
+    pub server: Arc<Server>,
+    /// The start of the connection or of its latest request, in microseconds since `started_at`.
+    active_at_us: AtomicU64,
+    has_had_request: AtomicBool,
+    is_authenticated: AtomicBool,
+}
+
+impl Server {
+    pub fn new(api: Arc<Api>) -> Self {
+        Self { router: create_router(api.clone()), api, started_at: Instant::now() }
+    }
+}
+
+impl Connection {
+    pub fn new(server: Arc<Server>, number: u64, memory: Arc<TotalMemory>) -> Self {
+        Self {
+            account: Arc::new(Account::new(number, memory)),
+            active_at_us: AtomicU64::new(server.started_at.elapsed().as_micros() as u64),
+            server,
+            has_had_request: AtomicBool::new(false),
+            is_authenticated: AtomicBool::new(false),
+        }
+    }
+
+    /// Whether a request under `/v1` has succeeded.
+    pub fn is_authenticated(&self) -> bool {
+        self.is_authenticated.load(Relaxed)
+    }
+
+    /// Returns the start of the connection or of its latest request.
+    pub fn get_active_at(&self) -> Instant {
+        self.server.started_at + Duration::from_micros(self.active_at_us.load(Relaxed))
+    }
+
+    pub fn has_had_request(&self) -> bool {
+        self.has_had_request.load(Relaxed)
+    }
+
+    /// Returns false for a sign request whose team overloads the signer. Call it once per request.
+    pub fn admit_request<B>(&self, request: &Request<B>) -> bool {
+        let active_at = self.server.started_at.elapsed();
+        self.active_at_us.store(active_at.as_micros() as u64, Relaxed);
+        self.has_had_request.store(true, Relaxed);
+        self.server.api.engine.admit_sign_request(|| {
+            let is_sign = classify_path(request.uri().path()) == Some("sign");
+            find_bearer_token(request.headers()).filter(|_| is_sign).map(TokenHash::from_token)
+        })
+    }
+
+    /// Not an `async fn`, whose future would hold the request's head until the reply.
+    pub fn handle_request(
+        &self,
+        request: Request<impl RequestBody>,
+        is_admitted: bool,
+    ) -> impl Future<Output = Response<ReplyBuffer>> {
+        let (server, started_at) = (&self.server, Instant::now());
+        let charge = self.account.create_charge(STREAM_OVERHEAD_BYTES + get_head_len(&request));
+        let operation = classify_path(request.uri().path());
+        let is_http1 = request.version() < Version::HTTP_2;
+        let lingers = !is_http1 || !request.headers().contains_key(EXPECT);
+        let (end_guard, body_end) = oneshot::channel();
+        let request = request.map(|body| {
+            Body::new(LingeringBody {
+                body: Some(body),
+                account: lingers.then(|| self.account.clone()),
+                end_guard: Some(end_guard),
+            })
+        });
+        let response = match is_admitted {
+            true => self.route_request(request),
+            false => sleep(REFUSAL_DELAY)
+                .map(|()| ApiError(create_overload_problem()).into_response())
+                .boxed(),
+        };
+        async move {
+            let response = response.await;
+            let error = response.extensions().get::<ErrorCode>().copied();
+            let mut response = buffer_response(response, charge);
+            if !response.status().is_success() {
+                let _ = Box::pin(timeout(UNREAD_BODY_TIMEOUT, body_end)).await;
+            }
+            if let Some(operation) = operation {
+                self.is_authenticated.fetch_or(error.is_none(), Relaxed);
+                server.api.metrics.record_request(operation, error, started_at.elapsed());
+            }
+            if is_http1 && server.api.is_draining.load(Relaxed) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        }
+    }
+
+    /// A plain request for one signature skips the router, which would double its cost in HTTP.
+    fn route_request(&self, mut request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
+        let Some(key_name) = find_plain_sign_key(&request) else {
+            request.extensions_mut().insert(self.account.clone());
+            return self
+                .server
+                .router
+                .clone()
+                .call(request)
+                .map(IntoResponse::into_response)
+                .boxed();
+        };
+        let call = Caller::new(
+            &self.server.api,
+            self.account.clone(),
+            request.version(),
+            request.headers(),
+        )
+        .and_then(|caller| {
+            SignCall::new(caller, key_name, SignatureFormat::Hss, request.headers())
+        });
+        match call {
+            Ok(call) => {
+                call.sign_body(request.into_body()).map(IntoResponse::into_response).boxed()
+            }
+            Err(error) => std::future::ready(error.into_response()).boxed(),
+        }
+    }
+}
+
+fn buffer_response(response: Response<Body>, charge: Charge) -> Response<ReplyBuffer> {
+    let (mut head, body) = response.into_parts();
+    let body =
+        body.collect().now_or_never().and_then(Result::ok).expect("every reply is in memory");
+    let bytes = body.to_bytes();
+    if !bytes.is_empty() {
+        head.headers.insert(CONTENT_LENGTH, bytes.len().into());
+    }
+    let reservation = head.extensions.remove();
+    Response::from_parts(head, ReplyBuffer::new(bytes, charge, reservation))
+}
+
+/// Returns the key of `POST /v1/keys/{key}/sign`, if there is no query and nothing to unescape.
+fn find_plain_sign_key<B>(request: &Request<B>) -> Option<&str> {
+    let target = request.uri().path_and_query().filter(|_| request.method() == Method::POST)?;
+    let key_name = target.as_str().strip_prefix("/v1/keys/")?.strip_suffix("/sign")?;
+    check_name("key", key_name).is_ok().then_some(key_name)
+}
+
+fn get_head_len<B>(request: &Request<B>) -> u64 {
+    let headers = request.headers().iter();
+    let header_lens =
+        headers.map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES);
+    let target_len = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    (header_lens.sum::<usize>() + target_len) as u64
+}
+
+/// Returns the `operation` label of a path under `/v1`.
+fn classify_path(path: &str) -> Option<&'static str> {
+    let key_route =
+        path.strip_prefix("/v1/")?.strip_prefix("keys/").and_then(|rest| rest.split_once('/'));
+    Some(match key_route {
+        Some((_, "sign")) => "sign",
+        Some((_, "sign-batch")) => "sign_batch",
+        _ => "admin",
+    })
+}

@@ -1,0 +1,81 @@
+//! All routes, and the OpenAPI document that is generated from them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::get;
+use bytes::Bytes;
+use leafsign_protocol::ErrorCode;
+use leafsign_protocol::formats::PublicKeyFormat;
+use leafsign_protocol::http::Problem;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::api::Api;
+use super::problem::{ApiError, ApiResult};
+use super::{keys, login, openapi, signatures, teams};
+use crate::core::{Core, create_unavailable_problem};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "leafsign", description = "HSS/LMS signatures (RFC 8554) that never spend a leaf twice."),
+    components(schemas(Problem, PublicKeyFormat, signatures::SignatureFormat)),
+    security(("bearer" = []))
+)]
+struct ApiDocument;
+
+pub(super) fn create_router(api: Arc<Api>) -> Router {
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .merge(signatures::create_routes())
+        .merge(keys::create_routes())
+        .merge(teams::create_routes())
+        .merge(login::create_routes())
+        .routes(routes!(check_health))
+        .routes(routes!(check_readiness))
+        .split_for_parts();
+    openapi::complete_components(document.components.get_or_insert_default());
+    let document = Bytes::from(document.to_pretty_json().expect("the document is valid JSON"));
+    let get_document = async move || ([(CONTENT_TYPE, "application/json")], document);
+    router
+        .route("/openapi.json", get(get_document))
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .with_state(api)
+}
+
+/// Check that the process is alive
+#[utoipa::path(get, path = "/healthz", tag = "health", security(()), responses((status = OK, description = "Alive")))]
+async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the signer can sign now
+#[utoipa::path(
+    get, path = "/readyz", tag = "health", security(()),
+    responses((status = OK, description = "Ready"), ApiError)
+)]
+async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
+    if api.is_draining.load(Ordering::Relaxed) {
+        return Err(create_unavailable_problem("this signer is shutting down").into());
+    }
+    api.engine.read_core(Core::check_ready)?;
+    Ok("ready\n")
+}
+
+async fn refuse_path(uri: Uri) -> ApiError {
+    let detail = format!("no route has the path {:.200}; see /openapi.json", uri.path());
+    Problem::new(ErrorCode::NotFound, detail).into()
+}
+
+async fn refuse_method(method: Method) -> ApiError {
+    ApiError(Problem {
+        status: StatusCode::METHOD_NOT_ALLOWED.as_u16(),
+        code: ErrorCode::InvalidRequest,
+        detail: format!("this path has no method {:.20}; see the Allow header", method.as_str()),
+    })
+}
