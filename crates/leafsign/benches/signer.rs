@@ -4,7 +4,6 @@
 //! `cargo bench -p leafsign --bench signer -- --cores 0,1`
 
 use std::hint::black_box;
-use std::process::Command;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,10 +14,12 @@ use clap::Parser;
 use leafsign_client::{Client, ClientConfig};
 use leafsign_lms::{Checkpoints, HashFamily, Subtree, TreeParams, TreeSecret, verify_hss};
 use leafsign_protocol::http::CreateKeyBody;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder, expect_success};
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder};
 use parking_lot::Mutex;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::runtime::Runtime;
+
+mod pinning;
 
 const ROOFLINE_DURATION: Duration = Duration::from_secs(1);
 /// Long enough to use up the trees that were built in advance.
@@ -88,10 +89,7 @@ struct Measurement {
 
 fn main() {
     let args = Args::parse();
-    let allowed_cores = sched_getaffinity(None).unwrap();
-    let is_other = |core: &usize| allowed_cores.is_set(*core) && !args.cores.contains(core);
-    let other_cores = (0..CpuSet::MAX_CPU).filter(is_other).collect::<Vec<_>>();
-    pin_process(std::process::id(), &other_cores);
+    pinning::pin_to_other_cores(&args.cores);
     println!(
         "W{}, cores {:?}. CPU times count one built leaf per signature.",
         args.width, args.cores
@@ -162,7 +160,7 @@ impl Fixture {
         let cluster = (ClusterBuilder::new(binary).signer_count(1))
             .signer_toml(&format!("threads = {}\n{settings}", args.cores.len()))
             .start();
-        pin_process(cluster.get_signer(0).get_pid().unwrap(), &args.cores);
+        pinning::pin_process(cluster.get_signer(0).get_pid().unwrap(), &args.cores);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(4 + args.cores.len()).enable_all().build().unwrap();
         let config = ClientConfig::load(cluster.get_client_config_path()).unwrap();
@@ -318,12 +316,6 @@ impl FromStr for Load {
             (rate, None) => Self::OpenLoop { rate: rate.parse()?, is_connection_new: false },
         })
     }
-}
-
-fn pin_process(pid: u32, cores: &[usize]) {
-    let list = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-    let args = ["--all-tasks", "--cpu-list", "--pid", &list, &pid.to_string()];
-    expect_success(Command::new("taskset").args(args));
 }
 
 /// Returns the CPU microseconds of the thread with this directory under /proc; 0 if it has ended.
