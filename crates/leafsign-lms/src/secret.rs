@@ -1,12 +1,12 @@
 //! The private key of one tree, and the values derived from it.
 
-use alloc::{boxed::Box, vec::Vec};
-use core::{fmt, ops::Range};
+use alloc::boxed::Box;
+use core::fmt;
 
 use zeroize::Zeroizing;
 
+use crate::TreeParams;
 use crate::hash::{DERIVE_STEP, Node, encode_prefix, hash_parts};
-use crate::{Backend, Checkpoints, Subtree, TreeParams};
 
 // Tags above every chain index, as in Cisco's reference implementation.
 const RANDOMIZER_TAG: u16 = 0xfffd;
@@ -56,34 +56,6 @@ impl TreeSecret {
         identifier.copy_from_slice(&self.derive_value(leaf_index, CHILD_IDENTIFIER_TAG)[..16]);
         let seed = Zeroizing::new(self.derive_value(leaf_index, CHILD_SEED_TAG));
         Self::new(params, identifier, &seed)
-    }
-
-    /// Returns the concatenated roots of `subtrees`: a slice of [`crate::TreeSummary::nodes`].
-    ///
-    /// # Panics
-    /// If `subtrees` ends above `params().subtree_count()`.
-    pub fn compute_subtree_roots(&self, subtrees: Range<u32>) -> Vec<u8> {
-        Backend::detect().compute_subtree_roots(self, subtrees)
-    }
-
-    /// Returns the concatenated hashes of all leaves, computed on the calling thread.
-    pub fn compute_leaf_hashes(&self) -> Vec<u8> {
-        (0..self.params.subtree_count())
-            .flat_map(|index| self.compute_subtree_leaves(index))
-            .collect()
-    }
-
-    /// Like [`Self::compute_leaf_hashes`], on the current rayon pool.
-    #[cfg(feature = "std")]
-    pub fn compute_leaf_hashes_parallel(&self) -> Vec<u8> {
-        use rayon::prelude::*;
-
-        let indices = (0..self.params.subtree_count()).into_par_iter();
-        indices.flat_map_iter(|index| self.compute_subtree_leaves(index)).collect()
-    }
-
-    fn compute_subtree_leaves(&self, subtree_index: u32) -> Vec<u8> {
-        Subtree::compute(self, subtree_index, Checkpoints::None).leaf_hashes().to_vec()
     }
 
     pub(crate) fn derive_randomizer(&self, leaf_index: u32) -> Node {

@@ -79,6 +79,36 @@ impl TreeSummary {
     }
 }
 
+impl TreeSecret {
+    /// Returns the concatenated roots of `subtrees`: a slice of [`TreeSummary::nodes`].
+    ///
+    /// # Panics
+    /// If `subtrees` ends above `params().subtree_count()`.
+    pub fn compute_subtree_roots(&self, subtrees: Range<u32>) -> Vec<u8> {
+        Backend::detect().compute_subtree_roots(self, subtrees)
+    }
+
+    /// Returns the concatenated hashes of all leaves, computed on the calling thread.
+    pub fn compute_leaf_hashes(&self) -> Vec<u8> {
+        (0..self.params().subtree_count())
+            .flat_map(|index| self.compute_subtree_leaves(index))
+            .collect()
+    }
+
+    /// Like [`Self::compute_leaf_hashes`], on the current rayon pool.
+    #[cfg(feature = "std")]
+    pub fn compute_leaf_hashes_parallel(&self) -> Vec<u8> {
+        use rayon::prelude::*;
+
+        let indices = (0..self.params().subtree_count()).into_par_iter();
+        indices.flat_map_iter(|index| self.compute_subtree_leaves(index)).collect()
+    }
+
+    fn compute_subtree_leaves(&self, subtree_index: u32) -> Vec<u8> {
+        Subtree::compute(self, subtree_index, Checkpoints::None).leaf_hashes().to_vec()
+    }
+}
+
 impl Backend {
     /// [`TreeSecret::compute_subtree_roots`] on this back end.
     pub fn compute_subtree_roots(self, secret: &TreeSecret, subtrees: Range<u32>) -> Vec<u8> {

@@ -7,11 +7,11 @@ use leafsign_protocol::{KeyId, TeamId, TokenHash};
 use serde::Deserialize;
 
 use super::entry::{AdminRequest, NewKey, TeamUpdate};
+use super::key::MAX_RATE;
 use super::{Key, State};
 use crate::state::{ADMIN_TEAM_ID, TokenBucket};
 use crate::storage::{Archive, StorageError};
 
-pub const MAX_RATE: u64 = 1_000_000_000;
 const MAX_NAME_LEN: usize = 64;
 const RECENT_OPERATION_COUNT: usize = 1024;
 

@@ -10,12 +10,12 @@ use leafsign_protocol::KeyId;
 use serde::Deserialize;
 
 use super::Clock;
-use super::admin::MAX_RATE;
 use super::entry::NewKey;
 use super::leaves::Leaves;
 use crate::state::{BlobKind, Records, SliceLayout, TokenBucket, TreeSlice};
 use crate::storage::{Archive, StorageError};
 
+pub const MAX_RATE: u64 = 1_000_000_000;
 const DEFAULT_LIFETIME_SECONDS: u64 = 40_000;
 const BURST_SECONDS: u64 = 10;
 const MIN_BURST: u64 = 1024;
