@@ -113,6 +113,14 @@ impl Cluster {
         &self.binary
     }
 
+    /// Makes later commands and node processes run `binary`.
+    pub fn set_binary(&mut self, binary: &Path) {
+        self.binary = std::path::absolute(binary).unwrap();
+        for node in self.ledgers.iter_mut().chain(&mut self.signers) {
+            node.binary.clone_from(&self.binary);
+        }
+    }
+
     pub fn get_ca_path(&self) -> PathBuf {
         self.directory().join("ca.pem")
     }

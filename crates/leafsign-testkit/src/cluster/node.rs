@@ -16,7 +16,7 @@ pub struct Node {
     pub metrics_address: SocketAddr,
     pub config_path: PathBuf,
     pub data_dir: PathBuf,
-    binary: PathBuf,
+    pub(super) binary: PathBuf,
     hosts_path: Option<PathBuf>,
     process: Process,
 }
