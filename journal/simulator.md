@@ -58,8 +58,6 @@ The scenarios of all bugs but 3 and 8 were seen to fail without the fix. Those t
 | A leader that shuts down waits until it hears its successor | Kept: 226 ms to 164 ms in europe, with 5 replicas. |
 
 ## Not fixed
-- A catch-up copies its source's present state. If that is altered and no checkpoint has shown it, two replicas share the fault, and can outvote the correct one. Exporting the last checkpoint that a majority confirmed would close this.
-- Two replicas whose digests differ both refuse a catch-up, so a third that needs one cannot decide between them. The same change would close it.
 - A replica with altered counters reports them until its next checkpoint.
 - Intact stores can look rolled back, so that only `--stores-lost` is accepted: a node confirmed a lost mark later than the record's time plus the margin, which is 6 s in the simulator and 25 s by default.
   Seeds 3696 and 6928 fail on it. In the first a link of 1 kB/s held the log back. Reporting the entry's time instead of the reply's did not help, and was dropped.
@@ -102,8 +100,8 @@ These seeds replay at 3177f94. There 15331 and 17923 recover with the fixes of b
 | 15331 | Bug 13 | All replicas stay followers and `NotReady`, without a seal. | Fixed |
 | 14513, 15287, 17996 | The coordinator of a cold start has a damaged archive record that no peer holds, so no peer can catch up. The simulator's operator restores a backup only if every disk with any history is damaged, and here the peers hold an older one. | `NotReady` without a seal. The peers repeat "the source's archive has a damaged record". | Open |
 | 17589, 18905, 19828 | Intact stores are reported as rolled back, and the simulator's operator does not assert their loss. Each run had clones. Which condition of `check_stores` fired was not traced. | `recover --restored` is refused, and names `--stores-lost`. | Open |
-| 20628 | An altered replica and a correct one refuse the third's catch-up. This is `UndecidedDivergence`, which the check missed: it samples the third's role once, and that is `Follower` between two attempts. | `NotReady`. The third repeats "the source has no checkpoint that continues this history". | Open |
-| 17058 | A replica with altered leases fails the counters' assertion, 9,157 times in a row. A panic does not mark the disk as damaged, so each restart apparently loads the altered checkpoint and fails on the same entry. Returning `Inconsistent` instead would quarantine it. | One replica restarts forever with "differs from capacity"; the others serve. | Open |
+| 20628 | An altered replica and a correct one refuse the third's catch-up. This is `UndecidedDivergence`, which the check missed: it samples the third's role once, and that is `Follower` between two attempts. | `NotReady`. The third repeats "the source has no checkpoint that continues this history". | [Fixed](confirmed-checkpoints.md) |
+| 17058 | A replica with altered leases fails the counters' assertion, 9,157 times in a row. A panic does not mark the disk as damaged, so each restart apparently loads the altered checkpoint and fails on the same entry. Returning `Inconsistent` instead would quarantine it. | One replica restarts forever with "differs from capacity"; the others serve. | [Fixed](confirmed-checkpoints.md) |
 
 ## The first simulator
 This section describes the simulator of release 0.1.0, which ran the Raft library on paused tokio runtimes.
@@ -294,5 +292,3 @@ Another replica with the same log had applied index 125. Preferring it as the fo
 | `LostInRestore`, `VoidedByRestore`, `RevocationLostInRestore` | A restore lost or voided the binding or the revocation. |
 | `UnreportedStoreRollback` | The stores were rolled back, and a cold start trusted them. |
 | `RemainingOverstated` | A status comes from an unmarked history, or from a run with altered memory. |
-| `AlteredStateCopied` | A catch-up ran before any checkpoint had exposed a replica's altered memory. |
-| `UndecidedDivergence` | Two digests differ, and the replicas that could decide need a catch-up. The ledger stops answering. |

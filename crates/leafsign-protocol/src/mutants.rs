@@ -32,6 +32,8 @@ pub enum Mutant {
     SkipsPeerCheck,
     /// D4: a replica goes on although its state's digest differs from its peers'.
     IgnoresDigests,
+    /// D4: a replica saves a checkpoint before a majority has its digest.
+    SavesUnconfirmedCheckpoint,
     /// S1: leaves at and above the ceiling are leased.
     LeasesAboveCeiling,
     /// S1: a lower tree is certified whatever the ceiling.

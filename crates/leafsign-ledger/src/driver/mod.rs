@@ -134,7 +134,7 @@ impl Driver {
         receiver.await.ok()
     }
 
-    /// Makes the replica hand its work over, save a checkpoint and exit.
+    /// Makes the replica hand its work over, and exit.
     pub fn shut_down(&self) {
         let _ = self.inputs.send(Input::ShutDown);
     }

@@ -7,6 +7,7 @@ use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Address, Priority};
 
 use super::leader::{self, Leader, MAX_ENTRY_BYTES};
+use super::maintenance::Checkpoints;
 use super::messages::{PeerMessage, Request};
 use super::proposals::Proposer;
 use super::{Action, Phase, Replica};
@@ -41,9 +42,8 @@ impl Replica {
             Completion::MarkChecked { mark, is_contained } => {
                 self.marks.record_result(mark, is_contained)
             }
-            Completion::CopyAppended { archive_len } => {
-                self.handle_copy_appended(archive_len, actions)
-            }
+            Completion::CopyAppended { archive_len } => self
+                .with_catch_up(actions, |catch_up, now| catch_up.handle_appended(now, archive_len)),
             Completion::Replaced(summary) => self.handle_replaced(summary),
             Completion::Blocked(is_blocked) => {
                 self.scrub.set_applier_blocked(self.now.monotonic, is_blocked)
@@ -53,7 +53,7 @@ impl Replica {
                     *self.job_counts.get_mut(&lane).expect("a finished job was counted") -= 1;
                 }
                 self.handle_job_output(output, actions);
-                self.start_searches(actions);
+                self.start_queries(lane, actions);
             }
             Completion::Failed(error) => self.stop(Err(error), actions),
         }
@@ -81,10 +81,9 @@ impl Replica {
         self.is_survivor |=
             self.is_committing() && self.summary.members.is_promoted(self.raft.get_id());
         self.compact_log();
-        // This slot's logged digest may be that of the state that it has given up.
-        self.checkpoints.record_logged_digest(
-            effects.logged_digest.filter(|(slot, _)| *slot != self.config.slot),
-        );
+        if let Some((slot, digest)) = effects.logged_digest {
+            self.checkpoints.record_peer_digest(slot, digest);
+        }
         for (index, counter, reply) in effects.replies {
             self.complete_proposal(
                 index,
@@ -107,16 +106,16 @@ impl Replica {
         self.certify_trees(actions);
     }
 
-    /// Keeps the entries that an answering peer lacks. Otherwise each of its catch-ups could end
-    /// at a checkpoint whose next entry is gone.
+    /// Keeps the entries after the checkpoint file, with which a catch-up from it continues. Also
+    /// keeps those that an answering peer lacks, or each of its catch-ups could end too late.
     fn compact_log(&mut self) {
-        let (applied_count, retention_bytes) =
-            (self.summary.get_applied_count(), self.config.log_retention_len as usize);
+        let (saved_count, retention_bytes) =
+            (self.checkpoints.get_saved_count(), self.config.log_retention_len as usize);
         let statuses = self.peers.list_statuses(self.now.monotonic);
         let peer_counts =
             statuses.map(|status| status.applied.map_or(0, |mark| mark.position.index + 1));
-        self.raft.compact_log(peer_counts.fold(applied_count, u64::min), retention_bytes);
-        self.raft.compact_log(applied_count, retention_bytes + MAX_PEER_RETENTION_BYTES);
+        self.raft.compact_log(peer_counts.fold(saved_count, u64::min), retention_bytes);
+        self.raft.compact_log(saved_count, retention_bytes + MAX_PEER_RETENTION_BYTES);
     }
 
     fn certify_trees(&mut self, actions: &mut Vec<Action>) {
@@ -163,7 +162,10 @@ impl Replica {
                 (*summary.members).clone(),
             );
             self.dispatched_count = summary.get_applied_count();
-            (self.marks, self.checkpoints) = Default::default();
+            self.marks = Default::default();
+            let (slot, replica_count) = (self.config.slot, self.config.replica_count);
+            self.checkpoints = Checkpoints::new(slot, replica_count, self.dispatched_count);
+            self.exports.close_exports();
         }
         (self.summary, self.phase) = (summary, Phase::Following);
     }
@@ -199,27 +201,39 @@ impl Replica {
                     leader.store_certificates(certificates);
                 }
             }
-            JobOutput::FreeSpace { free_bytes } => self.record_free_space(free_bytes),
+            JobOutput::FreeSpace { free_bytes } => {
+                let (now, is_serving) = (self.now.monotonic, self.is_serving());
+                self.disk_monitor.record_sample(
+                    now,
+                    free_bytes,
+                    self.summary.archive_len,
+                    is_serving,
+                )
+            }
             JobOutput::KeyAdvanced { operation_id, key } => {
                 self.continue_key_build(operation_id, key, actions)
             }
             JobOutput::KeyGenerated { operation_id, key } => self.propose_key(operation_id, key),
-            JobOutput::Saved { generation, digest, is_compared }
+            JobOutput::Encoded { generation, checkpoint, digest }
                 if generation == current_generation =>
             {
-                self.handle_saved(digest, is_compared, actions)
+                self.handle_encoded(checkpoint, digest, actions)
+            }
+            JobOutput::Saved { generation, mark } if generation == current_generation => {
+                self.handle_saved(mark, actions)
             }
             JobOutput::Exported { generation, caller, checkpoint }
                 if generation == current_generation =>
             {
-                self.handle_exported(caller, checkpoint, actions)
+                let reply = self.exports.open_export(self.now.monotonic, checkpoint);
+                self.answer_caller(caller, Ok(reply), actions)
             }
             JobOutput::Answer { generation, caller, result }
                 if generation == current_generation =>
             {
                 self.answer_caller(caller, result, actions)
             }
-            JobOutput::Saved { .. } => {}
+            JobOutput::Encoded { .. } | JobOutput::Saved { .. } => {}
             JobOutput::Exported { caller, .. } | JobOutput::Answer { caller, .. } => self
                 .answer_caller(
                     caller,

@@ -40,7 +40,7 @@ pub enum Input {
     Completion(Box<Completion>),
     /// Answered with [`Action::Metrics`].
     GetMetrics,
-    /// Moves signers and leadership to other replicas, saves a checkpoint, and exits.
+    /// Moves signers and leadership to other replicas, and exits.
     ShutDown,
 }
 

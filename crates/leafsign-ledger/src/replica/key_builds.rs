@@ -1,136 +1,142 @@
-//! Builds the first trees of a new key, once however often its signer submits the request.
-//! Builds take turns step by step, and one ends when no signer waits for it.
+//! The builds of new keys' first trees: one per request, however often its signer submits it.
+//! A build ends when no signer waits for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_lms::KeyParams;
-use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::TokenHash;
+use leafsign_protocol::admin::{AdminRequest, KeySpec};
 use leafsign_protocol::operator::KeyBuildStatus;
-use leafsign_protocol::signer::{Outcome, SignerCommand};
-use leafsign_protocol::{Mark, Refusal};
+use leafsign_protocol::signer::SignerCommand;
 
-use super::leader::check_key_request;
-use super::messages::{KeyCreation, Request};
-use super::proposals::Proposer;
-use super::replies::Content;
-use super::{Action, Replica};
-use crate::timing::{KEY_UPLOAD_TIMEOUT, NODE_TIMEOUT};
-use crate::vault::{GeneratedKey, PartialKey};
-use crate::work::{AdminQuery, Job, Waiter};
+use super::messages::KeyCreation;
+use crate::timing::NODE_TIMEOUT;
+use crate::vault::GeneratedKey;
+use crate::work::Waiter;
+
+/// A link that is slow to recover must not cost minutes of work.
+const RENEWAL_TIMEOUT: Duration = NODE_TIMEOUT.saturating_mul(2);
+
+/// By operation ID.
+#[derive(Clone, Debug, Default)]
+pub struct KeyBuilds(BTreeMap<u128, KeyBuild>);
 
 #[derive(Clone, Debug)]
-pub struct KeyBuild {
+struct KeyBuild {
     /// The latest submission of the request, which gets the reply.
-    pub waiter: Waiter,
-    pub command: Arc<SignerCommand>,
-    pub status: KeyBuildStatus,
-    params: KeyParams,
+    waiter: Waiter,
+    token_hash: TokenHash,
+    spec: KeySpec,
+    percent_built: u8,
     /// When a signer last showed that its caller waits.
     renewed_at: Duration,
 }
 
-impl Replica {
-    pub(super) fn build_key(
-        &mut self,
-        waiter: Waiter,
-        mark: Mark,
-        query: Box<AdminQuery>,
-        actions: &mut Vec<Action>,
-    ) {
-        let AdminQuery {
-            operation_id,
-            token_hash,
-            request: AdminRequest::CreateKey(spec),
-            snapshot,
-        } = &*query
-        else {
-            panic!("only a request for a key builds one");
+impl KeyBuilds {
+    pub fn contains(&self, operation_id: u128) -> bool {
+        self.0.contains_key(&operation_id)
+    }
+
+    pub fn list_statuses(&self) -> Vec<KeyBuildStatus> {
+        let describe = |build: &KeyBuild| KeyBuildStatus {
+            name: build.spec.name.to_string(),
+            percent_built: build.percent_built,
         };
-        let (operation_id, token_hash) = (*operation_id, *token_hash);
-        let result = check_key_request(&snapshot.state, operation_id, &token_hash, spec).and_then(
-            |is_new| {
-                if is_new && self.is_ledger_full() { Err(Refusal::LedgerFull) } else { Ok(is_new) }
-            },
-        );
-        let (params, renewed_at) = (spec.params, self.now.monotonic);
-        match result {
-            Err(refusal) => self.send_reply(
-                waiter,
-                mark,
-                Content::Outcome(Outcome::Admin { operation_id, result: Err(refusal) }),
-                actions,
-            ),
-            Ok(false) => self.send_reply(waiter, mark, Content::Query(query), actions),
-            Ok(true) if let Some(build) = self.key_builds.get_mut(&operation_id) => {
-                (build.waiter, build.renewed_at) = (waiter, renewed_at)
-            }
-            Ok(true) if self.start_job(Job::build_key(operation_id, params, None), actions) => {
-                let status = KeyBuildStatus { name: spec.name.to_string(), percent_built: 0 };
-                let command = Arc::new(SignerCommand::Admin {
-                    operation_id,
-                    token_hash,
-                    request: query.request,
-                });
-                self.key_builds
-                    .insert(operation_id, KeyBuild { waiter, command, status, params, renewed_at });
-            }
-            Ok(true) => self.decline_submission(waiter, actions),
-        }
+        self.0.values().map(describe).collect()
     }
 
-    pub(super) fn renew_key_builds(&mut self, operation_ids: &[u128]) {
-        for operation_id in operation_ids {
-            if let Some(build) = self.key_builds.get_mut(operation_id) {
-                build.renewed_at = self.now.monotonic;
-            }
-        }
-    }
-
-    /// The next step waits behind those of the other builds.
-    pub(super) fn continue_key_build(
+    /// Adds a build, or gives a running one its latest `waiter`.
+    pub fn insert(
         &mut self,
+        now: Duration,
+        waiter: Waiter,
         operation_id: u128,
-        key: Box<PartialKey>,
-        actions: &mut Vec<Action>,
+        token_hash: TokenHash,
+        spec: KeySpec,
     ) {
-        let Some(mut build) = self.key_builds.remove(&operation_id) else { return };
-        let (built_count, leaf_count) = key.get_progress();
-        build.status.percent_built = (100 * built_count / leaf_count) as u8;
-        // A link that is slow to recover must not cost minutes of work.
-        if self.now.monotonic < build.renewed_at + 2 * NODE_TIMEOUT
-            && self.start_job(Job::build_key(operation_id, build.params, Some(key)), actions)
-        {
-            self.key_builds.insert(operation_id, build);
-        } else {
-            tracing::info!(
-                key = build.status.name,
-                "cancelled a key creation that no caller waits for"
-            );
-            self.decline_submission(build.waiter, actions);
+        let new_build = KeyBuild { waiter, token_hash, spec, percent_built: 0, renewed_at: now };
+        let build = self.0.entry(operation_id).or_insert(new_build);
+        (build.waiter, build.renewed_at) = (waiter, now);
+    }
+
+    pub fn renew_builds(&mut self, now: Duration, operation_ids: &[u128]) {
+        for operation_id in operation_ids {
+            if let Some(build) = self.0.get_mut(operation_id) {
+                build.renewed_at = now;
+            }
         }
     }
 
-    pub(super) fn propose_key(&mut self, operation_id: u128, key: Arc<GeneratedKey>) {
-        let command = self.key_builds.get(&operation_id).map(|build| &*build.command);
-        if let Some(SignerCommand::Admin {
-            token_hash,
-            request: AdminRequest::CreateKey(spec),
-            ..
-        }) = command
-        {
-            let creation = Arc::new(KeyCreation {
-                operation_id,
-                token_hash: *token_hash,
-                spec: spec.clone(),
-                key,
-            });
-            self.propose(
-                Proposer::KeyBuild(operation_id),
-                Request::CreateKey(creation),
-                None,
-                KEY_UPLOAD_TIMEOUT,
-            );
+    /// Returns the parameters for the build's next step, or `None` if no signer waits for it.
+    pub fn record_progress(
+        &mut self,
+        now: Duration,
+        operation_id: u128,
+        percent_built: u8,
+    ) -> Option<KeyParams> {
+        let build = self.0.get_mut(&operation_id)?;
+        build.percent_built = percent_built;
+        if now >= build.renewed_at + RENEWAL_TIMEOUT {
+            tracing::info!(key = %build.spec.name, "cancelled a key creation that no caller waits for");
+            return None;
         }
+        Some(build.spec.params)
+    }
+
+    pub fn create_proposal(
+        &self,
+        operation_id: u128,
+        key: Arc<GeneratedKey>,
+    ) -> Option<KeyCreation> {
+        let KeyBuild { token_hash, spec, .. } = self.0.get(&operation_id)?;
+        Some(KeyCreation { operation_id, token_hash: *token_hash, spec: spec.clone(), key })
+    }
+
+    /// Ends a build, and returns its latest submission.
+    pub fn remove(&mut self, operation_id: u128) -> Option<(Waiter, Arc<SignerCommand>)> {
+        let KeyBuild { waiter, token_hash, spec, .. } = self.0.remove(&operation_id)?;
+        let request = AdminRequest::CreateKey(spec);
+        Some((waiter, Arc::new(SignerCommand::Admin { operation_id, token_hash, request })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_lms::HashFamily;
+    use leafsign_protocol::ConnectionId;
+
+    use super::*;
+
+    fn submit_request(builds: &mut KeyBuilds, now: Duration, sequence: u64) {
+        let waiter = Waiter { connection: ConnectionId::default(), sequence };
+        let spec = KeySpec {
+            name: "key".into(),
+            params: KeyParams::parse("h5w1", HashFamily::Sha256).unwrap(),
+            max_rate: None,
+            profile: None,
+            held_leaves: None,
+        };
+        builds.insert(now, waiter, 7, TokenHash::from_token("token"), spec);
+    }
+
+    #[test]
+    fn keeps_the_progress_and_answers_the_latest_submission() {
+        let mut builds = KeyBuilds::default();
+        submit_request(&mut builds, Duration::ZERO, 1);
+        builds.record_progress(Duration::ZERO, 7, 40);
+        submit_request(&mut builds, Duration::ZERO, 2);
+        assert!(matches!(builds.list_statuses()[..], [KeyBuildStatus { percent_built: 40, .. }]));
+        assert_eq!(builds.remove(7).unwrap().0.sequence, 2);
+    }
+
+    #[test]
+    fn continues_only_while_a_signer_renews_the_build() {
+        let mut builds = KeyBuilds::default();
+        submit_request(&mut builds, Duration::ZERO, 1);
+        builds.renew_builds(NODE_TIMEOUT, &[7]);
+        assert!(builds.record_progress(RENEWAL_TIMEOUT, 7, 10).is_some());
+        assert!(builds.record_progress(2 * RENEWAL_TIMEOUT, 7, 20).is_none());
     }
 }

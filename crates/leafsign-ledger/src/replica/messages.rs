@@ -94,6 +94,8 @@ pub enum Request {
         change: AdminTokenChange,
         certificate: CertificateId,
     },
+    /// Makes every replica take a checkpoint, for a backup. Since cluster version 3.
+    Checkpoint,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

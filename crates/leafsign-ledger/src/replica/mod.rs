@@ -6,9 +6,7 @@
 //! decides it, the applier checks and records the decision, and [`replies`] answers once the stores
 //! confirm this history.
 
-mod checkpoints;
 mod completions;
-mod disk_space;
 mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
@@ -16,17 +14,18 @@ mod inputs;
 mod io;
 mod key_builds;
 mod leader;
+mod maintenance;
 mod marks;
 mod messages;
 mod operator;
 mod peers;
 mod placement;
 mod proposals;
+mod query_queue;
 mod recovery;
 mod replies;
-mod scrub;
+mod routing;
 mod seal_cause;
-mod searches;
 mod signers;
 mod status;
 mod timers;
@@ -38,27 +37,28 @@ use std::time::Duration;
 use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode, is_mutant};
 
-use self::checkpoints::Checkpoints;
-use self::disk_space::DiskSamples;
 use self::inputs::Inputs;
 pub use self::io::{Action, Input, Now};
-use self::key_builds::KeyBuild;
+use self::key_builds::KeyBuilds;
 use self::leader::Leader;
+use self::maintenance::{Checkpoints, DiskMonitor, Exports, Scrub};
 use self::marks::Marks;
 use self::messages::{PeerFrame, PeerMessage};
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
 use self::proposals::Proposals;
+use self::query_queue::QueryQueue;
 use self::recovery::{CatchUp, ColdStart};
 use self::replies::Replies;
-use self::scrub::Scrub;
-use self::searches::Searches;
+use self::routing::WaitingQuery;
 use self::signers::Signers;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft};
 use crate::disk::Metadata;
 use crate::reservations::Stores;
-use crate::timing::{DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL};
+use crate::timing::{
+    DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
+};
 use crate::work::{ApplyTask, Job, Lane, LogTask, Read, Summary, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
@@ -92,10 +92,11 @@ pub struct Replica {
     inputs: Inputs,
     replies: Replies,
     checkpoints: Checkpoints,
+    exports: Exports,
     scrub: Scrub,
-    disk_samples: DiskSamples,
-    searches: Searches,
-    key_builds: BTreeMap<u128, KeyBuild>,
+    disk_monitor: DiskMonitor,
+    queries: BTreeMap<Lane, QueryQueue<WaitingQuery>>,
+    key_builds: KeyBuilds,
     awaited_epoch: Option<AwaitedEpoch>,
     revoked_certificates: Arc<RevokedCertificates>,
     job_counts: BTreeMap<Lane, usize>,
@@ -117,8 +118,6 @@ enum Phase {
     CatchingUp(Box<CatchUp>),
     /// The applier is installing or discarding the state. Raft is paused.
     Replacing,
-    /// Saving the last checkpoint.
-    Exiting,
     Stopped,
 }
 
@@ -147,8 +146,13 @@ impl Replica {
             raft: Raft::new(config.get_consensus_config(), id, log, now.monotonic),
             dispatched_count: summary.get_applied_count(),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
-            disk_samples: DiskSamples::default(),
-            searches: Searches::default(),
+            disk_monitor: DiskMonitor::new(config.min_free_bytes),
+            queries: BTreeMap::new(),
+            checkpoints: Checkpoints::new(
+                config.slot,
+                config.replica_count,
+                summary.get_applied_count(),
+            ),
             summary,
             committed_at: None,
             is_survivor: false,
@@ -161,8 +165,8 @@ impl Replica {
             proposals: Proposals::new(now.entropy),
             inputs: Inputs::default(),
             replies: Replies::default(),
-            checkpoints: Checkpoints::default(),
-            key_builds: BTreeMap::new(),
+            exports: Exports::default(),
+            key_builds: KeyBuilds::default(),
             awaited_epoch: None,
             revoked_certificates: Arc::default(),
             job_counts: BTreeMap::new(),
@@ -244,7 +248,9 @@ impl Replica {
             self.run_maintenance(actions);
             self.process_consensus(actions);
         }
-        self.measure_disk_space(actions);
+        if self.timers.restart_if_due(Timer::DiskSpace, now, DISK_SPACE_INTERVAL) {
+            self.start_job(Job::measure_free_space(), actions);
+        }
         self.advance_cold_start(actions);
         self.process_consensus(actions);
         self.check_stores(actions);
@@ -266,12 +272,12 @@ impl Replica {
         let now = self.now.monotonic;
         self.inputs.remove_expired(now);
         self.signers.remove_silent(now);
-        self.checkpoints.remove_idle_exports(now);
+        self.poll_exports(actions);
         self.expire_proposals(actions);
         self.record_promotion(actions);
         self.compare_digests(actions);
-        self.check_catch_up(actions);
-        self.advance_scrub(actions);
+        self.poll_catch_up(actions);
+        self.poll_scrub(actions);
         self.check_group(actions);
         self.answer_awaited_epoch(actions);
         if matches!(self.phase, Phase::Leading(_)) {
@@ -293,7 +299,8 @@ impl Replica {
                     || self.proposals.has_pending()
                     || self.replies.has_waiting();
             if !(has_work && self.is_committing()) || now >= since + DRAIN_TIMEOUT {
-                self.start_exit(actions);
+                self.decline_all(actions);
+                self.stop(Ok(()), actions);
             }
         }
     }
@@ -410,18 +417,6 @@ impl Replica {
             && !std::mem::replace(&mut self.is_eligibility_requested, true)
         {
             actions.push(Action::Run(Task::Log(LogTask::SetQuorumEligible)));
-        }
-    }
-
-    fn start_exit(&mut self, actions: &mut Vec<Action>) {
-        match self.phase {
-            Phase::Exiting | Phase::Stopped => {}
-            _ if self.is_replicating() && self.summary.mark.is_some() => {
-                self.phase = Phase::Exiting;
-                self.decline_all(actions);
-                actions.push(Action::Run(Task::Apply(ApplyTask::SaveCheckpoint)));
-            }
-            _ => self.stop(Ok(()), actions),
         }
     }
 

@@ -44,16 +44,15 @@ impl Replica {
             return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
         }
         let is_started = match frame.request {
+            OperatorRequest::GetCheckpoint { base } if is_peer => {
+                self.is_replicating() && self.start_read(Read::Export { caller, base }, actions)
+            }
             // A replica that is not ready may lag, or hold a history that a restore has replaced.
             OperatorRequest::GetCheckpoint { base } => {
-                let is_source =
-                    self.is_replicating() && (is_peer || self.get_readiness() == Readiness::Ready);
-                is_source
-                    && !self.checkpoints.is_diverged()
-                    && self.start_read(Read::Export { caller, base }, actions)
+                self.get_readiness() == Readiness::Ready && self.request_backup(caller, base)
             }
             OperatorRequest::ReadChunk(request) => {
-                self.is_replicating() && self.read_chunk(caller, request, actions).is_some()
+                self.is_replicating() && self.read_chunk(caller, request, actions)
             }
             OperatorRequest::ReadArchive { checkpoint, offset, end } => {
                 self.is_replicating()

@@ -148,9 +148,6 @@ impl Replica {
             PeerMessage::CopyRequest(frame) => {
                 self.handle_operator_frame(Address::Replica(from), None, frame, actions)
             }
-            PeerMessage::CopyReply(frame) if self.scrub.awaits_reply(&frame) => {
-                self.handle_repair_reply(frame, actions)
-            }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
         }
     }

@@ -194,8 +194,8 @@ impl Replica {
         };
         let (waiter, command) = match (proposer, &reply) {
             (Proposer::Signer(waiter, command), _) => (waiter, command),
-            (Proposer::KeyBuild(operation_id), _) => match self.key_builds.remove(&operation_id) {
-                Some(build) => (build.waiter, build.command),
+            (Proposer::KeyBuild(operation_id), _) => match self.key_builds.remove(operation_id) {
+                Some(submission) => submission,
                 None => return,
             },
             (Proposer::Operator(caller), Reply::Answer(Answer::Operator(result))) => {
@@ -266,8 +266,8 @@ impl Replica {
         match proposer {
             Proposer::Signer(waiter, _) => self.decline_submission(waiter, actions),
             Proposer::KeyBuild(operation_id) => {
-                if let Some(build) = self.key_builds.remove(&operation_id) {
-                    self.decline_submission(build.waiter, actions);
+                if let Some((waiter, _)) = self.key_builds.remove(operation_id) {
+                    self.decline_submission(waiter, actions);
                 }
             }
             Proposer::Operator(caller) => {

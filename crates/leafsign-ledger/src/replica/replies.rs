@@ -17,7 +17,7 @@ use super::proposals::Proposer;
 use super::{Action, Replica};
 use crate::reservations::{Content as StoreContent, Record, RecordedTerm};
 use crate::timing::{MAX_MARK_AGE, MAX_READ_SPACING, RECORD_INTERVAL, RECORD_SILENCE};
-use crate::work::{AdminQuery, Caller, Job, Summary, Waiter};
+use crate::work::{AdminQuery, Caller, Summary, Waiter};
 
 #[derive(Clone, Debug, Default)]
 pub struct Replies {
@@ -311,10 +311,9 @@ impl Replica {
                 self.now.monotonic,
             ));
             match reply.content {
-                Some((waiter, Content::Query(query))) if query.is_search() => {
-                    self.enqueue_search(waiter, reply.mark, reply.deadline, query, actions)
+                Some((waiter, content)) => {
+                    self.send_reply(waiter, reply.mark, reply.deadline, content, actions)
                 }
-                Some((waiter, content)) => self.send_reply(waiter, reply.mark, content, actions),
                 None => {}
             }
         }
@@ -324,6 +323,7 @@ impl Replica {
         &mut self,
         waiter: Waiter,
         mark: Mark,
+        deadline: Duration,
         content: Content,
         actions: &mut Vec<Action>,
     ) {
@@ -333,15 +333,8 @@ impl Replica {
                 ReplicaMessage::Applied { sequence: waiter.sequence, mark, outcome },
                 actions,
             ),
-            Content::Query(query) => {
-                if !self.start_job(
-                    Job::answer_query(waiter, mark, self.now.wall_time_ms, *query),
-                    actions,
-                ) {
-                    self.decline_submission(waiter, actions);
-                }
-            }
-            Content::KeyRequest(query) => self.build_key(waiter, mark, query, actions),
+            Content::Query(query) => self.enqueue_query(waiter, mark, deadline, query, actions),
+            Content::KeyRequest(query) => self.build_key(waiter, mark, deadline, query, actions),
         }
     }
 }

@@ -145,7 +145,7 @@ impl Replica {
     ) {
         let SignerHeartbeat { counter, evidence, jobs, job_capacity, key_creations, release } =
             heartbeat;
-        self.renew_key_builds(&key_creations);
+        self.key_builds.renew_builds(self.now.monotonic, &key_creations);
         let (readiness, session_id) = (self.get_readiness(), evidence.session_id);
         let is_ready = readiness == Readiness::Ready;
         // Raising the signer's mark would erase the evidence that this history lacks it.

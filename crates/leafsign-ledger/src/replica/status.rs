@@ -44,8 +44,8 @@ impl Replica {
             audit_head: None,
             archive_len: self.summary.archive_len,
             damaged_archive_offset: self.scrub.get_damaged_offset(),
-            disk_space: self.get_disk_space(),
-            key_builds: self.key_builds.values().map(|build| build.status.clone()).collect(),
+            disk_space: self.disk_monitor.get_disk_space(),
+            key_builds: self.key_builds.list_statuses(),
             cluster_version: header.cluster_version,
             clock_offsets_ms: heard
                 .filter_map(|peer| Some((peer.get_slot(), peer.clock_offset_ms?)))
@@ -156,7 +156,7 @@ impl Replica {
             is_committing: self.is_committing(),
             is_ready: self.is_ready(),
             is_lagging: self.is_lagging(),
-            is_disk_full: self.is_disk_full(),
+            is_disk_full: self.disk_monitor.is_full(),
             applied: self.summary.mark,
             entry_time_ms: header.clock.wall_time_ms,
             refusal_hash: header.refusal_hash,

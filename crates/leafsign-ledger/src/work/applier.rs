@@ -33,8 +33,6 @@ pub enum ApplyTask {
     },
     TakeSnapshot,
     CheckMark(Mark),
-    /// Saves the state outside the log's schedule.
-    SaveCheckpoint,
     /// Appends records from a peer beyond the state, until [`Self::Install`] or [`Self::RemoveCopy`].
     AppendCopy(Bytes),
     RemoveCopy,
@@ -153,8 +151,8 @@ impl Applier {
                     outputs.push(Completion::Blocked(false).into());
                 }
             }
-            // A peer's repair, a status and a shutdown must not wait for this replica's repair.
-            ApplyTask::Read(_) | ApplyTask::SaveCheckpoint => _ = self.try_task(task, outputs)?,
+            // A peer's repair and a status must not wait for this replica's repair.
+            ApplyTask::Read(_) => _ = self.try_task(task, outputs)?,
             _ if !self.blocked_tasks.is_empty() => self.blocked_tasks.push_back(task),
             _ => {
                 if let Some(rest) = self.try_task(task, outputs)? {
@@ -190,10 +188,6 @@ impl Applier {
                 is_contained => Completion::MarkChecked { mark, is_contained: is_contained? },
             },
             ApplyTask::Resume => unreachable!("`run_task` resumes"),
-            ApplyTask::SaveCheckpoint => {
-                outputs.push(ApplyOutput::Job(self.create_save_job(false)?));
-                return Ok(None);
-            }
             ApplyTask::AppendCopy(records) => match self.archive.append_raw(&records) {
                 Err(StorageError::InvalidArgument(_)) => {
                     Completion::CopyAppended { archive_len: None }
@@ -286,7 +280,7 @@ impl Applier {
             self.archive.flush()?;
             self.archive_len = self.archive.len();
             if std::mem::take(&mut effects.needs_checkpoint) {
-                outputs.push(ApplyOutput::Job(self.create_save_job(true)?));
+                outputs.push(ApplyOutput::Job(self.create_encode_job()?));
             }
         }
         self.check_state()?;

@@ -4,42 +4,38 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use leafsign_protocol::Mark;
-use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply, PartialCheckpoint};
+use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply};
 use sha2::{Digest, Sha256};
 
 use super::Completion;
 use super::applier::Applier;
 use super::jobs::{Caller, Job, JobOutput, Lane};
-use super::snapshot::Snapshot;
 use crate::ReplicaError;
-use crate::disk::write_checkpoint;
+use crate::disk::{read_checkpoint, write_checkpoint};
 use crate::state::{LedgerState, StateDigest};
 use crate::storage::StorageError;
 
 const MAX_READ_BYTES: usize = 4 << 20;
 
 impl Applier {
-    /// `is_compared` says that every replica saves the state after this entry.
-    pub(super) fn create_save_job(&mut self, is_compared: bool) -> Result<Job, ReplicaError> {
-        let (snapshot, generation) = (self.take_snapshot(), self.generation);
+    /// Encodes the state after an entry at which every replica does so.
+    pub(super) fn create_encode_job(&mut self) -> Result<Job, ReplicaError> {
         let archive_sync = self.archive.create_sync_job()?;
-        Ok(Job::new(Lane::Checkpoint, move |context| {
-            let Some(checkpoint) = snapshot.create_checkpoint(true) else {
-                return Ok(JobOutput::None);
+        let (state, archive_len, generation) =
+            (self.state.clone(), self.archive_len, self.generation);
+        Ok(Job::new(Lane::Checkpoint, move |_| {
+            // A saved checkpoint must never name bytes that a power loss can take.
+            archive_sync.run()?;
+            let checkpoint = Checkpoint {
+                mark: state.history.get_mark().expect("an entry was applied"),
+                wall_time_ms: state.header.clock.wall_time_ms,
+                archive_len,
+                contains_base: true,
+                state: state.encode(),
             };
-            let saved = (generation, checkpoint.mark.position.index + 1);
-            let mut checkpoint_file = context.checkpoint_file.lock();
-            if saved > *checkpoint_file {
-                // The archive first: a checkpoint must never name bytes that a power loss can take.
-                archive_sync.run()?;
-                write_checkpoint(&*context.file_system, Some(&checkpoint))?;
-                *checkpoint_file = saved;
-            }
-            let digest = StateDigest {
-                mark: checkpoint.mark,
-                digest: Sha256::digest(&checkpoint.state).into(),
-            };
-            Ok(JobOutput::Saved { generation, digest, is_compared })
+            let digest = Sha256::digest(&checkpoint.state).into();
+            let digest = StateDigest { mark: checkpoint.mark, digest };
+            Ok(JobOutput::Encoded { generation, checkpoint, digest })
         }))
     }
 
@@ -72,26 +68,29 @@ impl Applier {
         Ok(Completion::Replaced(self.get_summary()))
     }
 
-    /// `base` is the mark of the checkpoint that the caller holds.
+    /// Reads the checkpoint file. `base` is the mark of the checkpoint that the caller holds.
     pub(super) fn export_checkpoint(
         &mut self,
         caller: Caller,
         base: Option<Mark>,
     ) -> Result<Job, ReplicaError> {
         let contains_base = base.map_or(Ok(Some(true)), |base| self.contains(&base))? == Some(true);
-        let (snapshot, generation) = (self.take_snapshot(), self.generation);
-        Ok(Job::new(Lane::Export, move |_| {
-            Ok(match snapshot.create_checkpoint(contains_base) {
-                Some(checkpoint) => {
-                    let state_len = checkpoint.state.len() as u64;
-                    JobOutput::Exported {
-                        generation,
-                        caller,
-                        checkpoint: PartialCheckpoint { checkpoint, state_len },
-                    }
+        let generation = self.generation;
+        Ok(Job::new(Lane::Export, move |context| {
+            let checkpoint_file = context.checkpoint_file.lock();
+            let checkpoint = match read_checkpoint(&*context.file_system) {
+                // The next checkpoint replaces the file.
+                Err(error) if error.is_corruption() => {
+                    tracing::error!(%error, "cannot export the checkpoint");
+                    None
                 }
-                None => create_answer(generation, caller, None),
-            })
+                result => result?.filter(|_| checkpoint_file.0 == generation),
+            };
+            let Some(mut checkpoint) = checkpoint else {
+                return Ok(create_answer(generation, caller, None));
+            };
+            checkpoint.contains_base = contains_base && base <= Some(checkpoint.mark);
+            Ok(JobOutput::Exported { generation, caller, checkpoint })
         }))
     }
 
@@ -120,24 +119,25 @@ impl Applier {
 }
 
 impl Job {
+    /// Writes the checkpoint file, unless the state of `generation` has been replaced.
+    pub fn save_checkpoint(generation: u64, checkpoint: Checkpoint) -> Self {
+        Self::new(Lane::Checkpoint, move |context| {
+            let saved = (generation, checkpoint.mark.position.index + 1);
+            let mut checkpoint_file = context.checkpoint_file.lock();
+            if saved > *checkpoint_file {
+                write_checkpoint(&*context.file_system, Some(&checkpoint))?;
+                *checkpoint_file = saved;
+            }
+            Ok(JobOutput::Saved { generation, mark: checkpoint.mark })
+        })
+    }
+
     /// Reads `range` of an exported archive, without verifying it.
     pub fn read_chunk(generation: u64, caller: Caller, range: Range<u64>) -> Self {
         Self::new(Lane::Export, move |context| {
             let len = (range.end - range.start) as usize;
             let chunk = keep_io_error(context.get_archive().read_unverified(range.start, len))?;
             Ok(create_answer(generation, caller, chunk.map(OperatorReply::Chunk)))
-        })
-    }
-}
-
-impl Snapshot {
-    fn create_checkpoint(&self, contains_base: bool) -> Option<Checkpoint> {
-        Some(Checkpoint {
-            mark: self.state.history.get_mark()?,
-            wall_time_ms: self.state.header.clock.wall_time_ms,
-            archive_len: self.archive_len,
-            contains_base,
-            state: self.state.encode(),
         })
     }
 }

@@ -52,14 +52,17 @@ pub struct Metrics {
 }
 
 impl AdminQuery {
-    pub fn is_search(&self) -> bool {
-        matches!(self.request, AdminRequest::SearchAudit(_))
+    pub fn get_lane(&self) -> Lane {
+        match self.request {
+            AdminRequest::SearchAudit(_) => Lane::Search,
+            _ => Lane::Describe,
+        }
     }
 }
 
 impl Job {
     pub fn answer_query(waiter: Waiter, mark: Mark, wall_time_ms: u64, query: AdminQuery) -> Self {
-        Self::new(if query.is_search() { Lane::Search } else { Lane::Describe }, move |context| {
+        Self::new(query.get_lane(), move |context| {
             let (snapshot, token_hash) = (&query.snapshot, &query.token_hash);
             let result = match query.request {
                 AdminRequest::SearchAudit(search) => {

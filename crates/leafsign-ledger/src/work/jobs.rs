@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::operator::{OperatorError, OperatorReply, PartialCheckpoint};
+use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply};
 use leafsign_protocol::signer::ReplicaMessage;
-use leafsign_protocol::{Address, ConnectionId, TreeId};
+use leafsign_protocol::{Address, ConnectionId, Mark, TreeId};
 use parking_lot::Mutex;
 
 use super::describe::Metrics;
@@ -100,16 +100,20 @@ pub enum JobOutput {
         operation_id: u128,
         key: Arc<GeneratedKey>,
     },
+    Encoded {
+        generation: u64,
+        checkpoint: Checkpoint,
+        digest: StateDigest,
+    },
+    /// The checkpoint file ends at `mark`, or later.
     Saved {
         generation: u64,
-        digest: StateDigest,
-        is_compared: bool,
+        mark: Mark,
     },
-    /// `checkpoint` has the whole state.
     Exported {
         generation: u64,
         caller: Caller,
-        checkpoint: PartialCheckpoint,
+        checkpoint: Checkpoint,
     },
     /// Void if the state's generation is no longer `generation`.
     Answer {

@@ -38,8 +38,8 @@ fn main() -> Result<()> {
     // Every later commit includes the first replica.
     third.kill();
     run_command("sign --key key spec.toml");
-    second.kill();
-    ensure!(first.terminate().success(), "the replica did not save a checkpoint");
+    first.wait_for_checkpoint();
+    [first, second].into_iter().for_each(|node| node.kill());
     let template = pad_archive(&first.data_dir, binding_count)?;
     [second, third].into_iter().try_for_each(|node| std::fs::remove_dir_all(&node.data_dir))?;
     copy_directory(&first.data_dir, &second.data_dir);

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use leafsign_process::config::load_toml;
 
-use super::Process;
+use super::{Process, wait_until};
 
 /// A ledger replica or a signer. Dropping it kills its process.
 pub struct Node {
@@ -102,6 +102,16 @@ impl Node {
     pub fn restore_data(&self, label: &str) {
         self.wipe_data();
         copy_directory(&self.get_copy_path(label), &self.data_dir);
+    }
+
+    /// Waits until the replica's checkpoint file covers every entry that it has applied so far.
+    pub fn wait_for_checkpoint(&self) {
+        let read_file = || std::fs::read(self.data_dir.join("checkpoint")).ok();
+        // The first new checkpoint may have been encoded before this call.
+        for _ in 0..2 {
+            let earlier = read_file();
+            wait_until("a checkpoint is saved", || (read_file() != earlier).then_some(()));
+        }
     }
 
     /// Deletes the stopped node's data directory.

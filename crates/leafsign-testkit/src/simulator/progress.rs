@@ -2,9 +2,9 @@
 
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::operator::{ReplicaStatus, Role};
+use leafsign_protocol::operator::ReplicaStatus;
 
-use super::report::{Limit, Property, Violation, ensure};
+use super::report::{Property, Violation, ensure};
 use super::signer::Answer;
 use super::workload::{MAIN_KEY, Request};
 use super::world::World;
@@ -32,9 +32,6 @@ impl World {
         while !(self.are_all_replicas_ready() && self.can_all_signers_sign()?) {
             if self.now_ms >= deadline_ms && self.replace_last_damaged_copy() {
                 deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
-            }
-            if self.now_ms >= deadline_ms && self.is_divergence_undecided() {
-                self.checker.limit.get_or_insert(Limit::UndecidedDivergence);
             }
             ensure(self.now_ms < deadline_ms, Property::Progress, || {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
@@ -145,14 +142,6 @@ impl World {
             self.erase_disk(*node);
         }
         !nodes.is_empty()
-    }
-
-    fn is_divergence_undecided(&self) -> bool {
-        self.checker.causes.has_altered_state
-            && self.list_statuses().any(|status| status.is_diverged)
-            && self
-                .list_statuses()
-                .any(|status| matches!(status.role, Role::Detached | Role::Learner))
     }
 
     fn find_allowed_remedy(&self) -> Remedy {

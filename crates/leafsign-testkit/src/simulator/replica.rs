@@ -51,7 +51,7 @@ pub struct ReplicaTruth {
     pub may_be_ineligible: bool,
     /// A file was damaged; a read may find it at any later time.
     pub is_corrupted: bool,
-    /// Its state was altered in memory, and may have reached its checkpoint.
+    /// The applied state of the running process was altered in memory.
     pub is_altered: bool,
     /// Writes or syncs of the running process fail.
     pub is_disk_failing: bool,
@@ -182,6 +182,7 @@ impl ReplicaMachine {
     pub fn kill_process(&mut self) {
         (self.process, self.status, self.disk) = (None, None, self.disk.deep_copy());
         self.truth = ReplicaTruth {
+            is_altered: false,
             is_disk_failing: false,
             resumed_id: None,
             may_lack_vote: true,

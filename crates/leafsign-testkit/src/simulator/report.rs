@@ -55,10 +55,6 @@ pub enum Property {
 pub enum Limit {
     /// The stores were rolled back, and a cold start has trusted them.
     UnreportedStoreRollback,
-    /// A catch-up ran before any digest had exposed an altered state, so two replicas may have it.
-    AlteredStateCopied,
-    /// Two digests differ, and the replicas that could decide between them need a catch-up first.
-    UndecidedDivergence,
 }
 
 /// The results of many runs. Summaries of disjoint seed ranges can be merged.
@@ -72,19 +68,12 @@ pub struct Summary {
 
 impl Limit {
     pub fn can_break(self, property: Property) -> bool {
-        use Property::{
-            Accounting, Consensus, Durability, Idempotence, LeafUniqueness, Progress, Revocation,
-            Stability,
-        };
+        use Property::{Accounting, Durability, Idempotence, LeafUniqueness, Revocation};
         match self {
             Self::UnreportedStoreRollback => matches!(
                 property,
                 LeafUniqueness | Durability | Idempotence | Accounting | Revocation
             ),
-            Self::AlteredStateCopied => {
-                matches!(property, LeafUniqueness | Consensus | Progress | Stability)
-            }
-            Self::UndecidedDivergence => property == Progress,
         }
     }
 }

@@ -12,7 +12,7 @@ use leafsign_signer::core::{CallId, Input};
 
 use super::faults::Stop;
 use super::network::{NodeId, Packet, Payload};
-use super::report::{Limit, Property, Violation, ensure};
+use super::report::{Property, Violation, ensure};
 use super::settings::choose;
 use super::signer::SignerEvent;
 use super::trace;
@@ -186,13 +186,6 @@ impl World {
         }
         for _ in output.applied_states.iter().filter(|state| state.is_copied) {
             self.checker.count_event("catch_ups");
-            if self
-                .replicas
-                .iter()
-                .any(|(source, replica)| *source != node && replica.truth.is_altered)
-            {
-                self.checker.limit = Some(Limit::AlteredStateCopied);
-            }
         }
         output
             .applied_states
@@ -277,8 +270,7 @@ impl World {
             // The next start quarantines the files.
             if error.is_corruption() && !truth.is_disk_failing {
                 let (now_ms, truth) = (self.now_ms, &mut self.get_replica(node).truth);
-                (truth.is_altered, truth.may_be_ineligible, truth.lost_data_at_ms) =
-                    (false, true, Some(now_ms));
+                (truth.may_be_ineligible, truth.lost_data_at_ms) = (true, Some(now_ms));
             }
         }
         let (how, downtime_ms) =

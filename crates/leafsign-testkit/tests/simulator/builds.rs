@@ -5,7 +5,7 @@ use std::time::Duration;
 use leafsign_ledger::Policy;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{AlteredState, Build, Fault, MAIN_KEY, Settings, World};
+use leafsign_testkit::simulator::{AlteredState, Build, Fault, MAIN_KEY, NodeId, Settings, World};
 
 use crate::script::*;
 
@@ -157,4 +157,81 @@ fn stops_a_replica_with_an_altered_applied_state() {
     ] {
         assert_passes(&create_settings(), scenario);
     }
+}
+
+/// Alters a follower's state after its last signature, so that only a checkpoint can show it.
+fn alter_idle_follower(world: &mut World) -> Outcome<[Slot; 3]> {
+    let slots: [Slot; 3] = rank_slots(world).try_into().expect("the cluster has three replicas");
+    keep_signing(world, 2 * world.settings.timing.checkpoint_interval_ms)?;
+    assert!(get_key_status(world, MAIN_KEY)?.leased > 0, "no lease can be altered");
+    world.inject_fault(Fault::AlterState { slot: slots[1], state: AlteredState::Applied });
+    Ok(slots)
+}
+
+/// The third replica loses its disk, and the altered one is its nearest source.
+fn catch_up_from_altered_replica(world: &mut World) -> Outcome {
+    let [leader, altered, empty] = alter_idle_follower(world)?;
+    world.set_latency(NodeId::Replica(empty), NodeId::Replica(leader), 20);
+    world.set_latency(NodeId::Replica(empty), NodeId::Replica(altered), 0);
+    world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(empty)]));
+    assert_replaced(world, altered)
+}
+
+#[test]
+fn catches_up_from_an_altered_replica_without_its_fault() {
+    assert_passes(&create_retaining_nothing_settings(), catch_up_from_altered_replica);
+}
+
+/// The empty replica stays away until the other two have different digests.
+fn decide_divergence_by_catch_up(world: &mut World) -> Outcome {
+    let [leader, altered, empty] = alter_idle_follower(world)?;
+    let interval_ms = world.settings.timing.checkpoint_interval_ms;
+    world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(empty)]));
+    kill(world, vec![NodeId::Replica(empty)], 3 * interval_ms);
+    world.run_for(3 * interval_ms - 100)?;
+    assert_eq!(world.list_statuses().filter(|status| status.is_diverged).count(), 2);
+    world.set_latency(NodeId::Replica(empty), NodeId::Replica(leader), 20);
+    world.run_until(10_000, |world| !world.list_exit_errors().is_empty())?;
+    assert_replaced(world, altered)
+}
+
+#[test]
+fn decides_a_divergence_by_the_replica_that_catches_up() {
+    assert_passes(&create_retaining_nothing_settings(), decide_divergence_by_catch_up);
+}
+
+/// The altered replica restarts after a checkpoint that no majority has confirmed.
+pub fn restart_altered_replica(world: &mut World) -> Outcome {
+    let [_, altered, absent] = alter_idle_follower(world)?;
+    let interval_ms = world.settings.timing.checkpoint_interval_ms;
+    isolate(world, vec![NodeId::Replica(absent)], 2 * interval_ms + 100);
+    world.run_for(2 * interval_ms)?;
+    kill(world, vec![NodeId::Replica(altered)], 0);
+    world.wait_for_recovery()?;
+    keep_signing(world, 2 * interval_ms)?;
+    assert_eq!(world.list_exit_errors(), []);
+    Ok(())
+}
+
+#[test]
+fn repairs_an_altered_state_by_a_restart() {
+    assert_passes(&create_settings(), restart_altered_replica);
+}
+
+#[test]
+fn backs_up_no_altered_state() {
+    assert_passes(&create_settings(), |world| {
+        alter_idle_follower(world)?;
+        // The source is a random replica. A restore of an altered state would fail the checker.
+        let backup_count =
+            (0..6).map(|_| world.take_backup()).filter(|done| *done == Ok(true)).count();
+        assert!(backup_count > 0);
+        world.wait_for_recovery()?;
+        restore_backup(world, 0)?;
+        keep_signing(world, 500)
+    });
+}
+
+fn create_retaining_nothing_settings() -> Settings {
+    Settings { log_retention_len: 0, ..create_settings() }
 }

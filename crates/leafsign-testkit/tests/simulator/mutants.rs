@@ -10,7 +10,7 @@ use leafsign_testkit::simulator::{
     World, create_key_request,
 };
 
-use crate::builds::sign_across_alteration;
+use crate::builds::{restart_altered_replica, sign_across_alteration};
 use crate::rollbacks::sign_after_snapshot;
 use crate::script::*;
 
@@ -252,6 +252,12 @@ fn catches_ignored_digests() {
 }
 
 #[test]
+fn catches_a_checkpoint_that_is_saved_without_a_majority() {
+    let mutant = Mutant::SavesUnconfirmedCheckpoint;
+    assert_caught(mutant, Property::Consensus, create_settings(), restart_altered_replica);
+}
+
+#[test]
 fn catches_a_lease_above_the_ceiling() {
     assert_caught(Mutant::LeasesAboveCeiling, Property::Reservation, create_settings(), |world| {
         sign(world, MAIN_KEY)?;
@@ -262,21 +268,19 @@ fn catches_a_lease_above_the_ceiling() {
 
 #[test]
 fn catches_a_certificate_above_the_ceiling() {
-    assert_caught(
-        Mutant::CertifiesAboveCeiling,
-        Property::LeafUniqueness,
-        create_settings(),
-        |world| {
-            // Two histories build the same trees, and one builder is faulty.
-            world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
-            create_key(world, "late", "h10w2/h5w2")?;
-            take_backup(world)?;
-            world.run_for(3000)?;
-            world.end_faults();
-            restore_backup(world, 1)?;
-            world.run_for(3000)
-        },
-    );
+    let mut settings = create_settings();
+    settings.timing.checkpoint_interval_ms = 200;
+    assert_caught(Mutant::CertifiesAboveCeiling, Property::LeafUniqueness, settings, |world| {
+        // Two histories build the same trees after the backup, and one builder is faulty.
+        world.inject_fault(Fault::WithholdTreeJobs { duration_ms: 1000 });
+        world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+        create_key(world, "late", "h10w2/h5w2")?;
+        take_backup(world)?;
+        world.run_for(3000)?;
+        world.end_faults();
+        restore_backup(world, 1)?;
+        world.run_for(3000)
+    });
 }
 
 #[test]
@@ -397,6 +401,8 @@ fn catches_a_cold_start_that_ignores_the_stored_ceilings() {
         create_settings(),
         |world| {
             sign_after_snapshot(world)?;
+            // The lost history must pass the backup's own ceiling.
+            keep_signing(world, 3000)?;
             restore_backup(world, 1)
         },
     );

@@ -123,7 +123,8 @@ fn logs_no_copy_of_the_proposals_that_a_new_leader_has() {
     assert_cost(
         10_000,
         limits,
-        |world| choose_home(world, 1),
+        // Starts right after an entry, since the byte count depends on the phase of the timers.
+        |world| choose_home(world, 1).and_then(|()| get_key_status(world, MAIN_KEY).map(drop)),
         |world| {
             let [leader, home, _] = rank_slots(world)[..] else { panic!("expected 3 replicas") };
             let (leader, home) = (NodeId::Replica(leader), NodeId::Replica(home));

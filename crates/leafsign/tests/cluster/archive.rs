@@ -101,15 +101,14 @@ fn leader_and_follower_wait_for_the_repair_of_a_retried_binding() {
 
 #[test]
 fn survives_a_flipped_bit_and_a_replaced_disk() {
-    let mut recorded = RecordedCluster::start();
+    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 200");
+    let mut recorded = RecordedCluster::start_with(builder);
     for (slot, is_restarted) in [(0, false), (1, true), (2, false), (0, true)] {
         let cluster = &recorded.fixture.cluster;
         let [damaged, replaced, intact] =
             [0, 1, 2].map(|step| cluster.get_ledger((slot + step) % 3));
-        // The shutdown saves a checkpoint, so no replay of the log rewrites the record.
-        assert!(damaged.terminate().success());
-        damaged.start();
-        cluster.wait_until_ready();
+        // Otherwise a replay of the log rewrites the record.
+        damaged.wait_for_checkpoint();
         replaced.kill();
         replaced.wipe_data();
         if is_restarted {

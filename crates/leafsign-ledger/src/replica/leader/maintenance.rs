@@ -7,7 +7,7 @@ use std::time::Duration;
 use leafsign_protocol::SessionId;
 
 use super::{Context, Leader};
-use crate::state::{Decision, KeyIndex, StateDigest};
+use crate::state::{Answer, Decision, KeyIndex, Origin, StateDigest};
 use crate::work::Summary;
 
 /// Each check looks at this fraction of the keys' leases.
@@ -25,6 +25,7 @@ pub(super) struct Maintenance {
     check_count: u32,
     /// The time, the archive's length and the entry count at the last checkpoint.
     checkpoint: (Duration, u64, u64),
+    is_checkpoint_requested: bool,
 }
 
 impl Maintenance {
@@ -33,6 +34,7 @@ impl Maintenance {
             heard_times: BTreeMap::new(),
             check_count: 0,
             checkpoint: (now, summary.archive_len, 0),
+            is_checkpoint_requested: false,
         }
     }
 }
@@ -40,6 +42,11 @@ impl Maintenance {
 impl Leader {
     pub fn hear_session(&mut self, session_id: SessionId) {
         self.maintenance.heard_times.insert(session_id, self.now.monotonic);
+    }
+
+    pub(super) fn request_checkpoint(&mut self, origin: Origin) {
+        self.maintenance.is_checkpoint_requested = true;
+        self.answer(origin, Answer::Operator(Ok(())));
     }
 
     pub fn log_digest(&mut self, digest: StateDigest) {
@@ -79,7 +86,8 @@ impl Leader {
         let interval = Duration::from_millis(context.config.timing.checkpoint_interval_ms);
         let archive_len = context.summary.archive_len;
         // After a refusal, the digests show at once which replica is wrong.
-        if self.now.monotonic >= saved_at + interval
+        if std::mem::take(&mut self.maintenance.is_checkpoint_requested)
+            || self.now.monotonic >= saved_at + interval
             || archive_len >= saved_len + MAX_UNSAVED_BYTES
             || last_refused_index >= Some(saved_count)
         {

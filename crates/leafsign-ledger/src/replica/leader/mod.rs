@@ -313,6 +313,7 @@ impl Leader {
                 SignerCommand::Sign { .. } => unreachable!("requests to sign are looked up first"),
             },
             Request::Barrier => self.answer(origin, Answer::Barrier),
+            Request::Checkpoint => self.request_checkpoint(origin),
             Request::CreateKey(creation) => self.uploads.add_key(origin, creation),
             Request::SkipLeaves { tree_id, leaves } => {
                 self.skip_leaves(tree_id, leaves);

@@ -1,4 +1,4 @@
-//! Copies a peer's checkpoint and the missing suffix of its archive, and discards a replaced history.
+//! Copies a peer's confirmed checkpoint and the missing suffix of its archive.
 //!
 //! A failed copy resumes after the verified records, from any peer of the same history. The link
 //! gives the chunks only the bandwidth that the log leaves.
@@ -12,14 +12,10 @@ use leafsign_protocol::operator::{
     Checkpoint, ChunkRequest, MAX_CHUNK_LEN, OperatorFrame, OperatorReply, OperatorReplyFrame,
     OperatorRequest, Part, PartialCheckpoint,
 };
-use leafsign_protocol::{Mark, Priority, Slot};
+use leafsign_protocol::{Mark, Slot};
 
-use crate::disk::Metadata;
-use crate::replica::messages::PeerMessage;
-use crate::replica::{Action, Phase, Replica};
 use crate::storage::get_whole_records_len;
 use crate::timing::{RECORD_INTERVAL, STATUS_INTERVAL, STEP_TIMEOUT};
-use crate::work::{ApplyTask, LogTask, Task};
 
 /// Requested and unappended bytes: over 140 ms at 100 MB a second.
 const MAX_WINDOW_BYTES: usize = 16 << 20;
@@ -29,6 +25,8 @@ pub struct CatchUp {
     /// The source if no peer is ready.
     leader: Slot,
     source: Slot,
+    /// The applied state's mark and archive length.
+    applied: (Option<Mark>, u64),
     /// The `archive_len` bytes on disk are a prefix of the archive of every history that has `mark`.
     mark: Option<Mark>,
     archive_len: u64,
@@ -38,18 +36,33 @@ pub struct CatchUp {
     is_appending: bool,
     /// Requests have consecutive sequences from a random start.
     next_sequence: u64,
+    events: Vec<CatchUpEvent>,
+}
+
+/// `Install` and `Abandon` end the catch-up.
+#[derive(Clone, Debug)]
+pub enum CatchUpEvent {
+    Request {
+        source: Slot,
+        frame: OperatorFrame,
+    },
+    /// Append these records to the archive, then call [`CatchUp::handle_appended`].
+    Append(Bytes),
+    Install(Checkpoint),
+    /// Remove the copied records: the index must not find bindings that the state lacks.
+    Abandon,
 }
 
 #[derive(Clone, Debug)]
 enum Step {
     Waiting { until: Duration },
     Requesting { sequence: u64, deadline: Duration },
-    Copying(Box<Copy>),
+    Copying(Box<Attempt>),
 }
 
-/// One attempt: the rest of the state, and then the rest of the archive.
+/// Copies the rest of the state, and then the rest of the archive.
 #[derive(Clone, Debug)]
-struct Copy {
+struct Attempt {
     checkpoint: Checkpoint,
     state: BytesMut,
     state_len: u64,
@@ -58,217 +71,110 @@ struct Copy {
     /// The next chunk to request.
     next: (Part, u64),
     window: DelayWindow,
-    /// By sequence, with the chunk once it has arrived.
-    requests: BTreeMap<u64, (ChunkRequest, Option<Permit>, Option<Bytes>)>,
+    /// By sequence.
+    chunks: BTreeMap<u64, RequestedChunk>,
     /// Archive bytes that have arrived in order, and are not appended yet.
     records: BytesMut,
     deadline: Duration,
 }
 
-impl Replica {
-    pub(in crate::replica) fn start_catch_up(&mut self, leader: Slot, actions: &mut Vec<Action>) {
-        // The leader asks again, so a replica that is still applying can wait.
-        if matches!(self.phase, Phase::Following | Phase::Recovering(_))
-            && self.dispatched_count == self.summary.get_applied_count()
-        {
-            self.decline_all(actions);
-            let now = self.now.monotonic;
-            self.phase = Phase::CatchingUp(Box::new(CatchUp {
-                leader,
-                source: leader,
-                mark: self.summary.mark,
-                archive_len: self.summary.archive_len,
-                advanced_at: now,
-                step: Step::Waiting { until: now },
-                is_appending: false,
-                next_sequence: self.draw_random() >> 1,
-            }));
-            self.check_catch_up(actions);
-        }
-    }
-
-    /// Starts the next attempt, or gives the copy up.
-    pub(in crate::replica) fn check_catch_up(&mut self, actions: &mut Vec<Action>) {
-        let (Phase::CatchingUp(catch_up), now) = (&mut self.phase, self.now.monotonic) else {
-            return;
-        };
-        let deadline = match &catch_up.step {
-            Step::Waiting { until: deadline } | Step::Requesting { deadline, .. } => *deadline,
-            Step::Copying(copy) => copy.deadline,
-        };
-        if now < deadline || catch_up.is_appending {
-            return;
-        }
-        // Without a copy to resume, the leader's next append shows whether one is still needed.
-        let is_empty = catch_up.archive_len == self.summary.archive_len;
-        if now > catch_up.advanced_at + if is_empty { RECORD_INTERVAL } else { 2 * STEP_TIMEOUT } {
-            // The index must not find bindings that the state does not include.
-            self.phase = Phase::Replacing;
-            return actions.push(Action::Run(Task::Apply(ApplyTask::RemoveCopy)));
-        }
-        let ready_peers = self.peers.list_answering(now).filter(|peer| peer.get_status().is_ready);
-        let has_failed = |slot| slot == catch_up.source && catch_up.advanced_at < now;
-        let nearest = ready_peers.min_by_key(|peer| {
-            (has_failed(peer.get_slot()), peer.round_trip_us.unwrap_or(u64::MAX))
-        });
-        catch_up.source = nearest.map_or(catch_up.leader, |peer| peer.get_slot());
-        catch_up.step =
-            Step::Requesting { sequence: catch_up.next_sequence, deadline: now + STEP_TIMEOUT };
-        let request = OperatorRequest::GetCheckpoint { base: catch_up.mark };
-        self.send_copy_request(request, actions);
-    }
-
-    pub(in crate::replica) fn handle_copy_reply(
-        &mut self,
-        frame: OperatorReplyFrame,
-        actions: &mut Vec<Action>,
-    ) {
-        let (Phase::CatchingUp(catch_up), now) = (&mut self.phase, self.now.monotonic) else {
-            return;
-        };
-        let failure = match (&mut catch_up.step, frame.result) {
-            (Step::Requesting { sequence, .. }, result) if *sequence == frame.sequence => {
-                catch_up.start_copy(now, result.ok(), self.summary.mark).is_none()
-            }
-            (Step::Copying(copy), result) => {
-                let Some((request, permit, chunk)) = copy.requests.get_mut(&frame.sequence) else {
-                    return;
-                };
-                permit.take().into_iter().for_each(|permit| copy.window.complete(now, permit));
-                copy.deadline = now + STEP_TIMEOUT;
-                match result {
-                    Ok(OperatorReply::Chunk(bytes)) if bytes.len() == request.len as usize => {
-                        *chunk = Some(bytes)
-                    }
-                    _ => {}
-                }
-                chunk.is_none()
-            }
-            _ => return,
-        };
-        if failure {
-            tracing::warn!(source = %catch_up.source, "the source has no checkpoint that continues this history");
-            catch_up.step = Step::Waiting { until: now + STATUS_INTERVAL };
-        }
-        self.advance_copy(actions);
-    }
-
-    pub(in crate::replica) fn handle_copy_appended(
-        &mut self,
-        archive_len: Option<u64>,
-        actions: &mut Vec<Action>,
-    ) {
-        let Phase::CatchingUp(catch_up) = &mut self.phase else { return };
-        catch_up.is_appending = false;
-        match archive_len {
-            Some(len) => (catch_up.archive_len, catch_up.advanced_at) = (len, self.now.monotonic),
-            None => self.report_damaged_source(actions),
-        }
-        self.advance_copy(actions);
-    }
-
-    /// Discards the history that ends at `kept`, because a restore or another branch has replaced it.
-    pub(in crate::replica) fn discard_history(&mut self, kept: Mark, actions: &mut Vec<Action>) {
-        // The leader keeps asking such a replica to catch up, which no source can let it do.
-        let is_idle = match &self.phase {
-            Phase::CatchingUp(catch_up) => !catch_up.is_appending,
-            phase => matches!(phase, Phase::Following | Phase::Recovering(_)),
-        };
-        if !is_idle
-            || self.raft.get_kept_mark() != Some(kept)
-            || self.dispatched_count != self.summary.get_applied_count()
-        {
-            return;
-        }
-        tracing::warn!("another history has replaced this replica's; discarding it");
-        // An ID that a promise has created has acknowledged nothing yet, and the new epoch needs it.
-        if self.raft.get_vote().term.epoch <= self.raft.get_log().get_last_ballot().term.epoch {
-            self.replace_id("its history is replaced", actions);
-        }
-        self.decline_all(actions);
-        (self.metadata, self.is_eligibility_requested, self.is_survivor) =
-            (Metadata::default(), false, false);
-        (self.phase, self.committed_at) = (Phase::Replacing, None);
-        actions.push(Action::Run(Task::Log(LogTask::Discard)));
-    }
-
-    fn advance_copy(&mut self, actions: &mut Vec<Action>) {
-        let Phase::CatchingUp(catch_up) = &mut self.phase else { return };
-        let Step::Copying(copy) = &mut catch_up.step else { return };
-        while let Some(entry) = copy.requests.first_entry().filter(|entry| entry.get().2.is_some())
-        {
-            let (request, _, chunk) = entry.remove();
-            let buffer =
-                if let Part::State = request.part { &mut copy.state } else { &mut copy.records };
-            buffer.extend_from_slice(&chunk.unwrap_or_default());
-        }
-        let whole_len =
-            if catch_up.is_appending { 0 } else { get_whole_records_len(&copy.records) };
-        if whole_len > 0 {
-            catch_up.is_appending = true;
-            actions.push(Action::Run(Task::Apply(ApplyTask::AppendCopy(
-                copy.records.split_to(whole_len).freeze(),
-            ))));
-        }
-        let mut requests = Vec::new();
-        while copy.window.get_available() > 0
-            && copy.requests.len() * MAX_CHUNK_LEN + copy.records.len() < 2 * MAX_WINDOW_BYTES
-            && let Some(request) = copy.take_next_request()
-        {
-            let permit = copy.window.acquire(self.now.monotonic, request.len as usize);
-            copy.requests.insert(
-                catch_up.next_sequence + requests.len() as u64,
-                (request, Some(permit), None),
-            );
-            requests.push(OperatorRequest::ReadChunk(request));
-        }
-        if copy.requests.is_empty() && !catch_up.is_appending {
-            if catch_up.archive_len != copy.checkpoint.archive_len {
-                return self.report_damaged_source(actions);
-            }
-            let checkpoint =
-                Checkpoint { state: copy.state.split().freeze(), ..copy.checkpoint.clone() };
-            self.phase = Phase::Replacing;
-            return actions.push(Action::Run(Task::Apply(ApplyTask::Install(checkpoint))));
-        }
-        requests.into_iter().for_each(|request| self.send_copy_request(request, actions));
-    }
-
-    /// A chunk starts inside a record, so its sender could not verify it. This read makes it do so.
-    fn report_damaged_source(&mut self, actions: &mut Vec<Action>) {
-        let Phase::CatchingUp(catch_up) = &mut self.phase else { return };
-        let waiting = Step::Waiting { until: self.now.monotonic + STATUS_INTERVAL };
-        if let Step::Copying(copy) = std::mem::replace(&mut catch_up.step, waiting) {
-            let (offset, end) = (catch_up.archive_len, copy.checkpoint.archive_len);
-            tracing::warn!(source = %catch_up.source, offset, "the source's archive has a damaged record");
-            self.send_copy_request(
-                OperatorRequest::ReadArchive { checkpoint: copy.checkpoint.mark, offset, end },
-                actions,
-            );
-        }
-    }
-
-    fn send_copy_request(&mut self, request: OperatorRequest, actions: &mut Vec<Action>) {
-        let Phase::CatchingUp(catch_up) = &mut self.phase else { return };
-        let (source, sequence) = (catch_up.source, catch_up.next_sequence);
-        catch_up.next_sequence += 1;
-        self.send_to_peer(
-            source,
-            Priority::Log,
-            PeerMessage::CopyRequest(OperatorFrame { sequence, request }),
-            actions,
-        );
-    }
+#[derive(Clone, Debug)]
+struct RequestedChunk {
+    request: ChunkRequest,
+    permit: Option<Permit>,
+    bytes: Option<Bytes>,
 }
 
 impl CatchUp {
-    /// Returns `None` unless `reply` has a checkpoint above `applied` that continues the copy.
-    fn start_copy(
-        &mut self,
+    /// The applied state ends at `mark` and `archive_len`.
+    pub fn new(
         now: Duration,
-        reply: Option<OperatorReply>,
-        applied: Option<Mark>,
-    ) -> Option<()> {
+        entropy: u64,
+        leader: Slot,
+        mark: Option<Mark>,
+        archive_len: u64,
+    ) -> Self {
+        Self {
+            leader,
+            source: leader,
+            applied: (mark, archive_len),
+            mark,
+            archive_len,
+            advanced_at: now,
+            step: Step::Waiting { until: now },
+            is_appending: false,
+            next_sequence: entropy >> 1,
+            events: Vec::new(),
+        }
+    }
+
+    pub fn is_appending(&self) -> bool {
+        self.is_appending
+    }
+
+    pub fn take_events(&mut self) -> Vec<CatchUpEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Starts the next attempt, or gives the copy up. `ready_peers` is ordered by round trip.
+    pub fn poll(&mut self, now: Duration, ready_peers: &[Slot]) {
+        let deadline = match &self.step {
+            Step::Waiting { until: deadline } | Step::Requesting { deadline, .. } => *deadline,
+            Step::Copying(attempt) => attempt.deadline,
+        };
+        if now < deadline || self.is_appending {
+            return;
+        }
+        // Without a copy to resume, the leader's next append shows whether one is still needed.
+        let is_empty = self.archive_len == self.applied.1;
+        if now > self.advanced_at + if is_empty { RECORD_INTERVAL } else { 2 * STEP_TIMEOUT } {
+            return self.events.push(CatchUpEvent::Abandon);
+        }
+        let has_failed = |slot: &Slot| *slot == self.source && self.advanced_at < now;
+        self.source = ready_peers.iter().copied().min_by_key(has_failed).unwrap_or(self.leader);
+        self.step = Step::Requesting { sequence: self.next_sequence, deadline: now + STEP_TIMEOUT };
+        self.send_request(OperatorRequest::GetCheckpoint { base: self.mark });
+    }
+
+    pub fn handle_reply(&mut self, now: Duration, frame: OperatorReplyFrame) {
+        let is_usable = match &mut self.step {
+            Step::Requesting { sequence, .. } if *sequence == frame.sequence => {
+                self.start_attempt(now, frame.result.ok()).is_some()
+            }
+            Step::Copying(attempt) => {
+                let Some(chunk) = attempt.chunks.get_mut(&frame.sequence) else { return };
+                if let Some(permit) = chunk.permit.take() {
+                    attempt.window.complete(now, permit);
+                }
+                attempt.deadline = now + STEP_TIMEOUT;
+                if let Ok(OperatorReply::Chunk(bytes)) = frame.result
+                    && bytes.len() == chunk.request.len as usize
+                {
+                    chunk.bytes = Some(bytes);
+                }
+                chunk.bytes.is_some()
+            }
+            _ => return,
+        };
+        if !is_usable {
+            tracing::warn!(source = %self.source, "the source has no checkpoint that continues this history");
+            self.step = Step::Waiting { until: now + STATUS_INTERVAL };
+        }
+        self.advance_attempt(now);
+    }
+
+    /// `archive_len` is `None` if the records were damaged, and were not appended.
+    pub fn handle_appended(&mut self, now: Duration, archive_len: Option<u64>) {
+        self.is_appending = false;
+        match archive_len {
+            Some(len) => (self.archive_len, self.advanced_at) = (len, now),
+            None => self.report_damaged_source(now),
+        }
+        self.advance_attempt(now);
+    }
+
+    /// Returns `None` unless `reply` has a checkpoint above the applied state that continues the copy.
+    fn start_attempt(&mut self, now: Duration, reply: Option<OperatorReply>) -> Option<()> {
         let PartialCheckpoint { checkpoint, state_len } = match reply? {
             OperatorReply::Checkpoint(checkpoint) => {
                 PartialCheckpoint { state_len: checkpoint.state.len() as u64, checkpoint }
@@ -277,35 +183,151 @@ impl CatchUp {
             _ => return None,
         };
         let is_later =
-            Some(checkpoint.mark) > applied && checkpoint.archive_len >= self.archive_len;
+            Some(checkpoint.mark) > self.applied.0 && checkpoint.archive_len >= self.archive_len;
         (checkpoint.contains_base && is_later).then_some(())?;
         let (offset, byte_count) = (self.archive_len, checkpoint.archive_len - self.archive_len);
         tracing::info!(source = %self.source, offset, byte_count, "copying the archive");
         (self.mark, self.advanced_at) = (Some(checkpoint.mark), now);
-        self.step = Step::Copying(Box::new(Copy {
+        self.step = Step::Copying(Box::new(Attempt {
             state: BytesMut::from(&checkpoint.state[..]),
             state_len,
             next: (Part::State, checkpoint.state.len() as u64),
             archive_offset: offset,
             checkpoint,
             window: DelayWindow::new(RECORD_INTERVAL, 2 * MAX_CHUNK_LEN..=MAX_WINDOW_BYTES),
-            requests: BTreeMap::new(),
+            chunks: BTreeMap::new(),
             records: BytesMut::new(),
             deadline: now + STEP_TIMEOUT,
         }));
         Some(())
     }
+
+    fn advance_attempt(&mut self, now: Duration) {
+        let Step::Copying(attempt) = &mut self.step else { return };
+        attempt.collect_chunks();
+        let whole_len = if self.is_appending { 0 } else { get_whole_records_len(&attempt.records) };
+        if whole_len > 0 {
+            self.is_appending = true;
+            self.events.push(CatchUpEvent::Append(attempt.records.split_to(whole_len).freeze()));
+        }
+        let mut requests = Vec::new();
+        while let Some(request) =
+            attempt.request_next_chunk(now, self.next_sequence + requests.len() as u64)
+        {
+            requests.push(OperatorRequest::ReadChunk(request));
+        }
+        if attempt.chunks.is_empty() && !self.is_appending {
+            if self.archive_len != attempt.checkpoint.archive_len {
+                return self.report_damaged_source(now);
+            }
+            let state = attempt.state.split().freeze();
+            let checkpoint = Checkpoint { state, ..attempt.checkpoint.clone() };
+            return self.events.push(CatchUpEvent::Install(checkpoint));
+        }
+        requests.into_iter().for_each(|request| self.send_request(request));
+    }
+
+    /// A chunk starts inside a record, so its sender could not verify it. This read makes it do so.
+    fn report_damaged_source(&mut self, now: Duration) {
+        let waiting = Step::Waiting { until: now + STATUS_INTERVAL };
+        if let Step::Copying(attempt) = std::mem::replace(&mut self.step, waiting) {
+            let Checkpoint { mark: checkpoint, archive_len: end, .. } = attempt.checkpoint;
+            let offset = self.archive_len;
+            tracing::warn!(source = %self.source, offset, "the source's archive has a damaged record");
+            self.send_request(OperatorRequest::ReadArchive { checkpoint, offset, end });
+        }
+    }
+
+    fn send_request(&mut self, request: OperatorRequest) {
+        let frame = OperatorFrame { sequence: self.next_sequence, request };
+        self.next_sequence += 1;
+        self.events.push(CatchUpEvent::Request { source: self.source, frame });
+    }
 }
 
-impl Copy {
-    fn take_next_request(&mut self) -> Option<ChunkRequest> {
+impl Attempt {
+    /// Moves the chunks that have arrived in order to `state` or `records`.
+    fn collect_chunks(&mut self) {
+        while let Some(mut entry) = self.chunks.first_entry()
+            && let Some(bytes) = entry.get_mut().bytes.take()
+        {
+            match entry.remove().request.part {
+                Part::State => self.state.extend_from_slice(&bytes),
+                Part::Archive => self.records.extend_from_slice(&bytes),
+            }
+        }
+    }
+
+    /// Returns `None` if the window is full, or if every chunk is requested.
+    fn request_next_chunk(&mut self, now: Duration, sequence: u64) -> Option<ChunkRequest> {
+        let buffered_bytes = self.chunks.len() * MAX_CHUNK_LEN + self.records.len();
+        if self.window.get_available() == 0 || buffered_bytes >= 2 * MAX_WINDOW_BYTES {
+            return None;
+        }
         if matches!(self.next, (Part::State, offset) if offset >= self.state_len) {
             self.next = (Part::Archive, self.archive_offset);
         }
         let (part, offset) = self.next;
         let end = if let Part::State = part { self.state_len } else { self.checkpoint.archive_len };
         let len = (end - offset).min(MAX_CHUNK_LEN as u64) as u32;
+        if len == 0 {
+            return None;
+        }
         self.next.1 += u64::from(len);
-        (len > 0).then_some(ChunkRequest { checkpoint: self.checkpoint.mark, part, offset, len })
+        let request = ChunkRequest { checkpoint: self.checkpoint.mark, part, offset, len };
+        let permit = Some(self.window.acquire(now, len as usize));
+        self.chunks.insert(sequence, RequestedChunk { request, permit, bytes: None });
+        Some(request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::maintenance::create_checkpoint;
+
+    const START: Duration = Duration::ZERO;
+    const LEADER: Slot = Slot(0);
+
+    fn take_requests(catch_up: &mut CatchUp) -> Vec<(Slot, u64)> {
+        let get_request = |event| match event {
+            CatchUpEvent::Request { source, frame } => (source, frame.sequence),
+            event => panic!("unexpected {event:?}"),
+        };
+        catch_up.take_events().into_iter().map(get_request).collect()
+    }
+
+    fn send_reply(catch_up: &mut CatchUp, sequence: u64, reply: OperatorReply) {
+        catch_up.handle_reply(START, OperatorReplyFrame { sequence, result: Ok(reply) });
+    }
+
+    #[test]
+    fn installs_a_state_whose_chunks_arrive_out_of_order() {
+        let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0);
+        catch_up.poll(START, &[]);
+        assert_eq!(take_requests(&mut catch_up), [(LEADER, 0)]);
+        let state_len = 2 + MAX_CHUNK_LEN as u64;
+        let partial = PartialCheckpoint { checkpoint: create_checkpoint(0, &[1]), state_len };
+        send_reply(&mut catch_up, 0, OperatorReply::PartialCheckpoint(partial));
+        assert_eq!(take_requests(&mut catch_up), [(LEADER, 1), (LEADER, 2)]);
+        send_reply(&mut catch_up, 2, OperatorReply::Chunk(vec![3].into()));
+        send_reply(&mut catch_up, 1, OperatorReply::Chunk(vec![2; MAX_CHUNK_LEN].into()));
+        let [CatchUpEvent::Install(checkpoint)] = &catch_up.take_events()[..] else {
+            panic!("the state is not installed");
+        };
+        assert!(checkpoint.state == [&[1][..], &vec![2; MAX_CHUNK_LEN], &[3]].concat());
+    }
+
+    #[test]
+    fn tries_another_source_after_an_old_checkpoint_and_then_gives_up() {
+        let (applied, peers) = (create_checkpoint(5, &[]), [Slot(2), Slot(0)]);
+        let mut catch_up = CatchUp::new(START, 0, LEADER, Some(applied.mark), applied.archive_len);
+        catch_up.poll(START, &peers);
+        assert_eq!(take_requests(&mut catch_up), [(Slot(2), 0)]);
+        send_reply(&mut catch_up, 0, OperatorReply::Checkpoint(applied));
+        catch_up.poll(STATUS_INTERVAL, &peers);
+        assert_eq!(take_requests(&mut catch_up), [(Slot(0), 1)]);
+        catch_up.poll(2 * STEP_TIMEOUT, &peers);
+        assert!(matches!(catch_up.take_events()[..], [CatchUpEvent::Abandon]));
     }
 }

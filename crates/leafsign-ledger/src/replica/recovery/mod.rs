@@ -8,6 +8,6 @@ mod plan_tests;
 mod receipt;
 mod survey;
 
-pub use self::catch_up::CatchUp;
+pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::ColdStart;
 pub use self::plan::Recovery;

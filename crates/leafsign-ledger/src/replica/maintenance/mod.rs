@@ -1,0 +1,23 @@
+//! The components that keep a replica's disk correct and bounded.
+
+mod checkpoints;
+mod disk_space;
+mod exports;
+mod scrub;
+
+pub use self::checkpoints::{CheckpointEvent, Checkpoints};
+pub use self::disk_space::{DiskMonitor, is_ledger_full};
+pub use self::exports::{Chunk, ExportEvent, Exports};
+pub use self::scrub::{Scrub, ScrubEvent};
+
+#[cfg(test)]
+pub fn create_checkpoint(index: u64, state: &[u8]) -> leafsign_protocol::operator::Checkpoint {
+    let position = leafsign_protocol::LogPosition { index, ..Default::default() };
+    leafsign_protocol::operator::Checkpoint {
+        mark: leafsign_protocol::Mark { position, hash: [index as u8; 16] },
+        wall_time_ms: 0,
+        archive_len: 100 * index,
+        contains_base: true,
+        state: bytes::Bytes::copy_from_slice(state),
+    }
+}
