@@ -1,6 +1,5 @@
 //! Known-answer tests, on every back end. `LEAFSIGN_VECTORS` names their directory.
 
-use std::io::Write;
 use std::path::Path;
 
 use leafsign_lms::*;
@@ -10,6 +9,7 @@ use serde_json::Value;
 use crate::Tree;
 
 #[test]
+#[ignore = "needs the published test vectors: set LEAFSIGN_VECTORS, and run scripts/test"]
 fn reproduces_public_keys() {
     load_cases("lms_keygen.json").par_iter().for_each(|case| {
         let tree = Tree::build(read_secret(case));
@@ -18,6 +18,7 @@ fn reproduces_public_keys() {
 }
 
 #[test]
+#[ignore = "needs the published test vectors: set LEAFSIGN_VECTORS, and run scripts/test"]
 fn reproduces_lms_signatures() {
     load_cases("lms_siggen.json").par_iter().for_each(|case| {
         let (message, expected) = (read_bytes(case, "message"), read_bytes(case, "signature"));
@@ -27,6 +28,7 @@ fn reproduces_lms_signatures() {
 }
 
 #[test]
+#[ignore = "needs the published test vectors: set LEAFSIGN_VECTORS, and run scripts/test"]
 fn reproduces_hss_signatures() {
     for case in load_cases("hss_siggen.json") {
         let [public_key, message, signature] = read_signed_message(&case);
@@ -53,11 +55,13 @@ fn reproduces_hss_signatures() {
 }
 
 #[test]
+#[ignore = "needs the published test vectors: set LEAFSIGN_VECTORS, and run scripts/test"]
 fn verifies_lms_signatures() {
     check_verification("lms_sigver.json", Backend::verify_batch);
 }
 
 #[test]
+#[ignore = "needs the published test vectors: set LEAFSIGN_VECTORS, and run scripts/test"]
 fn verifies_hss_signatures() {
     check_verification("hss_sigver.json", Backend::verify_hss_batch);
     check_verification("containers.json", Backend::verify_hss_batch);
@@ -113,12 +117,7 @@ fn sign_level(level: &Value, message: &[u8], expected: &[u8]) -> Vec<u8> {
 }
 
 fn load_cases(file_name: &str) -> Vec<Value> {
-    let Some(directory) = std::env::var_os("LEAFSIGN_VECTORS") else {
-        // The test harness captures `eprintln!`, but not direct writes.
-        let notice = format!("SKIPPED {file_name}: LEAFSIGN_VECTORS is not set\n");
-        std::io::stderr().write_all(notice.as_bytes()).unwrap();
-        return Vec::new();
-    };
+    let directory = std::env::var_os("LEAFSIGN_VECTORS").expect("LEAFSIGN_VECTORS is not set");
     let path = Path::new(&directory).join(file_name);
     let text = std::fs::read(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
     let cases =
