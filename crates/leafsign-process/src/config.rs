@@ -1,7 +1,9 @@
 //! Reading TOML configuration files.
 
 use std::convert::Infallible;
+use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -25,10 +27,19 @@ impl ConfigError {
     }
 }
 
-/// Reads a UTF-8 text file, without its byte order mark.
+/// Reads a UTF-8 text file, without its byte order mark. The path `-` is standard input, which is
+/// read once and kept, since a process may read its configuration again.
 pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     let fail = |message| ConfigError { path: path.to_owned(), message };
-    let bytes = std::fs::read(path).map_err(|error| fail(format!("cannot read it: {error}")))?;
+    static STANDARD_INPUT: LazyLock<Result<Vec<u8>, String>> = LazyLock::new(|| {
+        let mut bytes = Vec::new();
+        std::io::stdin().read_to_end(&mut bytes).map(|_| bytes).map_err(|error| error.to_string())
+    });
+    let bytes = match path == Path::new("-") {
+        true => STANDARD_INPUT.clone(),
+        false => std::fs::read(path).map_err(|error| error.to_string()),
+    };
+    let bytes = bytes.map_err(|error| fail(format!("cannot read it: {error}")))?;
     let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
     let mut text = text.ok_or_else(|| fail("it is not UTF-8 text; save it as UTF-8".into()))?;
     if text.starts_with('\u{feff}') {

@@ -205,6 +205,10 @@ async fn recover_restored(
 
 /// Fails before the stores are claimed if the receipt could not be saved.
 fn check_receipt_output(args: &Args) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !args.receipt_output.as_deref().is_some_and(crate::output::is_standard_output),
+        "--receipt-output must be a file, because the receipt is synced before the restore commits"
+    );
     if let Some(path) = args.receipt_output.as_ref().filter(|path| path.symlink_metadata().is_ok())
     {
         bail!(

@@ -80,7 +80,7 @@ pub fn read_key_encryption_key(path: &Path) -> anyhow::Result<KeyEncryptionKey> 
         "{} must hold 64 hexadecimal digits; copy it again from the output of `leafsign cluster init`",
         path.display()
     );
-    let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
+    let mode = path.metadata().map_or(0, |metadata| metadata.permissions().mode() & 0o777);
     if mode & 0o007 != 0 {
         tracing::warn!(?path, "the key-encryption key has mode {mode:o}; run `chmod 600` on it");
     }
