@@ -1,6 +1,7 @@
 # A release workflow for a runner that has `leafsign` and reaches the signers. The repository
 # holds signing/client.toml (without a token), its ca_file, and the pinned public key.
-# With a login rule (docs/administration.md), replace LEAFSIGN_TOKEN by the permission `id-token: write`.
+# The job logs in with its ID token, so an admin must create a login rule (docs/administration.md).
+# With a static token instead, set LEAFSIGN_TOKEN from a secret, and drop `id-token`.
 name: release
 on:
   push:
@@ -8,13 +9,15 @@ on:
 jobs:
   release:
     runs-on: self-hosted
+    # Listing one permission removes all others, and the checkout of a private repository needs `contents`.
+    permissions:
+      contents: read
+      id-token: write
     steps:
       - uses: actions/checkout@v4
       - name: Build
         run: make dist
       - name: Sign
-        env:
-          LEAFSIGN_TOKEN: ${{ secrets.LEAFSIGN_TOKEN }}
         run: leafsign --config signing/client.toml sign --key firmware --public-key signing/firmware.pem dist/*
       - uses: actions/upload-artifact@v4
         with:

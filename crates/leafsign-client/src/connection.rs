@@ -2,7 +2,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -13,11 +13,13 @@ use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Message;
 use crate::dialer::{Dialer, HTTP2_PROTOCOL};
+use crate::error::TransportError;
 use crate::message::RequestBody;
 
 /// Above the 5 s after which a resolver asks its next name server. Calls fail over much earlier.
@@ -38,19 +40,6 @@ pub(crate) struct Request {
     pub body: Message,
 }
 
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum TransportError {
-    /// The request was not sent.
-    #[error("cannot connect: {0}")]
-    Connect(String),
-    /// The request was not sent, and retrying cannot help.
-    #[error("{0}; check `ca_file` and the host name in `endpoints`")]
-    Certificate(String),
-    /// The request may have been received.
-    #[error("connection lost: {0}")]
-    Lost(String),
-}
-
 type Handshake = Shared<BoxFuture<'static, Result<Transport, TransportError>>>;
 
 /// Reconnects on demand; concurrent requests share one handshake and its result.
@@ -58,6 +47,8 @@ pub(crate) struct Connection {
     pub authority: Authority,
     dialer: Arc<Dialer>,
     handshake: Mutex<Option<Handshake>>,
+    /// How often [`Self::replace`] has taken effect, and when it last did.
+    replacements: Mutex<(usize, Option<Instant>)>,
 }
 
 /// What a handshake has negotiated.
@@ -92,7 +83,22 @@ impl Request {
 
 impl Connection {
     pub fn new(authority: Authority, dialer: Arc<Dialer>) -> Self {
-        Self { authority, dialer, handshake: Mutex::new(None) }
+        Self { authority, dialer, handshake: Mutex::new(None), replacements: Mutex::default() }
+    }
+
+    /// Makes the next request open a connection to the next address of the host name, since a
+    /// load balancer or DNS may then choose another signer. Running requests keep their connection.
+    /// Concurrent calls that fail together replace it once.
+    pub fn replace(&self) {
+        let mut handshake = self.handshake.lock();
+        let (count, replaced_at) = &mut *self.replacements.lock();
+        if replaced_at.is_none_or(|time| time.elapsed() >= ATTEMPT_TIMEOUT) {
+            (*count, *replaced_at, *handshake) = (*count + 1, Some(Instant::now()), None);
+        }
+    }
+
+    fn connect(&self) -> impl Future<Output = Result<Transport, TransportError>> + use<> {
+        connect(self.authority.clone(), self.dialer.clone(), self.replacements.lock().0)
     }
 
     /// Returns whether a request can be sent without a handshake.
@@ -135,7 +141,7 @@ impl Connection {
         let mut sender = if let Some(sender) = pool.take_idle_sender().await {
             sender
         } else {
-            match connect(self.authority.clone(), self.dialer.clone()).await? {
+            match self.connect().await? {
                 Transport::Http1(new_pool) => {
                     new_pool.idle_senders.lock().pop().expect("a new pool has one connection")
                 }
@@ -174,7 +180,7 @@ impl Connection {
         {
             return handshake.clone();
         }
-        let handshake = connect(self.authority.clone(), self.dialer.clone()).boxed().shared();
+        let handshake = self.connect().boxed().shared();
         // The task completes the handshake even if every waiting request is cancelled.
         tokio::spawn(handshake.clone());
         slot.insert(handshake).clone()
@@ -192,9 +198,14 @@ impl Http1Pool {
     }
 }
 
-async fn connect(authority: Authority, dialer: Arc<Dialer>) -> Result<Transport, TransportError> {
+async fn connect(
+    authority: Authority,
+    dialer: Arc<Dialer>,
+    address_offset: usize,
+) -> Result<Transport, TransportError> {
     let create_error = |error: hyper::Error| TransportError::Connect(error.to_string());
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, dialer.connect(&authority)).await;
+    let stream =
+        tokio::time::timeout(CONNECT_TIMEOUT, dialer.connect(&authority, address_offset)).await;
     let stream = stream.map_err(|_| {
         TransportError::Connect(format!("no handshake within {CONNECT_TIMEOUT:?}"))
     })??;

@@ -1,11 +1,15 @@
 //! TLS streams to endpoints: direct, or through the proxy that the environment names.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::vec::IntoIter;
 
 use http::Uri;
 use http::uri::{Authority, Scheme};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::{GaiAddrs, GaiResolver, Name};
 use hyper_util::client::legacy::connect::proxy::{SocksV4, SocksV5, Tunnel};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
@@ -15,7 +19,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tower::{BoxError, Service, ServiceExt};
 
-use crate::connection::TransportError;
+use crate::error::TransportError;
 use crate::tls::{create_tls_config, load_system_roots};
 use crate::{ClientConfig, Error};
 
@@ -28,35 +32,34 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// Opens the streams of all endpoints of a client.
 pub(crate) struct Dialer {
-    tcp_connector: HttpConnector,
     tls_connector: TlsConnector,
     proxies: Matcher,
 }
 
 impl Dialer {
     pub fn new(config: &ClientConfig) -> Result<Self, Error> {
-        // It tries a name's IPv6 and IPv4 addresses side by side (RFC 8305).
-        let mut tcp_connector = HttpConnector::new();
-        tcp_connector.enforce_http(false);
-        tcp_connector.set_nodelay(true);
         let mut tls_config = create_tls_config(&config.ca_file)?;
         tls_config.alpn_protocols = vec![HTTP2_PROTOCOL.into(), HTTP1_PROTOCOL.into()];
         let proxies =
             if config.ignore_proxy { Matcher::builder().build_lossy() } else { read_proxies()? };
-        Ok(Self { tcp_connector, tls_connector: Arc::new(tls_config).into(), proxies })
+        Ok(Self { tls_connector: Arc::new(tls_config).into(), proxies })
     }
 
+    /// Starts at the address `address_offset` of the host name or its proxy, modulo their count.
     pub async fn connect(
         &self,
         authority: &Authority,
+        address_offset: usize,
     ) -> Result<TlsStream<Box<dyn Stream>>, TransportError> {
         let host = authority.host().trim_matches(['[', ']']);
         let server_name = ServerName::try_from(host.to_owned())
             .map_err(|error| TransportError::Certificate(error.to_string()))?;
         let target = create_uri(Scheme::HTTPS, authority, 443);
         let stream = match self.proxies.intercept(&target) {
-            None => open_stream(self.tcp_connector.clone(), target).await.map_err(format_causes),
-            Some(proxy) => (self.open_tunnel(&proxy, target).await)
+            None => open_stream(create_tcp_connector(address_offset), target)
+                .await
+                .map_err(format_causes),
+            Some(proxy) => (self.open_tunnel(&proxy, target, address_offset).await)
                 .map_err(|error| format!("proxy {}: {}", proxy.uri(), format_causes(error))),
         };
         let stream = stream.map_err(TransportError::Connect)?;
@@ -74,12 +77,13 @@ impl Dialer {
         &self,
         proxy: &Intercept,
         target: Uri,
+        address_offset: usize,
     ) -> Result<Box<dyn Stream>, BoxError> {
         let scheme = proxy.uri().scheme().expect("the matcher sets a scheme");
         let authority = proxy.uri().authority().expect("the matcher requires an authority");
         let default_port = if *scheme == Scheme::HTTPS { 443 } else { DEFAULT_PROXY_PORT };
         let address = create_uri(scheme.clone(), authority, default_port);
-        let connector = self.tcp_connector.clone();
+        let connector = create_tcp_connector(address_offset);
         match scheme.as_str() {
             "socks4" | "socks4a" => {
                 open_stream(SocksV4::new(address, connector).local_dns(scheme == "socks4"), target)
@@ -99,6 +103,28 @@ impl Dialer {
             _ => open_stream(add_credentials(Tunnel::new(address, connector), proxy), target).await,
         }
     }
+}
+
+/// The connector tries a name's IPv6 and IPv4 addresses side by side (RFC 8305), and those of one
+/// family in turn.
+fn create_tcp_connector(
+    address_offset: usize,
+) -> HttpConnector<
+    impl Service<Name, Response = IntoIter<SocketAddr>, Error = io::Error, Future: Send>
+    + Clone
+    + Send
+    + Sync,
+> {
+    let rotate = move |addresses: GaiAddrs| {
+        let mut addresses = Vec::from_iter(addresses);
+        let first_index = address_offset % addresses.len().max(1);
+        addresses.rotate_left(first_index);
+        addresses.into_iter()
+    };
+    let mut connector = HttpConnector::new_with_resolver(GaiResolver::new().map_response(rotate));
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector
 }
 
 /// Reads the variables that curl reads, in its order of precedence. Errors quote no value, which

@@ -48,3 +48,17 @@ impl From<Refusal> for Error {
         Self::Refused(refusal.into())
     }
 }
+
+/// Why one attempt got no reply.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum TransportError {
+    /// The request was not sent.
+    #[error("cannot connect: {0}")]
+    Connect(String),
+    /// The request was not sent, and retrying cannot help.
+    #[error("{0}; check `ca_file` and the host name in `endpoints`")]
+    Certificate(String),
+    /// The request may have been received.
+    #[error("connection lost: {0}")]
+    Lost(String),
+}

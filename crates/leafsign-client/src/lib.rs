@@ -61,6 +61,7 @@ pub struct Client {
     timeout: Duration,
     avoided_endpoint: Option<usize>,
     annotations: Attributes,
+    expects_hss_key: bool,
 }
 
 impl Client {
@@ -77,6 +78,7 @@ impl Client {
             timeout: Duration::from_millis(config.timeout_ms),
             avoided_endpoint: None,
             annotations: Attributes::default(),
+            expects_hss_key: false,
         })
     }
 
@@ -90,6 +92,12 @@ impl Client {
     pub fn with_annotations(&self, annotations: Attributes) -> Result<Self, Error> {
         annotations.check_annotations()?;
         Ok(Self { annotations, ..self.clone() })
+    }
+
+    /// Returns a client whose signing calls fail with `public_key_mismatch`, and spend no leaf, if the
+    /// key's profile takes bare LMS. This replaces the cluster's check of a pinned public key.
+    pub fn with_hss_key_check(&self) -> Self {
+        Self { expects_hss_key: true, ..self.clone() }
     }
 
     /// Returns a client whose calls stop retrying after `timeout`.

@@ -108,6 +108,15 @@ impl MessageFile {
     }
 }
 
+pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(job).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
 fn check_regular_file(metadata: Metadata) -> std::io::Result<Metadata> {
     if metadata.is_file() { Ok(metadata) } else { Err(std::io::Error::other("not a regular file")) }
 }
@@ -171,7 +180,7 @@ impl Message {
                     });
                 }
                 let reader = file.clone();
-                let chunk = crate::signing::run_blocking(move || reader.read_chunk(offset)).await?;
+                let chunk = run_blocking(move || reader.read_chunk(offset)).await?;
                 Ok(Some((Frame::data(chunk), (file, offset + CHUNK_LEN, attempt))))
             },
         );

@@ -1,5 +1,6 @@
 //! Runs the attempts of one call as the [`policy`](crate::policy) directs, and interprets replies.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,12 +11,14 @@ use http::{Response, header};
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::http::Problem;
 
-use crate::connection::{Request, TransportError};
+use crate::connection::Request;
 use crate::endpoints::EndpointPool;
+use crate::error::TransportError;
 use crate::policy::{Call, CallOptions, Reply, Step};
 use crate::{Client, Error};
 
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
+const GATEWAY_NOTE: &str = " from a gateway or proxy, not from a signer";
 
 /// One transmission of a request to one endpoint.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +55,10 @@ struct RunningCall<'a> {
     pool: &'a EndpointPool,
     call: Call,
     attempts: Vec<Attempt>,
-    untrusted_endpoint_count: usize,
+    /// Endpoints whose certificate or gateway rules this call out.
+    unusable_endpoints: BTreeSet<usize>,
+    /// Endpoints at which an attempt has ended without a reply from a signer.
+    failed_endpoints: BTreeSet<usize>,
     last_cause: Option<String>,
     last_problem: Option<Problem>,
 }
@@ -138,7 +144,8 @@ impl<'a> RunningCall<'a> {
             pool,
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
-            untrusted_endpoint_count: 0,
+            unusable_endpoints: BTreeSet::new(),
+            failed_endpoints: BTreeSet::new(),
             last_cause: None,
             last_problem: None,
         }
@@ -147,6 +154,12 @@ impl<'a> RunningCall<'a> {
     /// Returns the index of the new attempt.
     fn add_attempt(&mut self, endpoint_index: usize) -> usize {
         let (start, outcome) = (Instant::now(), AttemptOutcome::Abandoned);
+        let is_running = |attempt: &Attempt| {
+            attempt.endpoint_index == endpoint_index && attempt.outcome == outcome
+        };
+        if self.failed_endpoints.remove(&endpoint_index) || self.attempts.iter().any(is_running) {
+            self.pool.endpoints[endpoint_index].connection.replace();
+        }
         self.attempts.push(Attempt { endpoint_index, start, end: start, outcome });
         self.attempts.len() - 1
     }
@@ -181,20 +194,35 @@ impl<'a> RunningCall<'a> {
         let problem = if status.is_success() { None } else { parse_problem() };
         let code = problem.as_ref().map(|problem| problem.code);
         attempt.outcome = AttemptOutcome::Replied { status: status.as_u16(), code };
-        if status.is_success() {
+        let endpoint_index = attempt.endpoint_index;
+        let is_web_page = (response.headers().get(header::CONTENT_TYPE))
+            .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
+        if status.is_success() && !is_web_page {
             return (Reply::Definite, Some(Ok(response.into_body())));
         }
-        let cause = format!("{}: HTTP {status}", self.pool.format_endpoint(attempt.endpoint_index));
+        let mut cause = format!("{}: HTTP {status}", self.pool.format_endpoint(endpoint_index));
         let retry_after = parse_retry_after(&response);
-        let reply = if status.is_server_error() {
-            Reply::ServerError { retry_after }
-        } else if status == 429 && code != Some(ErrorCode::QuotaExceeded) {
-            Reply::RateLimited { retry_after }
-        } else {
-            return (
-                Reply::Definite,
-                Some(Err(problem.map_or(Error::InvalidReply(cause), Error::Refused))),
-            );
+        let reply = match (&problem, status.as_u16()) {
+            (Some(_), 500..) => Reply::ServerError { retry_after },
+            (Some(_), 429) if code != Some(ErrorCode::QuotaExceeded) => {
+                Reply::RateLimited { retry_after }
+            }
+            (Some(problem), _) => {
+                return (Reply::Definite, Some(Err(Error::Refused(problem.clone()))));
+            }
+            // A gateway without a route or a back end, or with a rate limit, may recover.
+            (None, 200..300 | 404 | 408 | 421 | 429 | 500..) => {
+                cause += GATEWAY_NOTE;
+                self.failed_endpoints.insert(endpoint_index);
+                Reply::ServerError { retry_after }
+            }
+            (None, _) => {
+                return self.exclude_endpoint(
+                    endpoint_index,
+                    cause + GATEWAY_NOTE,
+                    Error::InvalidReply,
+                );
+            }
         };
         self.last_cause = Some(cause);
         self.last_problem = problem.or(self.last_problem.take());
@@ -213,15 +241,27 @@ impl<'a> RunningCall<'a> {
                 AttemptOutcome::ConnectFailed
             }
         };
-        let cause = format!("{}: {error}", self.pool.format_endpoint(attempt.endpoint_index));
+        let endpoint_index = attempt.endpoint_index;
+        let cause = format!("{}: {error}", self.pool.format_endpoint(endpoint_index));
+        if matches!(error, TransportError::Certificate(_)) {
+            return self.exclude_endpoint(endpoint_index, cause, Error::Config);
+        }
+        self.last_cause = Some(cause);
+        self.failed_endpoints.insert(endpoint_index);
+        (Reply::TransportError { is_permanent: false }, None)
+    }
+
+    /// Ends the call with `create_error(cause)` once every endpoint is excluded.
+    fn exclude_endpoint(
+        &mut self,
+        endpoint_index: usize,
+        cause: String,
+        create_error: fn(String) -> Error,
+    ) -> (Reply, Option<Result<Bytes, Error>>) {
         self.last_cause = Some(cause.clone());
-        let is_permanent = matches!(error, TransportError::Certificate(_));
-        self.untrusted_endpoint_count += usize::from(is_permanent);
-        let is_misconfigured = self.untrusted_endpoint_count == self.pool.get_endpoint_count();
-        (
-            Reply::TransportError { is_permanent },
-            is_misconfigured.then_some(Err(Error::Config(cause))),
-        )
+        self.unusable_endpoints.insert(endpoint_index);
+        let is_last = self.unusable_endpoints.len() == self.pool.get_endpoint_count();
+        (Reply::TransportError { is_permanent: true }, is_last.then(|| Err(create_error(cause))))
     }
 
     /// Prefers a signer's own explanation, such as a sealed ledger, to a transport error or silence.

@@ -8,14 +8,15 @@ use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Method, header};
 use leafsign_lms::{VerifyJob, verify_hss_batch};
 use leafsign_protocol::http::{
-    ANNOTATIONS_HEADER, PUBLIC_KEY_HEADER, SignBatchBody, SignBatchItem, SignBatchReply,
-    SignBatchResult, SignatureBody, format_public_key_header,
+    ANNOTATIONS_HEADER, ANY_HSS_KEY, INCLUDE_PUBLIC_KEY_HEADER, PUBLIC_KEY_HEADER, SignBatchBody,
+    SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody, format_public_key_header,
 };
 use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_LEN, check_request_id};
 use leafsign_protocol::{Attributes, Refusal};
 
 use crate::connection::Request;
 use crate::encoding::{create_json_header, create_json_request, format_path, parse_reply};
+use crate::message::run_blocking;
 use crate::retry::Exchange;
 use crate::{Attempt, Client, Error, Message};
 
@@ -61,10 +62,16 @@ impl Client {
         let message = message.into();
         let mut request = create_sign_request(key, request_id, message.clone())?;
         request.headers.insert(header::ACCEPT, HeaderValue::from_static("application/json"));
-        let get_signature = async {
-            decode_signature(parse_reply(self.send_upload(key, request, Duration::ZERO).await)?)
-        };
-        let (signature, public_key) = tokio::try_join!(get_signature, self.get_public_key(key))?;
+        if !self.public_keys.lock().contains_key(key) {
+            request.headers.insert(INCLUDE_PUBLIC_KEY_HEADER, HeaderValue::from_static("true"));
+        }
+        let mut body: SignatureBody =
+            parse_reply(self.send_upload(key, request, Duration::ZERO).await)?;
+        // A signer of release 0.2.0 sends no public key, so `get_public_key` fetches it.
+        if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
+            self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
+        }
+        let (signature, public_key) = (decode_signature(body)?, self.get_public_key(key).await?);
         let bytes = signature.bytes.clone();
         let verdict = run_blocking(move || message.verify_signature(&public_key, &bytes)).await?;
         verdict
@@ -161,8 +168,12 @@ impl Client {
     }
 
     async fn send_upload(&self, key: &str, mut request: Request, extra_time: Duration) -> Exchange {
-        if let Some(public_key) = self.public_keys.lock().get(key) {
-            let value = format_public_key_header(public_key).try_into();
+        let expected_key = match self.expects_hss_key {
+            true => Some(Bytes::from_static(ANY_HSS_KEY)),
+            false => self.public_keys.lock().get(key).cloned(),
+        };
+        if let Some(public_key) = expected_key {
+            let value = format_public_key_header(&public_key).try_into();
             request.headers.insert(PUBLIC_KEY_HEADER, value.expect("hexadecimal digits are ASCII"));
         }
         if !self.annotations.is_empty() {
@@ -201,15 +212,6 @@ impl Client {
                 results[index] = result;
             }
         }
-    }
-}
-
-pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(job).await {
-        Ok(output) => output,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and drops this task too.
-        Err(_) => std::future::pending().await,
     }
 }
 

@@ -9,13 +9,14 @@ use utoipa::ToSchema;
 
 use crate::admin::{TeamStatus, TokenRole, TokenStatus};
 use crate::login::LoginRule;
+pub use crate::profile::{ANY_HSS_KEY, DEFAULT_PARAMS};
 use crate::{Attributes, DeviceProfile, ErrorCode, Refusal};
-
-/// `params` of a key that names none.
-pub const DEFAULT_PARAMS: &str = "h15w8/h15w8";
 
 /// The header of a signing request that names the public key which the caller expects.
 pub const PUBLIC_KEY_HEADER: &str = "leafsign-public-key-sha256";
+
+/// The header of a request for one signature that asks for the public key in the JSON reply.
+pub const INCLUDE_PUBLIC_KEY_HEADER: &str = "leafsign-include-public-key";
 
 /// The header of a signing request that holds its annotations, as a JSON object of strings.
 pub const ANNOTATIONS_HEADER: &str = "leafsign-annotations";
@@ -90,6 +91,9 @@ pub struct SignatureBody {
     pub leaf_index: u64,
     /// Whether an earlier request with this ID spent the leaf.
     pub replayed: bool,
+    /// The raw HSS public key in hexadecimal; only with the header `Leafsign-Include-Public-Key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_key: Option<String>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]

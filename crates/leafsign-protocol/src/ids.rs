@@ -115,9 +115,12 @@ pub fn format_token_id(credential_id: u64) -> String {
     format!("{credential_id:016x}")
 }
 
+/// The start of every bearer token.
+pub const TOKEN_PREFIX: &str = "leafsign_";
+
 /// Formats 32 random bytes as the text of a bearer token.
 pub fn format_token(random_bytes: &[u8; 32]) -> String {
-    format!("leafsign_{}", hex::encode(random_bytes))
+    format!("{TOKEN_PREFIX}{}", hex::encode(random_bytes))
 }
 
 impl MessageDigest {

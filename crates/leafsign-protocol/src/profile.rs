@@ -5,8 +5,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Refusal;
-use crate::http::DEFAULT_PARAMS;
 
+/// `params` of a key that names none.
+pub const DEFAULT_PARAMS: &str = "h15w8/h15w8";
+/// Stands in for the expected public key of a request, and matches every key whose profile is not
+/// [bare LMS](DeviceProfile::is_bare_lms). In release 0.2.0 it matches no key.
+pub const ANY_HSS_KEY: &[u8] = b"leafsign: any key without a bare LMS profile";
 /// A key with a profile and at most this capacity holds leaves back by default.
 const MAX_SMALL_CAPACITY: u64 = 1 << 15;
 const HELD_CAPACITY_DIVISOR: u64 = 16;
@@ -44,6 +48,15 @@ impl DeviceProfile {
     /// Returns whether the device takes bare LMS keys and signatures, and not HSS ones.
     pub fn is_bare_lms(self) -> bool {
         self != Self::Wolfboot
+    }
+
+    /// Returns the options of `leafsign sign` that `profile` implies.
+    pub fn format_sign_options(profile: Option<Self>) -> &'static str {
+        match profile {
+            None | Some(Self::Wolfboot) => "--prehash none --format hss",
+            Some(Self::Caliptra) => "--prehash sha384 --format lms",
+            Some(Self::Mbedtls) => "--prehash none --format lms",
+        }
     }
 
     /// Returns the leaves that a new key holds back for the update that installs its successor.

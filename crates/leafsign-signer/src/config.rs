@@ -46,6 +46,8 @@ pub struct SignerConfig {
     pub queue_capacity: Option<u64>,
     /// Open client connections; 4,096 by default.
     pub max_connections: Option<NonZero<usize>>,
+    /// PEM certificates that OIDC issuers may chain to, besides the system's trust store.
+    pub oidc_ca_file: Option<PathBuf>,
     pub tls: TlsFiles,
 }
 
@@ -56,6 +58,11 @@ impl SignerConfig {
         check_ledger_addresses(path, &config.ledgers)?;
         resolve_path(path, &mut config.data_dir);
         config.tls.resolve_paths(path);
+        if let Some(ca_file) = &mut config.oidc_ca_file {
+            resolve_path(path, ca_file);
+            leafsign_trust::load_certificates(ca_file)
+                .map_err(|error| ConfigError::for_field(path, "oidc_ca_file", error))?;
+        }
         Ok(config)
     }
 

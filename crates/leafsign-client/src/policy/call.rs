@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
+
 use super::health::Status;
 use super::selection::Selection;
 use super::{RetryPolicy, get_attempt_timeout};
 
 /// Attempts that follow a failure without backoff, the first one included.
 const IMMEDIATE_ATTEMPT_COUNT: usize = 3;
+/// An endpoint gets a second attempt beside one that has run for this long. It may be a load
+/// balancer with one hung back end.
+const REPEAT_TIMEOUT: Duration = ATTEMPT_TIMEOUT.saturating_mul(4);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A later timer shows that this process is overloaded, and may not have read a reply yet.
@@ -121,7 +126,10 @@ impl RetryPolicy {
         {
             self.record_attempt(now, endpoint_index, call.is_bulk());
             let silence_count = self.healths[endpoint_index].silence_count;
-            let (is_running, paused_until) = (true, Duration::MAX);
+            // Doubling limits the duplicates that a slow cluster receives.
+            let factor = 1 << call.timeout_count.clamp(1, 9).saturating_sub(1);
+            let (is_running, paused_until) =
+                (true, now + (REPEAT_TIMEOUT + call.options.extra_time) * factor);
             call.attempts.push(Attempt {
                 endpoint_index,
                 start: now,
@@ -131,9 +139,7 @@ impl RetryPolicy {
             });
             let timeout =
                 get_attempt_timeout(is_connected(endpoint_index)) + call.options.extra_time;
-            // Doubling limits the duplicates that a slow cluster receives.
-            call.next_attempt_at =
-                now + timeout * (1 << call.timeout_count.clamp(1, 9).saturating_sub(1));
+            call.next_attempt_at = now + timeout * factor;
             call.is_awaiting = true;
             return Step::Send { endpoint_index };
         }
@@ -295,7 +301,7 @@ mod tests {
     #[test]
     fn hedges_on_other_endpoints_with_doubling_timeout() {
         assert_eq!(list_attempts(9, None), [(0, 0), (500, 1), (1000, 2), (2000, 3), (4000, 4)]);
-        assert_eq!(list_attempts(1, None), [(0, 0)]);
+        assert_eq!(list_attempts(1, None), [(0, 0), (2000, 0), (4000, 0)]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The client's retries, failover and verification, against scripted signers.
 
+mod gateways;
 mod mock;
 mod overload;
 mod silence;
@@ -96,7 +97,7 @@ async fn accepts_late_reply_of_timed_out_attempt() {
     assert_eq!(reply.result.unwrap(), "late");
     let outcomes: Vec<_> = reply.attempts.iter().map(|attempt| attempt.outcome).collect();
     assert_eq!(
-        outcomes,
+        outcomes[..2],
         [AttemptOutcome::Replied { status: 200, code: None }, AttemptOutcome::Abandoned]
     );
 }

@@ -32,6 +32,8 @@ pub enum Action {
     ReplyAfter(Duration, Vec<u8>),
     /// With `Retry-After: 1`.
     Refuse(ErrorCode),
+    /// A web page with this status.
+    ReplyAsGateway(u16),
     ResetStream,
     Hang,
 }
@@ -149,6 +151,10 @@ async fn run_action(action: Action) -> Result<Response<Full<Bytes>>, &'static st
             let problem = Problem::new(code, format!("{code:?}"));
             let builder = Response::builder().status(problem.status).header("retry-after", "1");
             Ok(builder.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
+        }
+        Action::ReplyAsGateway(status) => {
+            let builder = Response::builder().status(status).header("content-type", "text/html");
+            Ok(builder.body("<html></html>".into()).unwrap())
         }
         Action::ResetStream => Err("scripted reset"),
         Action::Hang => std::future::pending().await,

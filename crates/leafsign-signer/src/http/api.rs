@@ -30,7 +30,7 @@ impl Api {
             metrics,
             budgets: BodyBudgets::new(config),
             one_level_keys: Mutex::default(),
-            issuer_keys: Default::default(),
+            issuer_keys: IssuerKeys::new(config.oidc_ca_file.clone()),
             is_draining: AtomicBool::new(false),
         }
     }

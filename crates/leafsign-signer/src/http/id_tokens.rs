@@ -1,6 +1,7 @@
 //! Verifies OIDC ID tokens with the keys that their issuers publish.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,17 +9,15 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::login::parse_issuer_url;
 use leafsign_protocol::{Attributes, ErrorCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
+use super::key_sets::fetch_keys;
 use crate::core::create_unavailable_problem;
 
 const MAX_ID_TOKEN_LEN: usize = 16 << 10;
-const MAX_DOCUMENT_LEN: usize = 1 << 20;
 /// How long a key that its issuer has withdrawn is still accepted.
 const KEY_CACHE_LIFETIME: Duration = Duration::from_secs(300);
 /// Each forged token asks for a fetch, so this bounds the requests to an issuer.
@@ -38,8 +37,11 @@ pub(super) struct VerifiedToken {
 }
 
 /// The keys of the issuers that login rules name, by issuer.
-#[derive(Default)]
-pub(super) struct IssuerKeys(Mutex<HashMap<String, Arc<Issuer>>>);
+pub(super) struct IssuerKeys {
+    issuers: Mutex<HashMap<String, Arc<Issuer>>>,
+    /// Trusted besides the system's trust store.
+    ca_file: Option<PathBuf>,
+}
 
 #[derive(Default)]
 struct Issuer {
@@ -88,7 +90,11 @@ impl<'a> UnverifiedToken<'a> {
         // The ledger compares the audience with its rules.
         (validation.validate_aud, validation.validate_nbf) = (false, true);
         let is_candidate = |Jwk { common, .. }: &&Jwk| {
-            self.header.kid.as_ref().is_none_or(|id| common.key_id.as_ref() == Some(id))
+            self.header
+                .kid
+                .as_ref()
+                .zip(common.key_id.as_ref())
+                .is_none_or(|(id, key_id)| id == key_id)
                 && common
                     .public_key_use
                     .as_ref()
@@ -132,12 +138,17 @@ impl VerifiedToken {
 }
 
 impl IssuerKeys {
+    pub fn new(ca_file: Option<PathBuf>) -> Self {
+        Self { issuers: Mutex::default(), ca_file }
+    }
+
     /// Returns `None` if no cached key has signed `token`.
     pub fn verify_with_cached_keys(
         &self,
         token: &UnverifiedToken<'_>,
     ) -> Result<Option<VerifiedToken>, Problem> {
-        let cached = self.0.lock().get(&token.issuer).and_then(|issuer| issuer.keys.lock().clone());
+        let cached =
+            self.issuers.lock().get(&token.issuer).and_then(|issuer| issuer.keys.lock().clone());
         match cached {
             Some((fetched_at, keys)) if fetched_at.elapsed() < KEY_CACHE_LIFETIME => {
                 token.verify(&keys)
@@ -151,10 +162,10 @@ impl IssuerKeys {
         &self,
         token: &UnverifiedToken<'_>,
     ) -> Result<VerifiedToken, Problem> {
-        let issuer = self.0.lock().entry(token.issuer.clone()).or_default().clone();
+        let issuer = self.issuers.lock().entry(token.issuer.clone()).or_default().clone();
         // Other callers share the fetch, so it must outlive one that disconnects.
-        let name = token.issuer.clone();
-        let fetch = tokio::spawn(async move { issuer.refresh_keys(&name).await });
+        let (name, ca_file) = (token.issuer.clone(), self.ca_file.clone());
+        let fetch = tokio::spawn(async move { issuer.refresh_keys(&name, ca_file).await });
         let keys = fetch.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| {
             create_unavailable_problem(format!(
                 "cannot fetch the keys of issuer {}: {cause}",
@@ -169,7 +180,11 @@ impl IssuerKeys {
 
 impl Issuer {
     /// Returns the result of a fetch that began after this call. Waiting calls share one.
-    async fn refresh_keys(&self, issuer: &str) -> Result<Arc<[Jwk]>, String> {
+    async fn refresh_keys(
+        &self,
+        issuer: &str,
+        ca_file: Option<PathBuf>,
+    ) -> Result<Arc<[Jwk]>, String> {
         let called_at = Instant::now();
         let mut last_fetch = self.last_fetch.lock().await;
         if let Some(Fetch { started_at, result }) = &*last_fetch {
@@ -179,7 +194,7 @@ impl Issuer {
             tokio::time::sleep_until((*started_at + MIN_FETCH_INTERVAL).into()).await;
         }
         let started_at = Instant::now();
-        let result = tokio::time::timeout(FETCH_TIMEOUT, fetch_keys(issuer)).await;
+        let result = tokio::time::timeout(FETCH_TIMEOUT, fetch_keys(issuer, ca_file)).await;
         let result = result.unwrap_or_else(|_| Err(format!("no answer within {FETCH_TIMEOUT:?}")));
         let fetch = last_fetch.insert(Fetch { started_at, result });
         match &fetch.result {
@@ -188,59 +203,6 @@ impl Issuer {
         }
         fetch.result.clone()
     }
-}
-
-/// Follows OpenID Connect Discovery 1.0, section 4.
-async fn fetch_keys(issuer: &str) -> Result<Arc<[Jwk]>, String> {
-    #[derive(Deserialize)]
-    struct Configuration {
-        issuer: String,
-        jwks_uri: String,
-    }
-    #[derive(Deserialize)]
-    struct KeySet {
-        keys: Vec<Value>,
-    }
-    // It reads the system's trust store. A redirect could lead to a URL without TLS.
-    let build_client = || {
-        reqwest::Client::builder()
-            .redirect(reqwest::redirect::Policy::none())
-            .user_agent("leafsign")
-            .build()
-    };
-    let client = tokio::task::spawn_blocking(build_client)
-        .await
-        .map_err(|error| error.to_string())?
-        .map_err(format_causes)?;
-    let url = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
-    let configuration: Configuration = fetch_json(&client, &url).await?;
-    if configuration.issuer != issuer {
-        return Err(format!("{url} names the issuer {:.256}", configuration.issuer));
-    }
-    let KeySet { keys } = fetch_json(&client, &configuration.jwks_uri).await?;
-    // RFC 7517, section 5: a key that is not understood is ignored.
-    Ok(keys.into_iter().filter_map(|key| serde_json::from_value(key).ok()).collect())
-}
-
-async fn fetch_json<T: DeserializeOwned>(client: &reqwest::Client, url: &str) -> Result<T, String> {
-    let mut response = client.get(parse_issuer_url(url)?).send().await.map_err(format_causes)?;
-    if !response.status().is_success() {
-        return Err(format!("{url} answered {}", response.status()));
-    }
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(format_causes)? {
-        body.extend_from_slice(&chunk);
-        if body.len() > MAX_DOCUMENT_LEN {
-            return Err(format!("{url} is longer than {MAX_DOCUMENT_LEN} bytes"));
-        }
-    }
-    serde_json::from_slice(&body).map_err(|error| format!("{url} is invalid: {error}"))
-}
-
-fn format_causes(error: reqwest::Error) -> String {
-    let causes =
-        std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
 }
 
 pub(super) fn refuse_token(cause: impl std::fmt::Display) -> Problem {

@@ -11,6 +11,7 @@ mod extract;
 mod headers;
 mod http2;
 mod id_tokens;
+mod key_sets;
 mod keys;
 mod linger;
 mod listener;

@@ -12,7 +12,8 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use leafsign_protocol::formats::{FormatError, convert_signature_to_lms};
 use leafsign_protocol::http::{
-    Problem, SignBatchBody, SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody,
+    INCLUDE_PUBLIC_KEY_HEADER, Problem, SignBatchBody, SignBatchItem, SignBatchReply,
+    SignBatchResult, SignatureBody,
 };
 use leafsign_protocol::limits::{MAX_BATCH_LEN, check_name};
 use leafsign_protocol::request_id::unquote_request_id;
@@ -79,6 +80,8 @@ struct SignQuery {
             description = "The request ID; by default it is derived from the message's SHA-256"),
         ("Leafsign-Public-Key-SHA256" = Option<String>, Header, nullable = false,
             description = "The SHA-256 of the expected raw HSS public key, in hexadecimal; another key signs nothing"),
+        ("Leafsign-Include-Public-Key" = Option<String>, Header, nullable = false,
+            description = "`true` adds `public_key` to a JSON reply"),
         ("Leafsign-Annotations" = Option<String>, Header, nullable = false,
             description = "A JSON object of strings for the audit record, such as the file name"),
         SignQuery,
@@ -108,6 +111,7 @@ pub(super) struct SignCall {
     format: SignatureFormat,
     content_digest: Option<MessageDigest>,
     is_reply_json: bool,
+    includes_public_key: bool,
 }
 
 impl SignCall {
@@ -124,6 +128,9 @@ impl SignCall {
             format,
             content_digest: find_content_digest(headers)?,
             is_reply_json: prefers_json(headers),
+            includes_public_key: headers
+                .get(INCLUDE_PUBLIC_KEY_HEADER)
+                .is_some_and(|value| value == "true"),
         })
     }
 
@@ -142,7 +149,11 @@ impl SignCall {
             caller.api.engine.request_signatures(caller.connection.number, requests).swap_remove(0);
         let signature = wait_for_signature(caller, &key_name, self.format, pending).await?;
         Ok(match self.is_reply_json {
-            true => Json(convert_to_json(signature)).into_response(),
+            true => {
+                let public_key =
+                    self.includes_public_key.then(|| hex::encode(&signature.hss_public_key));
+                Json(SignatureBody { public_key, ..convert_to_json(signature) }).into_response()
+            }
             false => signature.bytes.into_response(),
         })
     }
@@ -330,5 +341,6 @@ fn convert_to_json(signature: Signature) -> SignatureBody {
         signature: BASE64.encode(signature.bytes),
         leaf_index: signature.leaf_index,
         replayed: signature.is_replayed,
+        public_key: None,
     }
 }

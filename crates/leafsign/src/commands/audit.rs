@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressFinish};
 use leafsign_client::Client;
-use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord, CredentialId};
+use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord};
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -22,6 +22,7 @@ use crate::user::audit_search::{
     MergedRecords, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
 };
 use crate::user::run_with_client;
+use crate::user::tokens::resolve_token_id;
 use crate::{GlobalOptions, UsageError};
 
 const EXPORT_QUEUE_PAGE_COUNT: usize = 4;
@@ -66,8 +67,8 @@ pub struct SearchArgs {
     team: Option<String>,
     #[arg(long)]
     key: Option<String>,
-    /// The ID of the token that asked, from `token list` or from a record
-    #[arg(long, value_name = "ID", alias = "token")]
+    /// The token that asked, or its ID; - reads it from standard input
+    #[arg(long, value_name = "ID_OR_TOKEN", alias = "token")]
     credential: Option<String>,
     #[arg(long, value_name = "ID")]
     request_id: Option<String>,
@@ -154,10 +155,8 @@ async fn search_log(
 /// Returns one query for each `digest` that a matching record can have.
 async fn create_queries(client: &Client, args: SearchArgs) -> anyhow::Result<Vec<AuditQuery>> {
     let file = args.file.as_deref().map(SearchedFile::read).transpose()?;
-    // A token that is passed by mistake must not reach a URL.
-    args.credential.as_deref().map(CredentialId::parse).transpose()?;
     let mut query = AuditQuery {
-        credential: args.credential,
+        credential: args.credential.as_deref().map(resolve_token_id).transpose()?,
         team: args.team,
         key: args.key,
         request_id: args.request_id,

@@ -46,7 +46,8 @@ pub enum Action {
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Update {
         name: String,
-        /// The device that verifies; it sets the defaults of `sign` and `key public`
+        /// The device that verifies; it sets the defaults of `sign` and `key public`, so a key that has
+        /// signed refuses one that changes them
         #[arg(long, ignore_case = true, group = "change")]
         profile: Option<ProfileName>,
         /// The last leaves, which sign nothing until `key release`

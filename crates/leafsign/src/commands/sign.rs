@@ -8,9 +8,9 @@ use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use leafsign_client::Client;
 use leafsign_lms::HssPublicKey;
-use leafsign_protocol::Attributes;
 use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, MAX_ANNOTATION_VALUE_LEN, check_request_id};
+use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
 use crate::input::is_standard_input;
@@ -19,7 +19,7 @@ use crate::user::formats::{
     Prehash, SignatureFormat, is_stream, list_signed_files, read_public_key,
 };
 use crate::user::profiles::{can_have_sign_defaults, get_sign_defaults};
-use crate::user::sign_jobs::{FileJob, FileResult, SignOptions, sign_files};
+use crate::user::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::user::{parse_pair, run_with_client};
 use crate::{GlobalOptions, UsageError};
 
@@ -69,11 +69,17 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     args.output.as_deref().inspect(|path| reserve_standard_output(path));
     let jobs = create_jobs(&args)?;
     run_with_client(options, async |client| {
-        let sign_options = resolve_options(&client, args).await?;
-        let key = sign_options.key.clone();
-        let results = sign_files(&client, &jobs, sign_options).await;
+        let results = match sign_without_profile(&client, &jobs, &args).await {
+            Some(results) => results,
+            None => {
+                let profile = resolve_profile(&client, &args).await?;
+                let sign_options = create_sign_options(&args, profile);
+                check_sign_options(&client, &jobs, &sign_options).await?;
+                sign_files(&client, &jobs, sign_options).await
+            }
+        };
         let exit_code = report_results(&jobs, &results, options);
-        if let Some(warning) = describe_low_key(&client, &key, &results).await {
+        if let Some(warning) = describe_low_key(&client, &args.key, &results).await {
             eprintln!("warning: {warning}");
         }
         exit_code
@@ -158,33 +164,77 @@ fn check_input_is_kept<'a>(
     }
 }
 
-/// Pins the public key, applies the key's profile, and refuses a format that the key lacks. Asks
-/// for the key's status only if the options and `--public-key` leave a default open.
-async fn resolve_options(client: &Client, args: Args) -> anyhow::Result<SignOptions> {
-    let Args { key, request_id, prehash, format, public_key: public_key_path, .. } = args;
-    let mut public_key = public_key_path.as_deref().map(read_public_key).transpose()?;
-    let mut needs_profile = prehash.is_none() || format.is_none();
+/// Signs in one round trip, as if the key had no profile; the ledger refuses if that is wrong. Returns
+/// `None` then, or if that would waste an upload, or if the options need the key first.
+async fn sign_without_profile(
+    client: &Client,
+    jobs: &[FileJob],
+    args: &Args,
+) -> Option<Vec<FileResult>> {
+    let byte_count: u64 = jobs.iter().map(|job| job.len).sum::<Option<_>>()?;
+    let is_profile_unused = args.prehash.is_some() && args.format.is_some();
+    if byte_count > MAX_GROUP_BYTE_COUNT
+        || is_profile_unused
+        || args.public_key.is_some()
+        || args.format == Some(SignatureFormat::Lms)
+    {
+        return None;
+    }
+    let options = create_sign_options(args, None);
+    let results = sign_files(&client.with_hss_key_check(), jobs, options).await;
+    let mut codes = results.iter().filter_map(|result| result.as_ref().err()?.code);
+    (!codes.any(|code| code == ErrorCode::PublicKeyMismatch)).then_some(results)
+}
+
+/// Pins the public key. Asks for the key's status only if the options and `--public-key` leave a
+/// default open.
+async fn resolve_profile(client: &Client, args: &Args) -> anyhow::Result<Option<DeviceProfile>> {
+    let mut public_key = args.public_key.as_deref().map(read_public_key).transpose()?;
+    let mut needs_profile = args.prehash.is_none() || args.format.is_none();
     if let Some(public_key) = &public_key {
         needs_profile &= can_have_sign_defaults(&HssPublicKey::parse(public_key)?);
     }
     let mut profile = None;
     if needs_profile {
-        let status = client.get_key(&key).await?;
+        let status = client.get_key(&args.key).await?;
         profile = status.profile;
         public_key.get_or_insert(hex::decode(status.public_key)?);
     }
-    public_key.into_iter().for_each(|public_key| client.pin_public_key(&key, public_key));
-    let (default_prehash, default_format) = get_sign_defaults(profile);
-    let prehash = prehash.map_or(default_prehash, |option| match option {
-        PrehashOption::None => None,
-        PrehashOption::Sha256 => Some(Prehash::Sha256),
-        PrehashOption::Sha384 => Some(Prehash::Sha384),
-    });
-    let format = format.unwrap_or(default_format);
-    if format == SignatureFormat::Lms {
-        encode_public_key(&client.get_public_key(&key).await?, PublicKeyFormat::Lms)?;
+    if let Some(public_key) = public_key {
+        client.pin_public_key(&args.key, public_key);
     }
-    Ok(SignOptions { key, request_id, prehash, format, public_key_path })
+    Ok(profile)
+}
+
+fn create_sign_options(args: &Args, profile: Option<DeviceProfile>) -> SignOptions {
+    let (default_prehash, default_format) = get_sign_defaults(profile);
+    SignOptions {
+        key: args.key.clone(),
+        request_id: args.request_id.clone(),
+        prehash: args.prehash.map_or(default_prehash, |option| match option {
+            PrehashOption::None => None,
+            PrehashOption::Sha256 => Some(Prehash::Sha256),
+            PrehashOption::Sha384 => Some(Prehash::Sha384),
+        }),
+        is_prehash_implied: args.prehash.is_none() && default_prehash.is_some(),
+        format: args.format.unwrap_or(default_format),
+        public_key_path: args.public_key.clone(),
+    }
+}
+
+/// Refuses an input that may be a digest already, and a format that the key lacks.
+async fn check_sign_options(
+    client: &Client,
+    jobs: &[FileJob],
+    options: &SignOptions,
+) -> anyhow::Result<()> {
+    for job in jobs {
+        job.len.map_or(Ok(()), |len| options.check_input_len(&job.input, len))?;
+    }
+    if options.format == SignatureFormat::Lms {
+        encode_public_key(&client.get_public_key(&options.key).await?, PublicKeyFormat::Lms)?;
+    }
+    Ok(())
 }
 
 /// Leaves are spent roughly in order, so only a signature from the key's second half costs a

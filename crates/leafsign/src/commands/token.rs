@@ -10,6 +10,7 @@ use serde_json::json;
 use crate::GlobalOptions;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::{format_time, parse_duration_seconds};
+use crate::user::tokens::{find_token_team, resolve_token_id};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -26,9 +27,12 @@ pub enum Action {
     /// List a team's tokens, without their secrets
     List { team: String },
     /// Revoke a token on every signer
+    #[command(allow_missing_positional = true)]
     Revoke {
-        team: String,
-        /// The ID from `token list`
+        /// By default, every team is searched
+        team: Option<String>,
+        /// The ID from `token list`, or the token itself; - reads it from standard input
+        #[arg(value_name = "ID_OR_TOKEN")]
         id: String,
     },
 }
@@ -78,9 +82,14 @@ pub async fn run(
             format_tokens,
         ),
         Action::Revoke { team, id } => {
+            let id = resolve_token_id(&id)?;
+            let team = match team {
+                Some(team) => team,
+                None => find_token_team(client, &id).await?,
+            };
             client.revoke_token(&team, &id).await?;
             print_result(options, &json!({ "team": team, "id": id, "revoked": true }), |_| {
-                format!("revoked token {id}")
+                format!("revoked token {id} of team {team}")
             })
         }
     }

@@ -1,30 +1,33 @@
 //! Logs in with the OIDC ID token that a CI job offers.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use leafsign_client::{Client, ClientConfig};
 use leafsign_protocol::http::NewToken;
 use leafsign_protocol::login::DEFAULT_AUDIENCE;
-use reqwest::Url;
+use leafsign_trust::{Verification, create_config_builder, load_system_certificates};
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Response, Url};
 
 /// GitLab CI sets it if the job's `id_tokens` names it.
 const ID_TOKEN_VARIABLE: &str = "LEAFSIGN_ID_TOKEN";
 const TEAM_VARIABLE: &str = "LEAFSIGN_TEAM";
-const GITHUB_TIMEOUT: Duration = Duration::from_secs(10);
-const GITHUB_RETRY_COUNT: u32 = 2;
-const GITHUB_RETRY_DELAY: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Doubles with each retry.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns a client with a new token of the job's team, and that token. Ignores `config.token`.
 pub async fn log_in(config: ClientConfig) -> anyhow::Result<(Client, NewToken)> {
     let audience = config.oidc_audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
-    let client = Client::new(ClientConfig { token: get_id_token(audience).await?, ..config })?;
+    let id_token = get_id_token(audience, Duration::from_millis(config.timeout_ms)).await?;
+    let client = Client::new(ClientConfig { token: id_token, ..config })?;
     let token =
         client.log_in(get_variable(TEAM_VARIABLE).as_deref()).await.context("cannot log in")?;
     Ok((client.with_token(&token.token)?, token))
 }
 
-async fn get_id_token(audience: &str) -> anyhow::Result<String> {
+async fn get_id_token(audience: &str, timeout: Duration) -> anyhow::Result<String> {
     if let Some(id_token) = get_variable(ID_TOKEN_VARIABLE) {
         return Ok(id_token);
     }
@@ -34,38 +37,53 @@ async fn get_id_token(audience: &str) -> anyhow::Result<String> {
         "no token: set `token` in the client file, or LEAFSIGN_TOKEN. To log in with OIDC, a job of GitHub \
          Actions needs the permission `id-token: write`, and any other needs LEAFSIGN_ID_TOKEN",
     )?;
-    fetch_github_token(&url, &request_token, audience)
+    fetch_github_token(&url, &request_token, audience, timeout)
         .await
         .context("cannot get an ID token from GitHub Actions")
 }
 
+/// Retries for `timeout` after any error but a refusal of the request.
 async fn fetch_github_token(
     url: &str,
     request_token: &str,
     audience: &str,
+    timeout: Duration,
 ) -> anyhow::Result<String> {
     #[derive(serde::Deserialize)]
     struct Reply {
         value: String,
     }
     let url = Url::parse_with_params(url, [("audience", audience)])?;
-    let client =
-        reqwest::Client::builder().timeout(GITHUB_TIMEOUT).user_agent("leafsign").build()?;
-    let fetch_reply = async || {
-        let response = client.get(url.clone()).bearer_auth(request_token).send().await?;
-        response.error_for_status()?.json::<Reply>().await
-    };
-    let mut result = fetch_reply().await;
-    for _ in 0..GITHUB_RETRY_COUNT {
-        if result
-            .as_ref()
-            .is_err_and(|error| error.status().is_none_or(|status| status.is_server_error()))
-        {
-            tokio::time::sleep(GITHUB_RETRY_DELAY).await;
-            result = fetch_reply().await;
+    let certificates = load_system_certificates().unwrap_or_default();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let tls_config = create_config_builder(certificates, Verification::Full, provider);
+    let client = reqwest::Client::builder()
+        .tls_backend_preconfigured(tls_config.with_no_client_auth())
+        .timeout(REQUEST_TIMEOUT)
+        .user_agent("leafsign")
+        .build()?;
+    let (started_at, mut backoff) = (Instant::now(), FIRST_RETRY_DELAY);
+    loop {
+        let response = client.get(url.clone()).bearer_auth(request_token).send().await;
+        let delay =
+            response.as_ref().ok().and_then(get_retry_after).unwrap_or_default().max(backoff);
+        let error = match async { response?.error_for_status()?.json::<Reply>().await }.await {
+            Ok(reply) => return Ok(reply.value),
+            Err(error) => error,
+        };
+        let is_refusal = error.status().is_some_and(|status| {
+            status.is_client_error() && !matches!(status.as_u16(), 404 | 408 | 429)
+        });
+        if is_refusal || delay > timeout.saturating_sub(started_at.elapsed()) {
+            return Err(error.into());
         }
+        tokio::time::sleep(delay).await;
+        backoff *= 2;
     }
-    Ok(result?.value)
+}
+
+fn get_retry_after(response: &Response) -> Option<Duration> {
+    Some(Duration::from_secs(response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?))
 }
 
 fn get_variable(name: &str) -> Option<String> {

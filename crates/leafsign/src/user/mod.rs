@@ -6,6 +6,7 @@ pub mod formats;
 pub mod login;
 pub mod profiles;
 pub mod sign_jobs;
+pub mod tokens;
 
 use std::process::ExitCode;
 

@@ -15,17 +15,19 @@ use leafsign_protocol::{Attributes, ErrorCode};
 use tokio::task::spawn_blocking;
 
 use super::formats::{Prehash, SignatureFormat, open_message_file};
+use crate::UsageError;
 use crate::output::{is_standard_output, write_file};
 
 /// A longer file is streamed by itself.
 const MAX_BATCHED_FILE_LEN: u64 = 256 * 1024;
 const MAX_GROUP_FILE_COUNT: usize = 256;
-const MAX_GROUP_BYTE_COUNT: u64 = 512 * 1024;
+pub const MAX_GROUP_BYTE_COUNT: u64 = 512 * 1024;
 /// With `--prehash` only digests are sent, so this bounds what one thread hashes for a group.
 const MAX_PREHASH_GROUP_BYTE_COUNT: u64 = 8 << 20;
 const CONCURRENT_GROUP_COUNT: usize = 16;
 /// What signing a file counts on the progress bar, beside its bytes.
 const FILE_PROGRESS_LEN: u64 = 64 * 1024;
+const SHA384_LEN: u64 = 48;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct FileJob {
@@ -41,6 +43,8 @@ pub struct SignOptions {
     /// Only for a single file.
     pub request_id: Option<String>,
     pub prehash: Option<Prehash>,
+    /// Whether `prehash` comes from the key's profile.
+    pub is_prehash_implied: bool,
     pub format: SignatureFormat,
     /// The file of the pinned public key.
     pub public_key_path: Option<PathBuf>,
@@ -61,6 +65,21 @@ pub struct FileError {
 
 pub type FileResult = Result<SignedFile, FileError>;
 type SignResult = Result<Signature, FileError>;
+
+impl SignOptions {
+    /// A digest that is hashed again gets a signature that no device accepts.
+    pub fn check_input_len(&self, input: &Path, len: u64) -> Result<(), UsageError> {
+        if self.is_prehash_implied && len == SHA384_LEN {
+            return Err(UsageError(format!(
+                "{} has the {SHA384_LEN} bytes of a SHA-384 digest, and the profile of key {} would hash it: \
+                 pass --prehash none if it is the digest, or else --prehash sha384",
+                input.display(),
+                self.key
+            )));
+        }
+        Ok(())
+    }
+}
 
 impl From<anyhow::Error> for FileError {
     fn from(error: anyhow::Error) -> Self {
@@ -153,11 +172,14 @@ impl FileSigner<'_> {
         let SignOptions { key, request_id, prehash, .. } = &self.options;
         let (client, input) =
             (self.client.with_annotations(job.annotations.clone())?, job.input.clone());
-        if let (Some(prehash), None) = (*prehash, job.len) {
+        if let (Some(prehash), None) = (*prehash, job.len)
+            && !self.options.is_prehash_implied
+        {
             let digest = spawn_blocking(move || prehash.compute_stream_digest(&input)).await??;
             return Ok(client.sign(key, request_id.as_deref(), digest).await?);
         }
         let file = Arc::new(open_message_file(&input)?);
+        self.options.check_input_len(&input, file.get_len())?;
         let sign = async {
             let mut message = Message::File(file.clone());
             if let Some(prehash) = *prehash {

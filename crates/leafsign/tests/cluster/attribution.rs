@@ -54,8 +54,7 @@ fn one_search_lists_what_a_token_signed_with_its_annotations() {
         let script = format!("sed /binding/s/{pattern}/{:016}/ log | leafsign audit verify -", 0);
         fixture.assert_failure(&script, 1, "edited");
     }
-    let script = format!("leafsign audit search --credential {}", kept["token"]);
-    fixture.assert_failure(&script, 1, "the token ID is invalid");
+    fixture.assert_failure("leafsign audit search --credential 1234", 1, "the token ID is invalid");
 }
 
 #[test]

@@ -107,5 +107,23 @@ fn a_profile_sets_the_defaults_of_sign_and_key_public() {
         fixture.run_shell(&format!("rm -f header.sig; leafsign sign --key key {options} header"));
         verify_outside(&public_key, message, &[prefix, &fixture.read_file("header.sig")].concat());
     }
+    fixture.write_file("digest", digest);
+    let advice = "pass --prehash none if it is the digest";
+    fixture.assert_failure("leafsign sign --key key digest", 2, advice);
+    fixture.assert_failure("leafsign sign --key key - < digest > digest.sig", 1, advice);
+    fixture.run_shell("leafsign sign --key key --prehash none digest");
     assert_eq!(fixture.get_status().spent, 2);
+}
+
+#[test]
+fn a_key_that_has_signed_refuses_a_profile_that_changes_what_sign_writes() {
+    for (options, profile) in
+        [("--params h15w4 --hash sha256-192", "caliptra"), ("--params h10w8", "mbedtls")]
+    {
+        let fixture = Fixture::start_with_key(create_builder(), options);
+        fixture.run_shell("echo a > a; leafsign sign --key key a; mv a.sig first.sig");
+        let update = format!("leafsign key update key --profile {profile}");
+        fixture.assert_failure(&update, 1, "--format lms` to those that need it");
+        fixture.run_shell("leafsign sign --key key a; cmp a.sig first.sig");
+    }
 }

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
 use leafsign_testkit::cluster::{PortBlock, Process, wait_until};
 use serde_json::{Value, json};
 
-use crate::signing_fixture::Fixture;
+use crate::signing_fixture::{Fixture, create_builder};
 
 /// The command of a job: its client file has no token, and the first signer alone.
 const LEAFSIGN: &str = "leafsign --config job.toml";
@@ -109,24 +109,26 @@ fn sign_logs_in_unprompted_and_the_audit_record_has_the_claims() {
     let (address, body) =
         (listener.local_addr().unwrap(), json!({ "value": id_token }).to_string());
     let service = std::thread::spawn(move || {
-        ["503 Service Unavailable", "200 OK"].map(|status| {
-            let (mut stream, _) = listener.accept().unwrap();
-            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            write!(
-                stream,
-                "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-                body.len()
-            )
-            .unwrap();
-            head
-        })
+        ["503 Service Unavailable", "429 Too Many Requests", "408 Request Timeout", "200 OK"].map(
+            |status| {
+                let (mut stream, _) = listener.accept().unwrap();
+                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+                write!(
+                    stream,
+                    "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+                    body.len()
+                )
+                .unwrap();
+                head
+            },
+        )
     });
     fixture.run_shell(&format!(
         "echo b > b; ACTIONS_ID_TOKEN_REQUEST_URL='http://{address}/token?api-version=2.0' \
         ACTIONS_ID_TOKEN_REQUEST_TOKEN=runner {LEAFSIGN} sign --key key b"
     ));
-    let [_, head] = service.join().unwrap();
+    let [.., head] = service.join().unwrap();
     assert_eq!(head[0], "GET /token?api-version=2.0&audience=leafsign HTTP/1.1");
     assert!(head.contains(&"authorization: Bearer runner".into()), "{head:?}");
 
@@ -238,4 +240,31 @@ fn follows_key_rotation_and_names_an_unreachable_issuer() {
     provider.process.kill();
     provider.start(-120);
     fixture.assert_failure(&issue_command(), 1, "has expired");
+}
+
+#[test]
+fn reads_real_key_set_forms_from_an_issuer_with_a_self_signed_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/issuer.py");
+    let issuer = Process::new("issuer", directory.path().join("log"));
+    issuer.spawn(Command::new("python3").arg(script).arg(directory.path()));
+    let read_output = || std::fs::read(directory.path().join("output.json")).ok();
+    let output: Value =
+        wait_until("the issuer listens", || serde_json::from_slice(&read_output()?).ok());
+    let setting = format!("oidc_ca_file = {:?}", directory.path().join("certificate.pem"));
+    let fixture = Fixture::start_with(create_builder().signer_toml(&setting), "h5w4");
+    let config = fixture.load_config();
+    fixture.write_file(
+        "job.toml",
+        format!("endpoints = {:?}\nca_file = {:?}", config.endpoints, config.ca_file),
+    );
+    let create_rule =
+        format!("leafsign login-rule create rule --team boot --issuer {}", output["issuer"]);
+    fixture.run_shell("echo a > a; leafsign team create boot --key key");
+    fixture.assert_failure(&format!("{create_rule} --claim ref=main"), 1, "a whole owner");
+    fixture.run_shell(&format!("{create_rule} --claim project_path=acme/boot"));
+    for (form, id_token) in output["tokens"].as_object().unwrap() {
+        fixture.run_shell(&format!("{} # {form}", format_sign_command(id_token.as_str().unwrap())));
+    }
+    assert_eq!(fixture.run_json("token list boot")["tokens"].as_array().unwrap().len(), 4);
 }

@@ -1,7 +1,10 @@
 //! The CLI behind proxies and load balancers, and with the system's trust store.
 
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::process::{Child, Stdio};
+
+use leafsign_testkit::cluster::Node;
 
 use crate::signing_fixture::{Fixture, create_builder};
 
@@ -123,6 +126,9 @@ fn signs_and_fails_over_behind_http1_load_balancers() {
             fixture.cluster.get_signer(0).kill();
         }
     }
+    fixture.run_shell(&format!("rm log; {leafsign} sign --key key dist/1"));
+    let log = String::from_utf8(fixture.read_file("log")).unwrap();
+    assert!(!log.contains("GET /v1/") && log.contains("POST /v1/keys/key/sign"), "{log}");
     // The empty file is the same in both rounds.
     assert_eq!(fixture.get_status().spent, 15);
 }
@@ -142,4 +148,28 @@ fn uses_the_system_trust_store_only_without_ca_file() {
     );
     write_config(&fixture, &endpoints, "ca_file = \"public.pem\"");
     fixture.assert_failure(&format!("{variable} {leafsign} key list"), 1, "UnknownIssuer");
+}
+
+#[test]
+fn commands_try_the_second_address_of_a_name_whose_first_one_hangs() {
+    let builder = create_builder().signer_toml("extra_hosts = [\"node.invalid\"]");
+    let fixture = Fixture::start_with(builder, "h5w4");
+    let cluster = &fixture.cluster;
+    // The resolver prefers IPv6. These listeners complete the TCP handshake, and never answer.
+    let listen = |node: &Node| TcpListener::bind(("::1", node.address.port())).unwrap();
+    let listeners: Vec<_> = cluster.list_nodes().map(listen).collect();
+    let endpoint = format!("https://node.invalid:{}", cluster.get_signer(0).address.port());
+    let leafsign = write_config(&fixture, &[endpoint], &format_ca_field(&fixture));
+    fixture.write_file("hosts", "::1 node.invalid\n127.0.0.1 node.invalid\n");
+    fixture.write_file("script", format!(
+        "mount --bind hosts /etc/hosts; {leafsign} key list; cd {:?}
+        sed s/127.0.0.1/node.invalid/g operator.toml | leafsign cluster status --wait --operator-config -",
+        cluster.directory()
+    ));
+    fixture.run_shell("unshare --map-root-user --mount bash -e script");
+    let is_dialled = |listener: &&TcpListener| {
+        listener.set_nonblocking(true).unwrap();
+        listener.accept().is_ok()
+    };
+    assert_eq!(listeners.iter().filter(is_dialled).count(), cluster.ledgers.len() + 1);
 }

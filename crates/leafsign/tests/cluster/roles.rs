@@ -134,3 +134,24 @@ fn revoking_an_operator_certificate_revokes_the_admin_tokens_that_descend_from_i
         echo a > a; LEAFSIGN_TOKEN=$(cat ci) leafsign sign --key key a"
     ));
 }
+
+#[test]
+fn a_leaked_token_is_found_and_revoked_by_its_own_text() {
+    let fixture = Fixture::start("h5w4");
+    let output = fixture.run_shell(
+        "exec 2>&1; leafsign team create blue; leafsign team create red --key key
+        leafsign token create red > red; leafsign token create admin > admin
+        echo a > a; echo b > b; leafsign sign --key key a; LEAFSIGN_TOKEN=$(cat red) leafsign sign --key key b
+        leafsign token revoke - < red; leafsign cluster admin-token revoke $(cat admin)",
+    );
+    assert!(output.contains("of team red") && !output.contains("leafsign_"), "{output}");
+    for name in ["red", "admin"] {
+        let list_keys = format!("LEAFSIGN_TOKEN=$(cat {name}) leafsign key list");
+        fixture.assert_failure(&list_keys, 1, "HTTP 401");
+    }
+    let records = fixture.run_json("audit search --credential $(cat red)")["records"].clone();
+    assert_eq!(records.as_array().unwrap().len(), 1);
+    assert_eq!(records[0]["binding"]["annotations"]["file"], "b");
+    fixture.assert_failure("leafsign token revoke $(cat red)", 1, "no team has token");
+    fixture.assert_failure("head -c 60 red | leafsign audit search --token -", 1, "incomplete");
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
 use leafsign_protocol::limits::{MAX_RATE, check_name};
-use leafsign_protocol::{Refusal, TeamId, TokenHash};
+use leafsign_protocol::{DeviceProfile, Refusal, TeamId, TokenHash};
 
 use super::Leader;
 use crate::replica::messages::KeyCreation;
@@ -194,6 +194,14 @@ impl Leader {
             held_leaves: update.held_leaves.unwrap_or(key.policy.held_leaves),
         };
         check_key_policy(policy, key.identity.params)?;
+        let [old_options, new_options] =
+            [key.policy.profile, policy.profile].map(DeviceProfile::format_sign_options);
+        if key.leaves.spent > 0 && old_options != new_options {
+            return Err(Refusal::InvalidRequest(format!(
+                "key {name:?} has signed already, and this profile would change the output of unchanged \
+                 `leafsign sign` commands; pass `{new_options}` to those that need it"
+            )));
+        }
         let profile = policy.profile.map_or("none", |profile| profile.as_str());
         let description =
             format!("update key {name} (profile {profile}, held_leaves {})", policy.held_leaves);

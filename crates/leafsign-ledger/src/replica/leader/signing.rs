@@ -3,9 +3,10 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
+use leafsign_protocol::http::ANY_HSS_KEY;
 use leafsign_protocol::limits::{check_name, check_request_id};
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
-use leafsign_protocol::{KeyFingerprint, Refusal, TeamId};
+use leafsign_protocol::{DeviceProfile, KeyFingerprint, Refusal, TeamId};
 
 use super::Leader;
 use crate::state::{
@@ -119,9 +120,13 @@ impl Leader {
             .map_err(|refusal| check_name("key", &request.key_name).err().unwrap_or(refusal))?;
         check_request_id(&request.request_id)?;
         request.annotations.check_annotations()?;
-        let compute_fingerprint =
-            || KeyFingerprint::from_public_key(&self.state.get_key(key_index).identity.public_key);
-        if request.expected_key.is_some_and(|expected| expected != compute_fingerprint()) {
+        let is_expected = |expected| {
+            let key = self.state.get_key(key_index);
+            expected == KeyFingerprint::from_public_key(&key.identity.public_key)
+                || expected == KeyFingerprint::from_public_key(ANY_HSS_KEY)
+                    && !key.policy.profile.is_some_and(DeviceProfile::is_bare_lms)
+        };
+        if !request.expected_key.is_none_or(is_expected) {
             return Err(Refusal::PublicKeyMismatch);
         }
         Ok((token.team_id, key_index, token.credential_id))

@@ -4,6 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_flow::Permit;
 use leafsign_lms::{
     Message, MessageHasher, SignError, Subtree, VerifyJob, sign_batch, verify_batch,
@@ -81,6 +82,7 @@ pub struct Signature {
     /// Index of the leaf within the whole key.
     pub leaf_index: u64,
     pub is_replayed: bool,
+    pub hss_public_key: Bytes,
 }
 
 /// Why a job gave no signature. A retry of the request can succeed.
@@ -182,6 +184,7 @@ impl SignJob {
             bytes: [&self.tree.hss_prefix, lms_signature].concat(),
             leaf_index: first_leaf + u64::from(leaf.leaf_index),
             is_replayed: leaf.is_replayed,
+            hss_public_key: self.tree.hss_public_key.clone(),
         }
     }
 }

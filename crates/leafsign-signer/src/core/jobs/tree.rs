@@ -1,5 +1,6 @@
 //! A tree whose root the key's public key certifies.
 
+use bytes::Bytes;
 use leafsign_lms::{
     HssPublicKey, LmsSignature, TreeError, TreeSecret, TreeSummary, VerifyError, encode_hss_prefix,
     verify_lms,
@@ -18,6 +19,8 @@ pub(crate) struct Tree {
     /// The bare LMS public key of this tree.
     pub public_key: Vec<u8>,
     pub hss_prefix: Vec<u8>,
+    /// The public key of the whole key.
+    pub hss_public_key: Bytes,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -55,7 +58,9 @@ impl Tree {
         }
         let upper_level = material.certificate.as_deref().map(|bytes| (bytes, &public_key[..]));
         let hss_prefix = encode_hss_prefix(upper_level);
-        Ok(Self { id: material.tree_id, secret, summary, public_key, hss_prefix })
+        // A copy, so that the tree does not keep the frame of `material` alive.
+        let hss_public_key = Bytes::copy_from_slice(&material.public_key);
+        Ok(Self { id: material.tree_id, secret, summary, public_key, hss_prefix, hss_public_key })
     }
 
     pub fn locate_leaf(&self, leaf_index: u32) -> SubtreeId {

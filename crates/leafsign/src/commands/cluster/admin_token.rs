@@ -2,7 +2,6 @@
 
 use anyhow::Context;
 use leafsign_protocol::TokenHash;
-use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::operator::{AdminTokenChange, OperatorRequest};
 use serde_json::json;
 
@@ -12,6 +11,7 @@ use crate::operator::OperatorOptions;
 use crate::output::print_result;
 use crate::secrets::{generate_secret, generate_token};
 use crate::time::parse_duration_seconds;
+use crate::user::tokens::resolve_token_id;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -27,7 +27,7 @@ pub enum Action {
     },
     /// Revoke an admin token, or all of them, on every signer
     Revoke {
-        /// The ID from `token list admin`
+        /// The ID from `token list admin`, or the token itself; - reads it from standard input
         #[arg(required_unless_present = "all", conflicts_with = "all")]
         id: Option<String>,
         /// Every token of the team `admin`, of any role
@@ -58,8 +58,7 @@ pub async fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<()> 
             print_result(options, &json!({ "id": id, "token": token }), |_| token)?;
         }
         Action::Revoke { id, all, operator } => {
-            // A token that is passed by mistake must not reach the log.
-            let id = id.as_deref().map(CredentialId::parse).transpose()?.map(|id| id.to_string());
+            let id = id.as_deref().map(resolve_token_id).transpose()?;
             let change = id
                 .clone()
                 .map_or(AdminTokenChange::RevokeAll, |id| AdminTokenChange::Revoke { id });

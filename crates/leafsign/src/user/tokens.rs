@@ -1,0 +1,47 @@
+//! Arguments that name a token by its ID or, after a leak, by its own text.
+
+use std::path::Path;
+
+use anyhow::Context;
+use futures_util::{StreamExt, TryStreamExt};
+use leafsign_client::Client;
+use leafsign_protocol::audit::CredentialId;
+use leafsign_protocol::{ADMIN_TEAM, TOKEN_PREFIX, TokenHash};
+
+use crate::input::read_small_file;
+
+const CONCURRENT_TEAM_COUNT: usize = 32;
+
+/// Returns the ID for `argument`: an ID, a token, or `-` for either on standard input. A token is
+/// hashed here, so it reaches no request and no error.
+pub fn resolve_token_id(argument: &str) -> anyhow::Result<String> {
+    let mut text = argument.to_owned();
+    if argument == "-" {
+        text = String::from_utf8_lossy(&read_small_file(Path::new("-"))?).into_owned();
+    }
+    let text = text.trim().trim_start_matches('\u{feff}');
+    let Some(secret) = text.strip_prefix(TOKEN_PREFIX) else {
+        return Ok(CredentialId::parse(text)?.to_string());
+    };
+    // The hash of a truncated token matches nothing, which would read as "it signed nothing".
+    anyhow::ensure!(
+        secret.len() == 64 && secret.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f')),
+        "the token is incomplete: expected {TOKEN_PREFIX} and 64 hexadecimal digits in lower case"
+    );
+    Ok(TokenHash::from_token(text).to_token_id())
+}
+
+/// Returns the team that has the unrevoked token `id`.
+pub async fn find_token_team(client: &Client, id: &str) -> anyhow::Result<String> {
+    let teams = client.list_teams().await?.into_iter().map(|team| team.name);
+    let searches = futures_util::stream::iter([ADMIN_TEAM.to_owned()].into_iter().chain(teams));
+    let mut results = searches
+        .map(async |team| {
+            let is_owner = client.list_tokens(&team).await?.iter().any(|token| token.id == id);
+            anyhow::Ok(is_owner.then_some(team))
+        })
+        .buffer_unordered(CONCURRENT_TEAM_COUNT)
+        .try_filter_map(|team| std::future::ready(Ok(team)));
+    let team = results.try_next().await?;
+    team.with_context(|| format!("no team has token {id}: it is unknown, expired or revoked"))
+}
