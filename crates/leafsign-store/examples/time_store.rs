@@ -1,49 +1,50 @@
-//! Checks a store's conditions, and times its reads and writes with a record of 100 KB.
+//! Checks a store's conditions, and times the reads and writes of a head and of a large record.
 //!
-//! Usage: `cargo run --release -p leafsign-store --example time_store URL`, with an unused prefix.
+//! Usage: `cargo run --release -p leafsign-store --example time_store URL`, with an unused prefix,
+//! database or directory.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
 use leafsign_store::{ObjectName, ReservationStore, WriteOutcome};
 
-const RECORD_BYTES: usize = 100_000;
-const WRITE_COUNT: u8 = 100;
-const READS_PER_WRITE: usize = 20;
+/// The name, the length in bytes, and the count of writes.
+const OBJECTS: [(ObjectName, usize, u32); 2] =
+    [(ObjectName::Head(0), 200, 1000), (ObjectName::Record, 100_000, 100)];
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let url = std::env::args().nth(1).ok_or("pass the store's URL")?;
     let (writer, reader) = (ReservationStore::open(&url)?, ReservationStore::open(&url)?);
-    writer.check_conditions().await?;
-    let [mut writes, mut changed_reads, mut unchanged_reads] = [const { Vec::new() }; 3];
-    let mut expected = None;
-    for index in 0..WRITE_COUNT {
-        let start_time = Instant::now();
-        match writer
-            .write(ObjectName::Record, vec![index; RECORD_BYTES].into(), expected.as_deref())
-            .await?
-        {
-            WriteOutcome::Written { version } => expected = Some(version),
-            WriteOutcome::Conflict => return Err("the store has another record".into()),
-        }
-        writes.push(start_time.elapsed());
-        for read_index in 0..=READS_PER_WRITE {
+    writer.check_conditions().await.map_err(|error| error.to_string())?;
+    for (name, len, write_count) in OBJECTS {
+        let (mut write_durations, mut read_durations) = (Vec::new(), Vec::new());
+        let mut expected_version = None;
+        for _ in 0..write_count {
+            // Random bytes cannot be compressed.
+            let mut bytes = vec![0; len];
+            getrandom::fill(&mut bytes).map_err(|error| error.to_string())?;
             let start_time = Instant::now();
-            let record = reader.read(ObjectName::Record).await?;
-            let durations = if read_index == 0 { &mut changed_reads } else { &mut unchanged_reads };
-            durations.push(start_time.elapsed());
-            assert_eq!(record.map(|record| record.version), expected, "the read is stale");
+            match writer.write(name, bytes.into(), expected_version.as_deref()).await? {
+                WriteOutcome::Written { version } => expected_version = Some(version),
+                WriteOutcome::Conflict => {
+                    return Err(format!("the store has another {name}").into());
+                }
+            }
+            write_durations.push(start_time.elapsed());
+            let start_time = Instant::now();
+            let object = reader.read(name).await?;
+            read_durations.push(start_time.elapsed());
+            assert_eq!(object.map(|object| object.version), expected_version, "the read is stale");
         }
+        print_percentiles(&format!("write of {name}, {len} bytes"), write_durations);
+        print_percentiles(&format!("read of {name}, {len} bytes"), read_durations);
     }
-    print_percentiles("write", writes);
-    print_percentiles("changed read", changed_reads);
-    print_percentiles("unchanged read", unchanged_reads);
     Ok(())
 }
 
 fn print_percentiles(name: &str, mut durations: Vec<Duration>) {
     durations.sort();
     let [median, p99] = [50, 99].map(|percent| durations[(durations.len() - 1) * percent / 100]);
-    println!("{name}: median {median:.1?}, p99 {p99:.1?}");
+    println!("{name}: median {median:.2?}, p99 {p99:.2?}");
 }

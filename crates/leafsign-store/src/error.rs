@@ -1,6 +1,6 @@
 //! Errors that are safe to log.
 
-use crate::StoreUrl;
+use std::fmt::Display;
 
 /// No variant contains credentials. `store` is the store's URL.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -14,10 +14,10 @@ pub enum StoreError {
     #[error("request to {store} failed: {problem}")]
     Request { store: String, problem: String },
     #[error(
-        "{store} does not honour conditional writes ({problem}), so it cannot be a reservation \
+        "{store} does not honour conditional writes or serves stale reads ({problem}), so it cannot be a reservation \
          store; upgrade the server, or use another"
     )]
-    UnsupportedConditions { store: String, problem: &'static str },
+    Inconsistent { store: String, problem: &'static str },
     #[error(
         "{store} cannot hold a replica's head, since Google Cloud Storage allows one write per \
          second to an object; replace it by a postgres://, s3:// or az:// store with `leafsign \
@@ -27,12 +27,8 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    pub(crate) fn from_configuration(url: &StoreUrl, problem: String) -> Self {
+    pub(crate) fn from_configuration(url: &impl Display, problem: String) -> Self {
         Self::Configuration { store: url.to_string(), problem }
-    }
-
-    pub(crate) fn from_request(url: &StoreUrl, problem: impl Into<String>) -> Self {
-        Self::Request { store: url.to_string(), problem: problem.into() }
     }
 }
 

@@ -2,9 +2,14 @@
 
 pub mod cluster;
 pub mod faults;
+pub mod firewall;
 pub mod link_credentials;
+pub mod loop_disk;
+pub mod mock_server;
 pub mod model;
+pub mod postgres;
 pub mod s3;
+pub mod self_signed;
 #[cfg(feature = "simulator")]
 pub mod simulator;
 pub mod stand_ins;

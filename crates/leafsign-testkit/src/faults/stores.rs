@@ -1,12 +1,17 @@
 //! The reservation stores of a run.
 
+use std::net::SocketAddr;
+
 use super::network::Network;
 use super::{REGIONS, get_round_trip};
 use crate::cluster::{Cluster, ClusterBuilder};
+use crate::postgres::PostgresServer;
 use crate::s3::S3Server;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum StoreKind {
+    /// A PostgreSQL server in each region, which needs `initdb` in PATH
+    Postgres,
     /// An S3 server in each region, which needs `minio` in PATH
     S3,
     /// One directory, which no fault affects
@@ -18,20 +23,38 @@ pub enum StoreKind {
 /// The servers `store-0` to `store-2`, if the run has any. Dropping it ends them.
 pub(super) struct Stores {
     kind: StoreKind,
-    servers: Vec<(String, S3Server)>,
+    servers: Vec<Server>,
+}
+
+struct Server {
+    name: String,
+    address: SocketAddr,
+    url: String,
+    _process: Box<dyn Send + Sync>,
 }
 
 impl Stores {
     pub fn start(kind: StoreKind) -> Self {
-        let server_count = if kind == StoreKind::S3 { REGIONS.len() } else { 0 };
-        let start_server = |region| (format!("store-{region}"), S3Server::start());
-        Self { kind, servers: (0..server_count).map(start_server).collect() }
+        let start_server = |region| {
+            let (address, url, process): (_, _, Box<dyn Send + Sync>) = match kind {
+                StoreKind::Postgres => {
+                    let server = PostgresServer::start();
+                    (server.address, server.create_store("run"), Box::new(server))
+                }
+                StoreKind::S3 => {
+                    let server = S3Server::start();
+                    (server.address, server.get_store_url("run"), Box::new(server))
+                }
+                StoreKind::Directory | StoreKind::None => return None,
+            };
+            Some(Server { name: format!("store-{region}"), address, url, _process: process })
+        };
+        Self { kind, servers: (0..REGIONS.len()).filter_map(start_server).collect() }
     }
 
     pub fn configure_cluster<'a>(&self, builder: ClusterBuilder<'a>) -> ClusterBuilder<'a> {
-        let get_url = |(name, server): &(String, S3Server)| {
-            server.get_store_url("run").replace(&server.address.ip().to_string(), name)
-        };
+        let get_url =
+            |server: &Server| server.url.replace(&server.address.ip().to_string(), &server.name);
         match self.kind {
             StoreKind::Directory => builder,
             _ => builder.reservation_stores(self.servers.iter().map(get_url).collect()),
@@ -41,9 +64,9 @@ impl Stores {
     /// A store's URL must be the same on all replicas, so each resolves its host to its own link.
     pub fn link_replicas(&self, cluster: &mut Cluster, network: &Network) {
         for ledger in cluster.ledgers.iter_mut().filter(|_| !self.servers.is_empty()) {
-            let format_line = |(name, server): &(String, S3Server)| {
+            let format_line = |Server { name, address, .. }: &Server| {
                 let round_trip = get_round_trip(&ledger.name, name);
-                let address = network.add_link(&ledger.name, name, server.address, round_trip);
+                let address = network.add_link(&ledger.name, name, *address, round_trip);
                 format!("{} {name}\n", address.ip())
             };
             let hosts: String = self.servers.iter().map(format_line).collect();

@@ -1,28 +1,22 @@
 //! An HTTP proxy that makes one store slow, unreachable, empty, stale or unconditional.
 
 use std::collections::HashMap;
-use std::error::Error;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, HOST, IF_MATCH, RANGE};
-use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
+use http::header::{AUTHORIZATION, HOST, RANGE};
+use http::{HeaderName, Method, Request, Response, StatusCode};
 use leafsign_store::object_store::ClientOptions;
 use leafsign_store::object_store::aws::{AwsAuthorizer, AwsCredential};
 use leafsign_store::object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use parking_lot::Mutex;
-use tokio::runtime::Runtime;
 
-use super::{ACCESS_KEY_ID, S3Server, SECRET_ACCESS_KEY, format_store_url};
-
-type ProxyResult = Result<Response<Bytes>, Box<dyn Error + Send + Sync>>;
+use super::responses::{apply_range, create_error_response};
+use super::server::{ACCESS_KEY_ID, S3Server, SECRET_ACCESS_KEY, format_store_url};
+use crate::mock_server::{ANY_LOOPBACK_PORT, HttpResult, MockServer};
 
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub enum StoreFault {
@@ -40,6 +34,8 @@ pub enum StoreFault {
     IgnoresCondition(HeaderName),
     /// Applies each write, and reports a successful one as status 500.
     LosesWriteResponses,
+    /// Answers each request that has this method with this status and error code.
+    Refuses(Method, StatusCode, &'static str),
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -54,7 +50,7 @@ pub struct FaultProxy {
     pub address: SocketAddr,
     credentials_path: PathBuf,
     shared: Arc<Shared>,
-    runtime: Option<Runtime>,
+    server: MockServer,
 }
 
 struct Shared {
@@ -73,10 +69,6 @@ struct ActiveFault {
 
 impl FaultProxy {
     pub fn start(server: &S3Server) -> Self {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let address = listener.local_addr().unwrap();
         let options = ClientOptions::new().with_allow_http(true);
         let shared = Arc::new(Shared {
             server_address: server.address,
@@ -84,9 +76,17 @@ impl FaultProxy {
             active_fault: Mutex::default(),
             counters: Mutex::default(),
         });
-        runtime.spawn(shared.clone().accept_connections(listener));
+        let handler = shared.clone();
+        let http_server = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
+            let shared = handler.clone();
+            async move {
+                let response = shared.handle_request(request).await?;
+                shared.counters.lock().response_body_bytes += response.body().len();
+                Ok(response)
+            }
+        });
         let credentials_path = server.get_credentials_path();
-        Self { address, credentials_path, shared, runtime: Some(runtime) }
+        Self { address: http_server.address, credentials_path, shared, server: http_server }
     }
 
     /// Returns the URL of the store under `prefix`, through this proxy.
@@ -100,60 +100,26 @@ impl FaultProxy {
     }
 
     pub fn get_counters(&self) -> ProxyCounters {
-        *self.shared.counters.lock()
-    }
-}
-
-impl Drop for FaultProxy {
-    /// A plain drop of the runtime would panic in an asynchronous test.
-    fn drop(&mut self) {
-        self.runtime.take().expect("only `drop` takes the runtime").shutdown_background();
+        let connection_count = self.server.get_connection_count();
+        ProxyCounters { connection_count, ..*self.shared.counters.lock() }
     }
 }
 
 impl Shared {
-    async fn accept_connections(self: Arc<Self>, listener: std::net::TcpListener) {
-        listener.set_nonblocking(true).unwrap();
-        let listener = tokio::net::TcpListener::from_std(listener).unwrap();
-        loop {
-            let (stream, _) = listener.accept().await.expect("the proxy accepts a connection");
-            stream.set_nodelay(true).unwrap();
-            self.counters.lock().connection_count += 1;
-            let shared = self.clone();
-            let service = hyper::service::service_fn(move |request| {
-                let shared = shared.clone();
-                async move {
-                    shared.handle_request(request).await.map(|response| {
-                        shared.counters.lock().response_body_bytes += response.body().len();
-                        response.map(Full::new)
-                    })
-                }
-            });
-            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
-        }
-    }
-
-    async fn handle_request(&self, request: Request<Incoming>) -> ProxyResult {
+    async fn handle_request(&self, mut request: Request<Bytes>) -> HttpResult {
         self.counters.lock().request_count += 1;
         let active = self.active_fault.lock().clone();
-        let (parts, body) = request.into_parts();
-        let mut request = Request::from_parts(parts, body.collect().await?.to_bytes());
         let is_read = request.method() == Method::GET;
         match &active.fault {
             StoreFault::None => {}
             StoreFault::Slow(delay) => tokio::time::sleep(*delay).await,
             StoreFault::Unreachable => std::future::pending().await,
             StoreFault::Emptied => {
-                let path = request.uri().path();
-                self.send_once(&active, Method::DELETE, path).await?;
-                // Unlike S3, MinIO applies a write with `If-Match` to an absent object.
-                if request.headers().contains_key(IF_MATCH) {
-                    let probe = Request::get(path).body(Bytes::new())?;
-                    if self.forward_request(probe).await?.status() == StatusCode::NOT_FOUND {
-                        return Ok(Response::builder()
-                            .status(StatusCode::PRECONDITION_FAILED)
-                            .body(Bytes::new())?);
-                    }
+                self.send_once(&active, Method::DELETE, request.uri().path()).await?;
+            }
+            StoreFault::Refuses(method, status, code) => {
+                if request.method() == method {
+                    return Ok(create_error_response(*status, code));
                 }
             }
             StoreFault::Stale => {
@@ -176,7 +142,7 @@ impl Shared {
         self.forward_request(request).await
     }
 
-    async fn send_once(&self, active: &ActiveFault, method: Method, path: &str) -> ProxyResult {
+    async fn send_once(&self, active: &ActiveFault, method: Method, path: &str) -> HttpResult {
         let mut responses = active.first_responses.lock().await;
         if !responses.contains_key(path) {
             let request = Request::builder().method(method).uri(path).body(Bytes::new())?;
@@ -185,7 +151,7 @@ impl Shared {
         Ok(responses[path].clone())
     }
 
-    async fn forward_request(&self, request: Request<Bytes>) -> ProxyResult {
+    async fn forward_request(&self, request: Request<Bytes>) -> HttpResult {
         let mut request = request.map(Into::into);
         *request.uri_mut() = format!("http://{}{}", self.server_address, request.uri()).parse()?;
         for header in [AUTHORIZATION, HOST] {
@@ -197,18 +163,4 @@ impl Shared {
         let (parts, body) = self.client.execute(request).await?.into_parts();
         Ok(Response::from_parts(parts, body.bytes().await?))
     }
-}
-
-/// Cuts a whole object down to the prefix that `range` asks for.
-fn apply_range(mut response: Response<Bytes>, range: Option<&HeaderValue>) -> Response<Bytes> {
-    let parse_last_index = || range?.to_str().ok()?.strip_prefix("bytes=0-")?.parse::<usize>().ok();
-    if let Some(last_index) = parse_last_index().filter(|_| response.status() == StatusCode::OK) {
-        let object_len = response.body().len();
-        response.body_mut().truncate(last_index + 1);
-        let content_range = format!("bytes 0-{}/{object_len}", response.body().len() - 1);
-        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-        response.headers_mut().remove(CONTENT_LENGTH);
-        response.headers_mut().insert(CONTENT_RANGE, content_range.parse().expect("it is ASCII"));
-    }
-    response
 }

@@ -3,13 +3,19 @@
 use std::time::Duration;
 
 use http::header::{IF_MATCH, IF_NONE_MATCH};
+use http::{Method, StatusCode};
 use leafsign_store::object_store::ObjectStoreExt;
 use leafsign_store::{ObjectName, StoreError, open_bucket};
+use leafsign_testkit::firewall::Firewall;
+use leafsign_testkit::mock_server::ANY_LOOPBACK_PORT;
 use leafsign_testkit::s3::{
-    ACCESS_KEY_ID, BUCKET, FaultProxy, S3Server, SECRET_ACCESS_KEY, StoreFault,
+    ACCESS_KEY_ID, BUCKET, FaultProxy, S3Mock, S3Server, SECRET_ACCESS_KEY, ServiceClass,
+    StoreFault, format_store_url, write_credentials,
 };
 
-use crate::{assert_conflict, contract, open_store, write_record};
+use crate::{
+    HEAD, assert_conflict, assert_read_error, contract, open_store, write_object, write_record,
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn meets_the_contract() {
@@ -81,8 +87,9 @@ async fn emptied_store_has_no_record() {
     let server = S3Server::start();
     let proxy = FaultProxy::start(&server);
     let store = open_store(&proxy.get_store_url("store"));
-    write_record(&store, "first", None).await;
+    let first = write_record(&store, "first", None).await;
     proxy.set_fault(StoreFault::Emptied);
+    assert_conflict(&store, ObjectName::Record, Some(&first)).await;
     assert_eq!(store.read(ObjectName::Record).await, Ok(None));
     let record = write_record(&store, "second", None).await;
     assert_eq!(store.read(ObjectName::Record).await, Ok(Some(record)));
@@ -97,7 +104,7 @@ async fn version_from_a_stale_read_cannot_overwrite_the_record() {
     proxy.set_fault(StoreFault::Stale);
     let second = write_record(&store, "second", Some(&first)).await;
     assert_eq!(store.read(ObjectName::Record).await, Ok(Some(first.clone())));
-    assert_conflict(&store, Some(&first)).await;
+    assert_conflict(&store, ObjectName::Record, Some(&first)).await;
     proxy.set_fault(StoreFault::None);
     assert_eq!(store.read(ObjectName::Record).await, Ok(Some(second)));
 }
@@ -108,9 +115,9 @@ async fn applied_write_with_a_lost_response_is_a_conflict() {
     let proxy = FaultProxy::start(&server);
     let store = open_store(&proxy.get_store_url("store"));
     let first = write_record(&store, "first", None).await;
+    assert_eq!(store.check_conditions().await, Ok(()));
     proxy.set_fault(StoreFault::LosesWriteResponses);
-    assert_conflict(&store, Some(&first)).await;
-    assert_eq!(proxy.get_counters().request_count, 3);
+    assert_conflict(&store, ObjectName::Record, Some(&first)).await;
     assert_eq!(store.read(ObjectName::Record).await.unwrap().unwrap().bytes, "refused");
 }
 
@@ -127,6 +134,71 @@ async fn probe_detects_each_ignored_condition() {
     }
     proxy.set_fault(StoreFault::None);
     assert_eq!(store.check_conditions().await, Ok(()));
+}
+
+#[tokio::test]
+async fn probe_detects_stale_reads() {
+    let server = S3Server::start();
+    let proxy = FaultProxy::start(&server);
+    let store = open_store(&proxy.get_store_url("store"));
+    // First without a probe object, then with one.
+    for _ in 0..2 {
+        proxy.set_fault(StoreFault::Stale);
+        let message = store.check_conditions().await.unwrap_err().to_string();
+        assert!(message.contains("(a stale read"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_stores_own_response_is_an_absent_object_or_a_conflict() {
+    let server = S3Server::start();
+    let proxy = FaultProxy::start(&server);
+    let store = open_store(&proxy.get_store_url("store"));
+    let head = write_object(&store, HEAD, "first", None).await;
+    for (status, code) in [
+        (StatusCode::NOT_FOUND, "NoRoute"),
+        (StatusCode::CONFLICT, "ConditionalRequestConflict"),
+        (StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+    ] {
+        proxy.set_fault(StoreFault::Refuses(Method::GET, status, code));
+        assert_read_error(&store, code).await;
+        proxy.set_fault(StoreFault::Refuses(Method::PUT, status, code));
+        for error in [
+            store.write(HEAD, "second".into(), Some(&head.version)).await.unwrap_err(),
+            store.check_conditions().await.unwrap_err(),
+        ] {
+            assert!(
+                matches!(&error, StoreError::Request { problem, .. } if problem.contains(code)),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn replaces_silently_dropped_connections() {
+    let server = S3Server::start();
+    let url = server.get_store_url("store");
+    contract::check_dropped_connections(&Firewall::start(server.address), &url).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_is_one_request_on_a_server_that_refuses_if_match_on_an_absent_object() {
+    let mock = S3Mock::start(ANY_LOOPBACK_PORT, ServiceClass::Instant);
+    let credentials = tempfile::NamedTempFile::new().unwrap();
+    write_credentials(credentials.path(), SECRET_ACCESS_KEY);
+    let format_url = |prefix| format_store_url(mock.server.address, credentials.path(), prefix);
+    let (store, mut head) = (open_store(&format_url("store")), None);
+    for index in 0..10 {
+        head = Some(write_object(&store, HEAD, &index.to_string(), head.as_ref()).await);
+    }
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let response = client.get(format!("http://{}/_requests", mock.server.address)).send().await;
+    let counts: serde_json::Value = response.unwrap().json().await.unwrap();
+    // One read and one write are for the absent probe.
+    assert_eq!(counts, serde_json::json!({ "read_count": 1, "write_count": 11 }));
+    contract::check_compare_and_swap(&format_url("swap")).await;
+    contract::check_concurrent_writers(&format_url("writers"), 20).await;
 }
 
 #[tokio::test]

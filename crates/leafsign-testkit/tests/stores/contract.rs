@@ -1,45 +1,76 @@
 //! What every backend must do. Each `open_store` stands for another process.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use leafsign_store::{ObjectName, WriteOutcome};
+use leafsign_testkit::firewall::Firewall;
 
-use crate::{assert_conflict, open_store, write_record};
+use crate::{HEAD, assert_conflict, assert_read_error, open_store, write_object};
 
 const WRITER_COUNT: usize = 5;
 
 pub async fn check_compare_and_swap(url: &str) {
     let (writer, reader) = (open_store(url), open_store(url));
-    assert_eq!(reader.read(ObjectName::Record).await, Ok(None));
     assert_eq!(reader.read_prefix(8).await, Ok(None));
-    let first = write_record(&writer, "", None).await;
-    assert_eq!(reader.read(ObjectName::Record).await, Ok(Some(first.clone())));
-    assert_conflict(&reader, None).await;
+    for name in [ObjectName::Record, HEAD, ObjectName::Head(10)] {
+        assert_eq!(reader.read(name).await, Ok(None));
+        let first = write_object(&writer, name, "", None).await;
+        assert_eq!(reader.read(name).await, Ok(Some(first.clone())));
+        assert_conflict(&reader, name, None).await;
 
-    let second = write_record(&writer, &"x".repeat(100_000), Some(&first)).await;
-    assert_conflict(&reader, Some(&first)).await;
-    assert_eq!(reader.read(ObjectName::Record).await, Ok(Some(second.clone())));
+        let second = write_object(&writer, name, &"x".repeat(200_000), Some(&first)).await;
+        assert_conflict(&reader, name, Some(&first)).await;
+        assert_eq!(reader.read(name).await, Ok(Some(second.clone())));
 
-    assert_eq!(reader.read_prefix(8).await, Ok(Some("xxxxxxxx".into())));
+        // The writer's cached copy must not hide another process's write.
+        let third = write_object(&reader, name, "third", Some(&second)).await;
+        assert_eq!(writer.read(name).await, Ok(Some(third.clone())));
 
-    // The writer's cached copy must not hide another process's write.
-    let third = write_record(&reader, "third", Some(&second)).await;
-    assert_eq!(writer.read(ObjectName::Record).await, Ok(Some(third)));
-    assert_eq!(writer.read_prefix(8).await, Ok(Some("third".into())));
+        // A write that expects a version creates nothing.
+        assert_conflict(&writer, ObjectName::Head(2), Some(&third)).await;
+        assert_eq!(reader.read(ObjectName::Head(2)).await, Ok(None));
+    }
+    assert_eq!(writer.read_prefix(3).await, Ok(Some("thi".into())));
 }
 
-/// Writers append their index to the record, so a lost update shows as a missing byte.
+/// One call that is dropped, or that times out, must discard every connection.
+pub async fn check_dropped_connections(firewall: &Firewall, url: &str) {
+    let store = open_store(&firewall.redirect_url(url));
+    let head = write_object(&store, HEAD, "first", None).await;
+    let read_concurrently = async || {
+        let names = [HEAD, ObjectName::Record].repeat(5);
+        let results = join_all(names.iter().map(|name| store.read(*name))).await;
+        assert_eq!(results, vec![[Ok(Some(head.clone())), Ok(None)]; 5].concat());
+    };
+    read_concurrently().await;
+    firewall.drop_connections();
+    assert_read_error(&store, "timed out").await;
+    read_concurrently().await;
+    firewall.drop_connections();
+    let write = store.write(HEAD, "lost".into(), Some(&head.version));
+    tokio::time::timeout(Duration::from_millis(100), write).await.unwrap_err();
+    read_concurrently().await;
+}
+
 pub async fn check_concurrent_writers(url: &str, write_count: usize) {
+    for name in [ObjectName::Record, HEAD] {
+        append_concurrently(url, name, write_count).await;
+    }
+}
+
+/// Writers append their index to the object, so a lost update shows as a missing byte.
+async fn append_concurrently(url: &str, name: ObjectName, write_count: usize) {
     let spawn_writer = |index: u8| {
         let store = open_store(url);
         tokio::spawn(async move {
             let mut written_count = 0;
             while written_count < write_count {
-                let record = store.read(ObjectName::Record).await.unwrap();
-                let mut bytes = record.as_ref().map_or(Vec::new(), |record| record.bytes.to_vec());
+                let object = store.read(name).await.unwrap();
+                let mut bytes = object.as_ref().map_or(Vec::new(), |object| object.bytes.to_vec());
                 bytes.push(index);
-                let expected = record.as_ref().map(|record| &*record.version);
-                let outcome =
-                    store.write(ObjectName::Record, bytes.into(), expected).await.unwrap();
+                let expected = object.as_ref().map(|object| &*object.version);
+                let outcome = store.write(name, bytes.into(), expected).await.unwrap();
                 written_count += usize::from(outcome != WriteOutcome::Conflict);
             }
         })
@@ -47,8 +78,8 @@ pub async fn check_concurrent_writers(url: &str, write_count: usize) {
     for result in join_all((0..WRITER_COUNT as u8).map(spawn_writer)).await {
         result.unwrap();
     }
-    let record = open_store(url).read(ObjectName::Record).await.unwrap().unwrap();
-    assert_eq!(record.bytes.len(), WRITER_COUNT * write_count);
+    let object = open_store(url).read(name).await.unwrap().unwrap();
+    assert_eq!(object.bytes.len(), WRITER_COUNT * write_count);
 }
 
 pub async fn check_concurrent_probes(url: &str) {

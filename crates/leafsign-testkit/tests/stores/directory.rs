@@ -1,12 +1,15 @@
 //! The directory store.
 
+use std::io::Write;
 use std::path::Path;
 
 use leafsign_store::{ObjectName, StoreUrl};
 
-use crate::{assert_conflict, contract, open_store, write_record};
+use crate::{
+    HEAD, assert_conflict, assert_read_error, contract, open_store, write_object, write_record,
+};
 
-fn format_url(directory: &Path) -> String {
+pub fn format_url(directory: &Path) -> String {
     StoreUrl::from_directory(directory).unwrap().to_string()
 }
 
@@ -15,7 +18,7 @@ async fn meets_the_contract() {
     let directory = tempfile::tempdir().unwrap();
     let format_child_url = |name| format_url(&directory.path().join("new parent").join(name));
     contract::check_compare_and_swap(&format_child_url("swap")).await;
-    contract::check_concurrent_writers(&format_child_url("writers"), 100).await;
+    contract::check_concurrent_writers(&format_child_url("writers"), 200).await;
     contract::check_concurrent_probes(&format_child_url("probes")).await;
 }
 
@@ -26,10 +29,10 @@ async fn emptied_store_has_no_record_and_refuses_its_old_version() {
     let record = write_record(&store, "first", None).await;
     std::fs::remove_dir_all(directory.path()).unwrap();
     assert_eq!(store.read(ObjectName::Record).await, Ok(None));
-    assert_conflict(&store, Some(&record)).await;
+    assert_conflict(&store, ObjectName::Record, Some(&record)).await;
     assert!(!directory.path().exists());
     write_record(&store, "first", None).await;
-    assert_conflict(&store, Some(&record)).await;
+    assert_conflict(&store, ObjectName::Record, Some(&record)).await;
 }
 
 #[tokio::test]
@@ -59,4 +62,42 @@ async fn damaged_file_is_an_error_and_not_a_missing_record() {
         assert!(error.to_string().contains("record has no header"), "{error}");
         assert_eq!(store.write(ObjectName::Record, "new".into(), None).await, Err(error));
     }
+}
+
+#[tokio::test]
+async fn head_file_stays_small_and_a_new_process_reads_its_last_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let url = format_url(directory.path());
+    let (store, mut head) = (open_store(&url), None);
+    for index in 0..100 {
+        head = Some(write_object(&store, HEAD, &format!("{index:10000}"), head.as_ref()).await);
+        assert_eq!(open_store(&url).read(HEAD).await, Ok(head.clone()));
+    }
+    assert!(directory.path().join("head-1").metadata().unwrap().len() < 300_000);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn head_ignores_a_torn_write_and_reports_other_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let (url, path) = (format_url(directory.path()), directory.path().join("head-1"));
+    let store = open_store(&url);
+    let first = write_object(&store, HEAD, "first", None).await;
+    let first_contents = std::fs::read_to_string(&path).unwrap();
+    let mut file = std::fs::File::options().append(true).open(&path).unwrap();
+    write!(file, "\n{} 00\0\0", first.version).unwrap();
+    let second = write_object(&store, HEAD, "second", Some(&first)).await;
+    let third = write_object(&store, HEAD, "third", Some(&second)).await;
+    assert_eq!(open_store(&url).read(HEAD).await, Ok(Some(third.clone())));
+
+    let contents = std::fs::read_to_string(&path).unwrap();
+    for text in ["first", "second"] {
+        std::fs::write(&path, contents.replace(&hex::encode(text), "00")).unwrap();
+        assert_read_error(&open_store(&url), "head-1 is damaged").await;
+    }
+
+    // The cached entry must not hide a restore of the file.
+    std::fs::write(&path, first_contents).unwrap();
+    assert_conflict(&store, HEAD, Some(&third)).await;
+    assert_eq!(store.read(HEAD).await, Ok(Some(first)));
 }

@@ -6,13 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::header::{CONTENT_RANGE, ETAG, IF_NONE_MATCH, LAST_MODIFIED, RANGE};
-use http::{Method, Request, Response};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
+use http::header::{ETAG, IF_NONE_MATCH, LAST_MODIFIED, RANGE};
+use http::{Method, Request, Response, StatusCode};
 use leafsign_store::ObjectName;
+use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, HttpResult, MockServer};
+use leafsign_testkit::s3::{apply_range, create_error_response};
 use parking_lot::Mutex;
 
 use crate::{assert_conflict, contract, open_store, write_record};
@@ -23,7 +21,7 @@ type Objects = Arc<Mutex<HashMap<String, (u64, Bytes)>>>;
 #[tokio::test(flavor = "multi_thread")]
 async fn meets_the_contract() {
     let directory = tempfile::tempdir().unwrap();
-    let query = start_mock(directory.path()).await;
+    let (_server, query) = start_mock(directory.path());
     contract::check_compare_and_swap(&format!("gs://bucket/swap?{query}")).await;
     contract::check_concurrent_writers(&format!("gs://bucket/writers?{query}"), 5).await;
     contract::check_concurrent_probes(&format!("gs://bucket/probes?{query}")).await;
@@ -32,49 +30,44 @@ async fn meets_the_contract() {
 #[tokio::test]
 async fn read_after_a_conflict_returns_the_generation_of_identical_bytes() {
     let directory = tempfile::tempdir().unwrap();
-    let url = format!("gs://bucket/store?{}", start_mock(directory.path()).await);
+    let (_server, query) = start_mock(directory.path());
+    let url = format!("gs://bucket/store?{query}");
     let store = open_store(&url);
+    assert!(store.can_hold_heads().unwrap_err().to_string().contains("move-stores"));
     let first = write_record(&store, "same", None).await;
     let second = write_record(&open_store(&url), "same", Some(&first)).await;
-    assert_conflict(&store, Some(&first)).await;
+    assert_conflict(&store, ObjectName::Record, Some(&first)).await;
     assert_eq!(store.read(ObjectName::Record).await, Ok(Some(second)));
 }
 
 /// Returns the URL parameters that select the mock, with credentials that need no token service.
-async fn start_mock(directory: &Path) -> String {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
+fn start_mock(directory: &Path) -> (MockServer, String) {
     let objects = Objects::default();
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            let objects = objects.clone();
-            let service =
-                hyper::service::service_fn(move |request| handle_request(objects.clone(), request));
-            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
-        }
+    let server = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
+        handle_request(objects.clone(), request)
     });
     let path = directory.join("service-account.json");
     let key = r#"{"disable_oauth":true,"client_email":"","private_key":"","private_key_id":""}"#;
     std::fs::write(&path, key).unwrap();
-    format!("endpoint=http://{address}&credentials_file={}", path.display())
+    let query = format!("endpoint=http://{}&credentials_file={}", server.address, path.display());
+    (server, query)
 }
 
-async fn handle_request(
-    objects: Objects,
-    request: Request<Incoming>,
-) -> http::Result<Response<Full<Bytes>>> {
+async fn handle_request(objects: Objects, request: Request<Bytes>) -> HttpResult {
     let (request, body) = request.into_parts();
-    let body = body.collect().await.unwrap().to_bytes();
     let mut objects = objects.lock();
     let (generation, bytes) = objects.entry(request.uri.path().into()).or_default();
     let is_write = request.method == Method::PUT;
     if is_write {
         if request.headers["x-goog-if-generation-match"] != generation.to_string() {
-            return Response::builder().status(412).body(Full::default());
+            return Ok(create_error_response(
+                StatusCode::PRECONDITION_FAILED,
+                "PreconditionFailed",
+            ));
         }
         (*generation, *bytes) = (*generation + 1, body);
     } else if *generation == 0 {
-        return Response::builder().status(404).body(Full::default());
+        return Ok(create_error_response(StatusCode::NOT_FOUND, "NoSuchKey"));
     }
     let mut hasher = DefaultHasher::new();
     bytes.hash(&mut hasher);
@@ -84,14 +77,8 @@ async fn handle_request(
         .header("x-goog-generation", *generation)
         .header(LAST_MODIFIED, "Fri, 01 Jan 2027 00:00:00 GMT");
     if request.headers.get(IF_NONE_MATCH).is_some_and(|value| *value == etag) {
-        return response.status(304).body(Full::default());
+        return Ok(response.status(304).body(Bytes::new())?);
     }
-    if let Some(range) = request.headers.get(RANGE) {
-        let last_index = range.to_str().unwrap().strip_prefix("bytes=0-").unwrap();
-        let last_index = last_index.parse::<usize>().unwrap().min(bytes.len() - 1);
-        let content_range = format!("bytes 0-{last_index}/{}", bytes.len());
-        let response = response.status(206).header(CONTENT_RANGE, content_range);
-        return response.body(Full::new(bytes.slice(..=last_index)));
-    }
-    response.body(if is_write { Full::default() } else { Full::new(bytes.clone()) })
+    let response = response.body(if is_write { Bytes::new() } else { bytes.clone() })?;
+    Ok(apply_range(response, request.headers.get(RANGE)))
 }

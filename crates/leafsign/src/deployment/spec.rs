@@ -236,7 +236,7 @@ fn parse_stores(urls: &[String], ledgers: &[Node]) -> anyhow::Result<Vec<StoreUr
         }
         ensure!(
             machines.len() == 1,
-            "{store} is a directory on one machine, but the ledgers are on {}; use a bucket",
+            "{store} is a directory on one machine, but the ledgers are on {}; use PostgreSQL or a bucket",
             Vec::from_iter(machines).join(", ")
         );
     }

@@ -11,8 +11,9 @@ pub const STORES_FIELD: &str = "reservation_stores";
 pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
     ensure!(
         !urls.is_empty(),
-        "it is missing; add `{STORES_FIELD} = [\"s3://BUCKET/PREFIX\"]` as the first line of the \
-         spec, rerun `leafsign cluster init`, and copy each ledger's directory to its machine. To \
+        "it is missing; add `{STORES_FIELD} = [\"postgres://USER@HOST:PORT/DATABASE\"]` as the \
+         first line of the spec, rerun `leafsign cluster init`, and \
+         copy each ledger's directory to its machine. To \
          upgrade a cluster without stores, stop all nodes first, and after the restart run \
          `leafsign recover --nothing-lost` (see CHANGELOG.md)"
     );

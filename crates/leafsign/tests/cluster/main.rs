@@ -23,6 +23,7 @@ mod operations;
 mod operations_dev;
 mod operations_files;
 mod output_streams;
+mod postgres;
 mod recovery;
 mod recovery_fixture;
 mod recovery_rollbacks;

@@ -50,6 +50,12 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
         may_move_ledgers: args.move_ledgers,
     };
     let report = write_deployment(&spec, &args.output_directory, &changes)?;
+    for store in spec.reservation_stores.iter().filter(|store| store.is_unverified_database()) {
+        eprintln!(
+            "warning: anyone on the path to {store} can forge its responses; add \
+             sslmode=verify-full and sslrootcert=FILE to the URL"
+        );
+    }
     let next_steps = if is_new {
         format!(
             "Copy each node's directory to its machine and start the node. Then run:\n  \

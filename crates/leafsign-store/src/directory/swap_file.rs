@@ -1,7 +1,6 @@
 //! A file with atomic, durable compare-and-swap across the processes of one machine.
 //!
-//! The file is a header line, `leafsign-store 1 VERSION`, and then the bytes. Writers take no lock,
-//! since a paused holder would stop every other process. A writer
+//! The file is a header line, `leafsign-store 1 VERSION`, and then the bytes. A writer
 //!
 //! 1. syncs its file as `NAME.VERSION.staged`,
 //! 2. links it as `NAME.VERSION.pending`,
@@ -12,66 +11,71 @@
 //! Of two writers between steps 2 and 5, the later one either removes the other's link in step 3 or
 //! sees its version in step 4. So no rename falls between a comparison and a successful rename.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use crate::{ID_BYTES, Versioned, WriteOutcome, generate_id};
+use crate::object::{BackendResult, ID_BYTES, Object, Versioned, WriteOutcome, generate_id};
 
 const HEADER_PREFIX: &str = "leafsign-store 1 ";
-const HEADER_BYTES: usize = HEADER_PREFIX.len() + 2 * ID_BYTES + 1;
+pub(super) const HEADER_BYTES: usize = HEADER_PREFIX.len() + 2 * ID_BYTES + 1;
 const STAGED_SUFFIX: &str = ".staged";
 const PENDING_SUFFIX: &str = ".pending";
 
-pub(crate) struct DirectoryObject {
+pub(crate) struct SwapFile {
     directory: PathBuf,
     name: String,
-    path: PathBuf,
+    pub(super) path: PathBuf,
     /// A version that is known to be durable.
     cache: Mutex<Option<Versioned>>,
 }
 
-impl DirectoryObject {
-    pub fn new(directory: &Path, name: &str) -> Self {
-        Self {
-            directory: directory.into(),
-            name: name.into(),
-            path: directory.join(name),
-            cache: None.into(),
-        }
-    }
-
+#[async_trait]
+impl Object for SwapFile {
     /// An unchanged file costs one `open` and one short `read`, which the page cache serves faster
     /// than another thread could wake.
-    pub async fn read(self: &Arc<Self>) -> io::Result<Option<Versioned>> {
-        let Some((mut file, version)) = self.open_current()? else { return Ok(None) };
+    async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>> {
+        let current = self.open_current(File::options().read(true))?;
+        let Some((mut file, version)) = current else { return Ok(None) };
         if let Some(cached) = self.cache.lock().as_ref().filter(|copy| copy.version == version) {
             return Ok(Some(cached.clone()));
         }
-        let object = self.clone();
-        spawn_blocking(move || {
+        let read = move || {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
-            object.make_durable(Versioned { bytes: bytes.into(), version }).map(Some)
-        })
-        .await?
+            self.make_durable(Versioned { bytes: bytes.into(), version }).map(Some)
+        };
+        Ok(spawn_blocking(read).await??)
     }
 
-    pub async fn write(
-        self: &Arc<Self>,
+    async fn write(
+        self: Arc<Self>,
+        bytes: Bytes,
+        expected_version: Option<&str>,
+    ) -> BackendResult<WriteOutcome> {
+        let expected_version = expected_version.map(String::from);
+        Ok(spawn_blocking(move || self.write_blocking(bytes, expected_version.as_deref()))
+            .await??)
+    }
+}
+
+impl SwapFile {
+    pub fn new(directory: &Path, name: &str) -> Self {
+        let path = directory.join(name);
+        Self { directory: directory.into(), name: name.into(), path, cache: None.into() }
+    }
+
+    pub(super) fn write_blocking(
+        &self,
         bytes: Bytes,
         expected: Option<&str>,
     ) -> io::Result<WriteOutcome> {
-        let (object, expected) = (self.clone(), expected.map(String::from));
-        spawn_blocking(move || object.write_blocking(bytes, expected.as_deref())).await?
-    }
-
-    fn write_blocking(&self, bytes: Bytes, expected: Option<&str>) -> io::Result<WriteOutcome> {
         if !self.has_version(expected)? {
             return Ok(WriteOutcome::Conflict);
         }
@@ -114,18 +118,23 @@ impl DirectoryObject {
 
     /// A rename is visible before it is durable, so readers sync a new version too.
     fn make_durable(&self, object: Versioned) -> io::Result<Versioned> {
-        File::open(&self.directory)?.sync_all()?;
+        self.sync_directory()?;
         *self.cache.lock() = Some(object.clone());
         Ok(object)
     }
 
+    pub(super) fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
     fn has_version(&self, expected: Option<&str>) -> io::Result<bool> {
-        Ok(self.open_current()?.map(|(_, version)| version).as_deref() == expected)
+        Ok(self.open_current(File::options().read(true))?.map(|(_, version)| version).as_deref()
+            == expected)
     }
 
     /// Returns the file, positioned after its header, and its version.
-    fn open_current(&self) -> io::Result<Option<(File, String)>> {
-        let Some(file) = ignore_not_found(File::open(&self.path))? else { return Ok(None) };
+    pub(super) fn open_current(&self, options: &OpenOptions) -> io::Result<Option<(File, String)>> {
+        let Some(file) = ignore_not_found(options.open(&self.path))? else { return Ok(None) };
         let mut header = Vec::with_capacity(HEADER_BYTES);
         (&file).take(HEADER_BYTES as u64).read_to_end(&mut header)?;
         let version = (str::from_utf8(&header).ok())

@@ -1,21 +1,25 @@
 //! The URL of a store.
 
-use std::collections::BTreeMap;
+mod database;
+mod parameters;
+
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 use url::Url;
 
-use crate::StoreError;
+pub(crate) use self::database::{Database, SSL_MODES};
+use self::parameters::{NO_CREDENTIALS, Parameters, has_user_info, parse_parameters};
+use crate::error::StoreError;
 
-const FORMS: &str = "write s3://bucket/prefix, gs://bucket/prefix, az://container/prefix or \
-                     file:///absolute/directory";
-const NO_CREDENTIALS: &str = "credentials do not belong in a URL";
+const FORMS: &str = "write postgres://user@host:port/database, s3://bucket/prefix, \
+                     gs://bucket/prefix, az://container/prefix or file:///absolute/directory";
 
 /// A checked URL, which contains no credentials.
 ///
 /// | form | query parameters |
 /// |---|---|
+/// | `postgres://user@host:port/database` | libpq's, such as `sslmode`, `sslrootcert` and `passfile` |
 /// | `s3://bucket/prefix` | `endpoint`, `ca_file`, `region`, `credentials_file`, `profile` |
 /// | `gs://bucket/prefix` | `endpoint`, `ca_file`, `credentials_file` |
 /// | `az://container/prefix` | `endpoint`, `ca_file`, `account` |
@@ -29,6 +33,7 @@ pub struct StoreUrl {
 #[derive(Clone, Debug)]
 pub(crate) enum Location {
     Bucket(Bucket),
+    Database(Database),
     Directory(PathBuf),
 }
 
@@ -37,7 +42,7 @@ pub(crate) struct Bucket {
     pub provider: Provider,
     pub name: String,
     pub prefix: object_store::path::Path,
-    parameters: BTreeMap<String, String>,
+    parameters: Parameters,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -67,7 +72,7 @@ impl StoreUrl {
     pub fn get_directory(&self) -> Option<&Path> {
         match &self.location {
             Location::Directory(directory) => Some(directory),
-            Location::Bucket(_) => None,
+            Location::Bucket(_) | Location::Database(_) => None,
         }
     }
 
@@ -81,6 +86,11 @@ impl StoreUrl {
         }
     }
 
+    /// Returns whether this is a remote database whose URL does not verify the server's certificate.
+    pub fn is_unverified_database(&self) -> bool {
+        matches!(&self.location, Location::Database(database) if database.is_unverified())
+    }
+
     /// Returns whether both URLs name the same record, whatever their credentials.
     pub fn is_same_store(&self, other: &Self) -> bool {
         self.get_identity() == other.get_identity()
@@ -91,6 +101,9 @@ impl StoreUrl {
         let bucket = match &self.location {
             Location::Directory(directory) => {
                 return format!("file {}", directory.components().collect::<PathBuf>().display());
+            }
+            Location::Database(Database { host, port, name, .. }) => {
+                return format!("postgres {host} {port} {name}");
             }
             Location::Bucket(bucket) => bucket,
         };
@@ -129,13 +142,14 @@ impl Provider {
 
 fn parse_location(text: &str) -> Result<Location, String> {
     let url = Url::parse(text).map_err(|error| format!("{error}; {FORMS}"))?;
-    if has_user_info(&url) {
-        return Err(format!("it has a user name or password; {NO_CREDENTIALS}"));
-    }
     if url.fragment().is_some() {
         return Err("it has a fragment; write a `#` in a name as %23".into());
     }
     let provider = match url.scheme() {
+        "postgres" | "postgresql" => return Database::parse(&url).map(Location::Database),
+        _ if has_user_info(&url) => {
+            return Err(format!("it has a user name or password; {NO_CREDENTIALS}"));
+        }
         "file" => return parse_directory(text, &url).map(Location::Directory),
         "s3" => Provider::S3,
         "gs" => Provider::Google,
@@ -162,46 +176,6 @@ fn parse_directory(text: &str, url: &Url) -> Result<PathBuf, String> {
     directory.ok_or_else(|| "the path is not absolute; write file:///absolute/directory".into())
 }
 
-fn parse_parameters(url: &Url, known_names: &[&str]) -> Result<BTreeMap<String, String>, String> {
-    let mut parameters = BTreeMap::new();
-    for (name, value) in url.query_pairs() {
-        if !known_names.contains(&&*name) {
-            let known_names = known_names.join(", ");
-            return Err(format!(
-                "the parameter {name:?} is not one of {known_names}; {NO_CREDENTIALS}"
-            ));
-        }
-        let value = match &*name {
-            _ if value.is_empty() => return Err(format!("the parameter {name:?} is empty")),
-            "endpoint" => parse_endpoint(&value)?,
-            "ca_file" | "credentials_file" if !value.starts_with('/') => {
-                return Err(format!("the parameter {name:?} is not an absolute path"));
-            }
-            _ => value.into_owned(),
-        };
-        if parameters.insert(name.to_string(), value).is_some() {
-            return Err(format!("the parameter {name:?} appears twice"));
-        }
-    }
-    Ok(parameters)
-}
-
-fn parse_endpoint(text: &str) -> Result<String, String> {
-    let is_valid = |url: &Url| {
-        ["http", "https"].contains(&url.scheme()) && !has_user_info(url) && url.query().is_none()
-    };
-    match Url::parse(text) {
-        Ok(url) if is_valid(&url) => Ok(url.as_str().trim_end_matches('/').to_owned()),
-        _ => {
-            Err(format!("write the parameter \"endpoint\" as https://HOST:PORT; {NO_CREDENTIALS}"))
-        }
-    }
-}
-
-fn has_user_info(url: &Url) -> bool {
-    !url.username().is_empty() || url.password().is_some()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -226,6 +200,16 @@ mod tests {
             ("s3://bucket?region=a&region=b", "twice"),
             ("s3://bucket?region=", "empty"),
             ("s3://bucket?credentials_file=keys", "absolute path"),
+            ("postgres://user:SECRET@host/db", "PGPASSWORD"),
+            ("postgres://user@host/db?password=SECRET", "PGPASSWORD"),
+            ("postgres://user@host/db?sslpassword=SECRET", "\"sslpassword\" is not one of"),
+            ("postgres:///db", "names no host"),
+            ("postgres://host", "names no database"),
+            ("postgres://user@one,two/db", "several hosts"),
+            ("postgres://user@host/db?port=65536", "\"port\" is not a number"),
+            ("postgres://user@host/db?sslmode=on", "verify-full"),
+            ("postgres://user@host/db?sslrootcert=ca.pem", "absolute path"),
+            ("postgres://user@host/db?connect_timeout=soon", "connect_timeout"),
             ("gs://bucket?region=a", "\"region\" is not one of"),
             ("az://container?sig=SECRET", "\"sig\" is not one of"),
         ] {
@@ -240,6 +224,10 @@ mod tests {
             ("s3://bucket/a", " S3://bucket/a/?region=x&profile=y", true),
             ("s3://b?endpoint=https://host", "s3://b?endpoint=https://HOST:443/", true),
             ("file:///a/b", "file:///a/b/", true),
+            ("postgres://a@host/db", "postgresql://b@HOST:5432/d%62?sslmode=require", true),
+            ("postgres://db@[::1]:1", "postgres:///?host=::1&port=1&dbname=db", true),
+            ("postgres://a@host/db", "postgres://a@host:5433/db", false),
+            ("postgres://a@host/db", "postgres://a@host/DB", false),
             ("s3://bucket/a", "s3://bucket/b", false),
             ("s3://bucket/a", "gs://bucket/a", false),
             ("s3://b?endpoint=https://one", "s3://b?endpoint=https://two", false),
@@ -247,6 +235,23 @@ mod tests {
         ] {
             let [first, second] = [first, second].map(|text| StoreUrl::parse(text).unwrap());
             assert_eq!(first.is_same_store(&second), is_same, "{first} and {second}");
+        }
+    }
+
+    #[test]
+    fn reports_a_remote_database_without_a_verified_certificate() {
+        for (location, is_unverified) in [
+            ("host/db", true),
+            ("host/db?sslmode=require", true),
+            ("host/db?sslrootcert=/ca.pem", true),
+            ("host/db?sslmode=require&sslrootcert=/ca.pem", false),
+            ("host/db?sslmode=verify-full", false),
+            ("host/db?sslrootcert=system", false),
+            ("127.0.0.1/db", false),
+            ("%2Frun%2Fpostgresql/db", false),
+        ] {
+            let url = StoreUrl::parse(&format!("postgres://user@{location}")).unwrap();
+            assert_eq!(url.is_unverified_database(), is_unverified, "{url}");
         }
     }
 

@@ -1,0 +1,151 @@
+//! Clients for S3, Google Cloud Storage and Azure Blob Storage.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::path::Path;
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
+
+use super::aws_profile::AwsProfile;
+use super::credentials::BackgroundCredentials;
+use super::http::{Connector, Timeout};
+use crate::connections::REQUEST_TIMEOUT;
+use crate::error::{StoreError, describe_error};
+use crate::store_url::{Bucket, Location, Provider, StoreUrl};
+
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Returns a client for large objects in the bucket of `url`, and the URL's prefix. The client
+/// retries a stalled or throttled request. Its errors can contain credentials: print them with
+/// [`describe_error`].
+pub fn open_bucket(url: &str) -> Result<(Arc<dyn ObjectStore>, Path), StoreError> {
+    let url = StoreUrl::parse(url)?;
+    let create_error = |problem| StoreError::from_configuration(&url, problem);
+    let Location::Bucket(bucket) = &url.location else {
+        return Err(create_error("it is not a bucket; use s3://, gs:// or az://".into()));
+    };
+    let client = create_client(bucket, Timeout::Stall, RetryConfig::default());
+    Ok((client.map_err(create_error)?, bucket.prefix.clone()))
+}
+
+/// Returns a client with a short timeout and one retry, since its caller has timers of its own.
+pub(super) fn create_reservation_client(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
+    create_client(bucket, Timeout::Request, create_single_retry_config())
+}
+
+/// The URL's parameters override the provider's environment variables.
+fn create_client(
+    bucket: &Bucket,
+    timeout: Timeout,
+    retry_config: RetryConfig,
+) -> Result<Arc<dyn ObjectStore>, String> {
+    let ca_file = bucket.get_parameter("ca_file").map(String::from);
+    let create_connector = |timeout| Connector { ca_file: ca_file.clone(), timeout };
+    // The three builders have these methods in common, but no trait.
+    macro_rules! build_client {
+        ($builder:expr, $credentials:expr, $key:ident, $endpoint_key:ident,
+         [$($name:literal => $name_key:ident),*]) => {{
+            let mut builder = $builder;
+            for (name, key) in [("endpoint", $key::$endpoint_key), $(($name, $key::$name_key)),*] {
+                if let Some(value) = bucket.get_parameter(name) {
+                    builder = builder.with_config(key, value);
+                }
+            }
+            let endpoint = builder.get_config_value(&$key::$endpoint_key);
+            if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+                builder = builder.with_config($key::Client(ClientConfigKey::AllowHttp), "true");
+            }
+            let credentials = match $credentials {
+                Some(credentials) => credentials,
+                // Only a built client exposes the provider that the environment selects.
+                None => BackgroundCredentials::wrap_provider(
+                    (builder.clone().with_retry(create_single_retry_config()))
+                        .with_http_connector(create_connector(Timeout::Stall))
+                        .build()
+                        .map_err(|error| describe_error(&error))?
+                        .credentials(),
+                ),
+            };
+            builder = (builder.with_credentials(credentials).with_retry(retry_config))
+                .with_http_connector(create_connector(timeout));
+            Arc::new(builder.build().map_err(|error| describe_error(&error))?)
+        }};
+    }
+    Ok(match bucket.provider {
+        Provider::S3 => {
+            let builder = create_s3_builder(bucket);
+            let profile = select_profile(bucket, &builder)?;
+            build_client!(
+                builder,
+                profile.map(|profile| Arc::new(profile) as _),
+                AmazonS3ConfigKey,
+                S3Endpoint,
+                ["region" => Region]
+            )
+        }
+        Provider::Google => build_client!(
+            GoogleCloudStorageBuilder::from_env().with_bucket_name(&bucket.name),
+            None,
+            GoogleConfigKey,
+            BaseUrl,
+            ["credentials_file" => ServiceAccount]
+        ),
+        Provider::Azure => build_client!(
+            MicrosoftAzureBuilder::from_env().with_container_name(&bucket.name),
+            None,
+            AzureConfigKey,
+            Endpoint,
+            ["account" => AccountName]
+        ),
+    })
+}
+
+fn create_s3_builder(bucket: &Bucket) -> AmazonS3Builder {
+    // Not every S3-compatible server has DeleteObjects.
+    let builder =
+        AmazonS3Builder::from_env().with_bucket_name(&bucket.name).with_disable_bulk_delete(true);
+    // `S3Endpoint` takes precedence over `Endpoint`, so the caller needs to know only that key.
+    match (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
+        .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint))
+    {
+        Some(endpoint) => builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint),
+        None => builder,
+    }
+}
+
+/// Fails for half of a credential form, which `object_store` would replace by the instance's role.
+fn select_profile(
+    bucket: &Bucket,
+    builder: &AmazonS3Builder,
+) -> Result<Option<AwsProfile>, String> {
+    use AmazonS3ConfigKey as Key;
+    let is_set = |key: &Key| builder.get_config_value(key).is_some();
+    let profile =
+        AwsProfile::select(bucket, is_set(&Key::AccessKeyId) || is_set(&Key::WebIdentityTokenFile));
+    if profile.is_some()
+        || is_set(&Key::AccessKeyId)
+        || is_set(&Key::ContainerCredentialsRelativeUri)
+    {
+        return Ok(profile);
+    }
+    for keys in [
+        [Key::WebIdentityTokenFile, Key::RoleArn],
+        [Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+    ] {
+        if is_set(&keys[0]) && !is_set(&keys[1]) {
+            let [present, missing] = keys.map(|key| key.as_ref().to_uppercase());
+            return Err(format!("{present} is set, but {missing} is not"));
+        }
+    }
+    Ok(None)
+}
+
+/// Retries a quick failure, such as a closed idle connection, and never a timeout.
+fn create_single_retry_config() -> RetryConfig {
+    let backoff =
+        BackoffConfig { init_backoff: RETRY_DELAY, max_backoff: RETRY_DELAY, ..Default::default() };
+    RetryConfig { backoff, max_retries: 1, retry_timeout: REQUEST_TIMEOUT / 2 }
+}

@@ -1,0 +1,187 @@
+//! Objects in a bucket, with conditional reads and writes.
+
+mod aws_profile;
+mod client;
+mod credentials;
+mod http;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{
+    Error, GetOptions, ObjectStore, PutMode, PutResult, Result, RetryError, UpdateVersion,
+};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+pub use self::client::open_bucket;
+use crate::object::{BackendResult, Object, Versioned, WriteOutcome, generate_id};
+use crate::probe::PROBE_NAME;
+use crate::store_url::{Bucket, Provider};
+
+/// An object that exists only where a server has created it despite `If-Match`.
+const ABSENT_PROBE_NAME: &str = "probe-absent";
+
+pub(crate) struct BucketClient {
+    store: Arc<dyn ObjectStore>,
+    provider: Provider,
+    prefix: Path,
+    checks_existence: OnceCell<bool>,
+}
+
+struct BucketObject {
+    client: Arc<BucketClient>,
+    path: Path,
+    /// Returned only after the store has confirmed its ETag, so any earlier copy is safe here.
+    cache: Mutex<Option<CachedCopy>>,
+}
+
+#[derive(Clone)]
+struct CachedCopy {
+    etag: String,
+    object: Versioned,
+}
+
+impl BucketClient {
+    pub fn new(bucket: &Bucket) -> Result<Arc<Self>, String> {
+        Ok(Arc::new(Self {
+            store: client::create_reservation_client(bucket)?,
+            provider: bucket.provider,
+            prefix: bucket.prefix.clone(),
+            checks_existence: OnceCell::new_with((bucket.provider != Provider::S3).then_some(true)),
+        }))
+    }
+
+    pub fn create_object(self: &Arc<Self>, name: &str) -> Arc<dyn Object> {
+        let path = self.prefix.clone().join(name);
+        Arc::new(BucketObject { client: self.clone(), path, cache: Mutex::new(None) })
+    }
+
+    /// Returns whether the server refuses `If-Match` on an absent object; MinIO 2025.01 applies it.
+    async fn probe_existence_check(&self) -> Result<bool> {
+        let path = self.prefix.clone().join(ABSENT_PROBE_NAME);
+        let version = format!("\"{}\"", generate_id());
+        match self.put_object(&path, Bytes::from_static(b"created"), Some(&version)).await {
+            // The policy of release 0.2.0 names only `record` and `probe`.
+            Ok(Some(_)) | Err(Error::PermissionDenied { .. }) => return Ok(false),
+            result => result?,
+        };
+        match self.store.get_opts(&path, GetOptions::default()).await {
+            Err(error) if is_object_absent(&error) => Ok(true),
+            Ok(_) | Err(Error::PermissionDenied { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns `None` if the condition failed.
+    async fn put_object(
+        &self,
+        path: &Path,
+        bytes: Bytes,
+        expected_version: Option<&str>,
+    ) -> Result<Option<PutResult>> {
+        // Each provider reads only its own field.
+        let mode = expected_version.map_or(PutMode::Create, |version| {
+            let version = Some(version.to_owned());
+            PutMode::Update(UpdateVersion { e_tag: version.clone(), version })
+        });
+        match self.store.put_opts(path, bytes.into(), mode.into()).await {
+            Err(error) if is_failed_condition(&error, expected_version.is_some()) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}
+
+#[async_trait]
+impl Object for BucketObject {
+    async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>> {
+        let cached = self.cache.lock().clone();
+        let if_none_match = cached.as_ref().map(|copy| copy.etag.clone());
+        let options = GetOptions { if_none_match, ..GetOptions::default() };
+        match (self.client.store.get_opts(&self.path, options).await, cached) {
+            (Ok(response), _) => {
+                let (etag, generation) =
+                    (response.meta.e_tag.clone(), response.meta.version.clone());
+                self.cache_copy(response.bytes().await?, etag, generation).map(Some)
+            }
+            (Err(Error::NotModified { .. }), Some(copy)) => Ok(Some(copy.object)),
+            (Err(error), _) if is_object_absent(&error) => Ok(None),
+            (Err(error), _) => Err(error.into()),
+        }
+    }
+
+    async fn read_prefix(self: Arc<Self>, len: usize) -> BackendResult<Option<Bytes>> {
+        let options = GetOptions { range: Some((0..len as u64).into()), ..GetOptions::default() };
+        match self.client.store.get_opts(&self.path, options).await {
+            Err(error) if is_object_absent(&error) => Ok(None),
+            response => Ok(Some(response?.bytes().await?)),
+        }
+    }
+
+    async fn write(
+        self: Arc<Self>,
+        bytes: Bytes,
+        expected_version: Option<&str>,
+    ) -> BackendResult<WriteOutcome> {
+        let client = &self.client;
+        // This leaves only a deletion between the read and the write; see journal/store-backends.md.
+        if let Some(expected_version) = expected_version
+            && !*client.checks_existence.get_or_try_init(|| client.probe_existence_check()).await?
+            // The read would hide from the probe that the server ignores `If-Match`.
+            && self.path.filename() != Some(PROBE_NAME)
+            && self.clone().read().await?.is_none_or(|object| object.version != expected_version)
+        {
+            return Ok(WriteOutcome::Conflict);
+        }
+        let Some(response) = client.put_object(&self.path, bytes.clone(), expected_version).await?
+        else {
+            // On GCS, a rewrite of the same bytes changes the generation but not the ETag.
+            *self.cache.lock() = None;
+            return Ok(WriteOutcome::Conflict);
+        };
+        let object = self.cache_copy(bytes, response.e_tag, response.version)?;
+        Ok(WriteOutcome::Written { version: object.version })
+    }
+}
+
+impl BucketObject {
+    fn cache_copy(
+        &self,
+        bytes: Bytes,
+        etag: Option<String>,
+        generation: Option<String>,
+    ) -> BackendResult<Versioned> {
+        let version =
+            if self.client.provider == Provider::Google { generation } else { etag.clone() };
+        let (etag, version) = etag.zip(version).ok_or("the response has no ETag or generation")?;
+        let object = Versioned { bytes, version };
+        *self.cache.lock() = Some(CachedCopy { etag, object: object.clone() });
+        Ok(object)
+    }
+}
+
+/// Returns whether the store itself reports that the object is absent. A 404 from a gateway, or for
+/// a missing bucket, says nothing about the object.
+pub fn is_object_absent(error: &Error) -> bool {
+    has_error_code(error, "NoSuchKey") || has_error_code(error, "BlobNotFound")
+}
+
+/// S3's status 409 only asks for a retry, whereas Azure's reports an existing object.
+fn is_failed_condition(error: &Error, expects_version: bool) -> bool {
+    let status = find_response(error).and_then(RetryError::status);
+    matches!(status.map(u16::from), Some(304 | 412))
+        || has_error_code(error, "BlobAlreadyExists")
+        || expects_version && is_object_absent(error)
+}
+
+fn has_error_code(error: &Error, code: &str) -> bool {
+    let body = find_response(error).and_then(RetryError::body);
+    body.is_some_and(|body| body.contains(&format!("<Code>{code}</Code>")))
+}
+
+fn find_response<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a RetryError> {
+    std::iter::successors(Some(error), |error| error.source())
+        .find_map(|error| error.downcast_ref())
+}

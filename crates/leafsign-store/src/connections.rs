@@ -1,0 +1,52 @@
+//! Connections that are discarded together.
+//!
+//! A firewall that drops one connection silently has usually dropped all of them, and each would
+//! cost a timeout to discover. So one request without a response discards every kept connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// Covers a TLS handshake and a record of 100 KB between continents.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The current connection pool, of type `P`.
+#[derive(Debug)]
+pub(crate) struct PoolSlot<P>(Mutex<Option<Arc<P>>>);
+
+/// Discards its pool when dropped, unless [`Self::keep_pool`] consumes it.
+pub(crate) struct PoolGuard<'a, P> {
+    slot: &'a PoolSlot<P>,
+    pool: Option<Arc<P>>,
+}
+
+impl<P> PoolSlot<P> {
+    pub fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
+    pub fn get_pool(&self, create_pool: impl FnOnce() -> P) -> Arc<P> {
+        self.0.lock().get_or_insert_with(|| Arc::new(create_pool())).clone()
+    }
+
+    /// Call this before a request on `pool`. Requests in progress keep a discarded pool open.
+    pub fn guard_pool(&self, pool: Arc<P>) -> PoolGuard<'_, P> {
+        PoolGuard { slot: self, pool: Some(pool) }
+    }
+}
+
+impl<P> PoolGuard<'_, P> {
+    pub fn keep_pool(mut self) {
+        self.pool = None;
+    }
+}
+
+impl<P> Drop for PoolGuard<'_, P> {
+    fn drop(&mut self) {
+        if let Some(pool) = &self.pool {
+            // A late failure on an earlier pool says nothing about the current one.
+            self.slot.0.lock().take_if(|current| Arc::ptr_eq(current, pool));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What every backend provides: an object with compare-and-swap.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub(crate) const ID_BYTES: usize = 16;
+
+/// An object of a store.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub enum ObjectName {
+    /// `record`: the owner and the ceilings.
+    Record,
+    /// `head-SLOT`: the vote and the mark of the replica in that slot.
+    Head(u8),
+}
+
+/// An object as one write left it.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Versioned {
+    pub bytes: Bytes,
+    /// Opaque. S3 derives it from `bytes`, so a write of earlier bytes restores their version.
+    pub version: String,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum WriteOutcome {
+    /// The write is durable.
+    Written { version: String },
+    /// The condition failed, possibly because an earlier attempt of this write was applied.
+    Conflict,
+}
+
+/// The error may contain credentials until it passes through `describe_error`.
+pub(crate) type BackendResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// `ReservationStore`'s methods of the same names state the contract.
+#[async_trait]
+pub(crate) trait Object: Send + Sync {
+    async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>>;
+
+    async fn read_prefix(self: Arc<Self>, len: usize) -> BackendResult<Option<Bytes>> {
+        Ok(self.read().await?.map(|object| object.bytes.slice(..len.min(object.bytes.len()))))
+    }
+
+    async fn write(
+        self: Arc<Self>,
+        bytes: Bytes,
+        expected_version: Option<&str>,
+    ) -> BackendResult<WriteOutcome>;
+}
+
+impl fmt::Display for ObjectName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Record => formatter.write_str("record"),
+            Self::Head(slot) => write!(formatter, "head-{slot}"),
+        }
+    }
+}
+
+/// Returns hexadecimal digits from the kernel's generator; a memory snapshot repeats a process's.
+pub(crate) fn generate_id() -> String {
+    let mut bytes = [0; ID_BYTES];
+    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
+    hex::encode(bytes)
+}

@@ -1,0 +1,184 @@
+//! One connection to a server whose durability is checked, and its SQL.
+
+use std::time::Duration;
+
+use tokio::task::AbortHandle;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Statement};
+
+use super::config::ConnectConfig;
+use crate::connections::REQUEST_TIMEOUT;
+use crate::error::describe_error;
+use crate::object::{BackendResult, Versioned, WriteOutcome, generate_id};
+use crate::store_url::Database;
+
+/// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
+const CONNECT_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(2);
+const TABLE: &str = "public.leafsign_objects";
+/// Only `name` is indexed and each page keeps free space, so updates are heap-only and are pruned
+/// without a vacuum. A vacuum that truncates the table would lock it.
+const TABLE_DEFINITION: &str = "(name text PRIMARY KEY, version text NOT NULL, bytes bytea NOT NULL) \
+                                WITH (fillfactor = 50, vacuum_truncate = false)";
+
+pub(super) struct Connection {
+    client: Client,
+    statements: Statements,
+    _task: AbortOnDrop,
+}
+
+struct Statements {
+    select: Statement,
+    insert: Statement,
+    update: Statement,
+}
+
+/// Closes the socket, on which the task would otherwise wait for a lost response forever.
+struct AbortOnDrop(AbortHandle);
+
+impl Connection {
+    /// Connects, checks the server's durability, and creates the table if it is missing.
+    pub async fn open(database: &Database) -> BackendResult<Self> {
+        let config = ConnectConfig::load(database)?;
+        let timeout = config.postgres.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
+        let result = tokio::time::timeout(timeout, Self::connect(config)).await;
+        result.map_err(|_| format!("connecting timed out after {timeout:?}"))?
+    }
+
+    async fn connect(config: ConnectConfig) -> BackendResult<Self> {
+        let (client, connection) =
+            config.postgres.connect(config.tls).await.map_err(|error| {
+                match (describe_error(&error), config.missing_password_cause) {
+                    (text, Some(cause)) if text.contains("password") => format!("{text} ({cause})"),
+                    (text, _) => text,
+                }
+            })?;
+        let task = AbortOnDrop(tokio::spawn(connection).abort_handle());
+        // These end the server's process for a connection that this side has discarded.
+        let settings = format!(
+            "SET lock_timeout = {}; SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10",
+            REQUEST_TIMEOUT.as_millis()
+        );
+        let (durability, settings, statements) = tokio::join!(
+            check_durability(&client),
+            client.batch_execute(&settings),
+            Statements::prepare(&client)
+        );
+        durability?;
+        settings?;
+        let statements = match statements {
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
+                create_table(&client).await?;
+                Statements::prepare(&client).await?
+            }
+            result => result?,
+        };
+        Ok(Self { client, statements, _task: task })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.client.is_closed()
+    }
+
+    /// Transfers the row's bytes only if its version differs from that of `cached`.
+    pub async fn read_row(
+        &self,
+        name: &str,
+        cached: Option<Versioned>,
+    ) -> BackendResult<Option<Versioned>> {
+        let cached_version = cached.as_ref().map(|object| &*object.version);
+        let row = self.client.query_opt(&self.statements.select, &[&name, &cached_version]).await?;
+        let Some(row) = row else { return Ok(None) };
+        Ok(Some(match row.try_get::<_, Option<Vec<u8>>>(1)? {
+            Some(bytes) => Versioned { bytes: bytes.into(), version: row.try_get(0)? },
+            None => cached.ok_or_else(|| format!("the row {name} of {TABLE} has no bytes"))?,
+        }))
+    }
+
+    pub async fn write_row(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        expected_version: Option<&str>,
+    ) -> BackendResult<WriteOutcome> {
+        // Unlike a counter, a random version does not recur after the database is restored.
+        let (version, Statements { insert, update, .. }) = (generate_id(), &self.statements);
+        let row_count = match expected_version {
+            Some(expected) => {
+                self.client.execute(update, &[&name, &version, &bytes, &expected]).await?
+            }
+            None => self.client.execute(insert, &[&name, &version, &bytes]).await?,
+        };
+        if row_count == 0 {
+            check_durability(&self.client).await?;
+            return Ok(WriteOutcome::Conflict);
+        }
+        Ok(WriteOutcome::Written { version })
+    }
+}
+
+impl Statements {
+    async fn prepare(client: &Client) -> Result<Self, tokio_postgres::Error> {
+        // A reload changes the settings of open connections, so each write checks them too.
+        let is_durable = format!("({}) IS NULL", format_problem_expression());
+        let select = format!(
+            "SELECT version, CASE WHEN version = $2 THEN NULL ELSE bytes END FROM {TABLE} \
+             WHERE name = $1"
+        );
+        let insert = format!(
+            "INSERT INTO {TABLE} (name, version, bytes) SELECT $1, $2, $3 WHERE {is_durable} \
+             ON CONFLICT DO NOTHING"
+        );
+        let update = format!(
+            "UPDATE {TABLE} SET version = $2, bytes = $3 \
+             WHERE name = $1 AND version = $4 AND {is_durable}"
+        );
+        let (select, insert, update) =
+            tokio::join!(client.prepare(&select), client.prepare(&insert), client.prepare(&update));
+        Ok(Self { select: select?, insert: insert?, update: update? })
+    }
+}
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// Returns SQL that evaluates to the reason why the server cannot be a store, or to `NULL`.
+fn format_problem_expression() -> String {
+    format!(
+        "CASE WHEN pg_is_in_recovery() \
+           THEN 'the server is a standby, whose reads may be stale; name the primary' \
+         WHEN current_setting('fsync') = 'off' \
+           THEN 'fsync is off, so a power loss would undo writes; set fsync = on' \
+         WHEN current_setting('synchronous_commit') = 'off' \
+           THEN 'synchronous_commit is off, so a crash would undo writes; set it to on for the \
+                 server, the database and the role' \
+         WHEN (SELECT relpersistence != 'p' FROM pg_class WHERE oid = to_regclass('{TABLE}')) \
+           THEN 'the table is unlogged, so a crash would empty it; run ALTER TABLE {TABLE} SET \
+                 LOGGED' END"
+    )
+}
+
+async fn check_durability(client: &Client) -> BackendResult<()> {
+    let row =
+        client.query_typed_one(&format!("SELECT {}", format_problem_expression()), &[]).await?;
+    row.try_get::<_, Option<String>>(0)?.map_or(Ok(()), |problem| Err(problem.into()))
+}
+
+async fn create_table(client: &Client) -> BackendResult<()> {
+    let statement = format!("CREATE TABLE {TABLE} {TABLE_DEFINITION}");
+    let Err(error) = client.batch_execute(&statement).await else { return Ok(()) };
+    match error.code() {
+        // Another connection has created it meanwhile.
+        Some(
+            &SqlState::DUPLICATE_TABLE | &SqlState::DUPLICATE_OBJECT | &SqlState::UNIQUE_VIOLATION,
+        ) => Ok(()),
+        Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Err(format!(
+            "the table is missing, and this role may not create it; as the database's owner, run \
+             {statement}; GRANT SELECT, INSERT, UPDATE ON {TABLE} TO the role"
+        )
+        .into()),
+        _ => Err(error.into()),
+    }
+}

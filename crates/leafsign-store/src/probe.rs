@@ -1,0 +1,39 @@
+//! The check that a store's writes are conditional and its reads are current.
+
+use std::sync::Arc;
+
+use crate::object::{BackendResult, Object, WriteOutcome, generate_id};
+
+pub(crate) const PROBE_NAME: &str = "probe";
+
+/// Returns the first violation that operations on `probe` show. Other processes may write `probe`
+/// meanwhile; its contents are random, so no version recurs.
+pub(crate) async fn find_violation(probe: Arc<dyn Object>) -> BackendResult<Option<&'static str>> {
+    let read_version =
+        async || BackendResult::Ok(probe.clone().read().await?.map(|copy| copy.version));
+    let try_write = async |expected_version: Option<String>| {
+        let outcome =
+            probe.clone().write(generate_id().into(), expected_version.as_deref()).await?;
+        BackendResult::Ok(outcome != WriteOutcome::Conflict)
+    };
+    // A conflict also shows that the probe exists.
+    try_write(None).await?;
+    if try_write(None).await? {
+        return Ok(Some("a write with If-None-Match replaced an existing object"));
+    }
+    let version = read_version().await?;
+    if version.is_none() {
+        return Ok(Some("a stale read missed an existing object"));
+    }
+    let is_written = try_write(version.clone()).await?;
+    if read_version().await? == version {
+        return Ok(Some(match is_written {
+            true => "a stale read returned a version that a write had replaced",
+            false => "a write with If-Match was refused, and a stale read or the refusal is wrong",
+        }));
+    }
+    if try_write(version).await? {
+        return Ok(Some("a write with If-Match and a replaced version was applied"));
+    }
+    Ok(None)
+}

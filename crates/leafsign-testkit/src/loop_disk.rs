@@ -1,0 +1,69 @@
+//! An ext4 file system on a loop device, whose power a test can cut. It needs root.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::cluster::expect_success;
+
+/// The image is sparse.
+const IMAGE_BYTES: u64 = 1 << 30;
+/// `EXT4_IOC_SHUTDOWN` with `EXT4_GOING_FLAGS_NOLOGFLUSH`. An `ioctl` in Rust would be `unsafe`.
+const SHUTDOWN_SCRIPT: &str = "import fcntl, os, struct, sys\n\
+    fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack('I', 2))";
+
+/// Dropping it unmounts and removes the image.
+pub struct LoopDisk {
+    pub mount_point: PathBuf,
+    mount_options: String,
+    directory: TempDir,
+}
+
+impl LoopDisk {
+    /// `mount_options` is a list for `mount -o`, such as `defaults`.
+    pub fn create(mount_options: &str) -> Self {
+        let directory = tempfile::Builder::new().prefix("leafsign-disk-").tempdir().unwrap();
+        fs::set_permissions(directory.path(), Permissions::from_mode(0o755)).unwrap();
+        let image_path = directory.path().join("image");
+        File::create(&image_path).unwrap().set_len(IMAGE_BYTES).unwrap();
+        expect_success(Command::new("mkfs.ext4").arg("-q").arg(image_path));
+        // No periodic commit of the journal may stand in for a missing sync.
+        let mount_options = format!("loop,commit=600,{mount_options}");
+        let disk = Self { mount_point: directory.path().join("mount"), mount_options, directory };
+        fs::create_dir(&disk.mount_point).unwrap();
+        disk.mount();
+        disk
+    }
+
+    /// Makes everything written so far durable.
+    pub fn sync_all(&self) {
+        expect_success(Command::new("sync").arg("--file-system").arg(&self.mount_point));
+    }
+
+    /// Discards every write that is not durable, and fails all later operations.
+    pub fn cut_power(&self) {
+        expect_success(
+            Command::new("python3").args(["-c", SHUTDOWN_SCRIPT]).arg(&self.mount_point),
+        );
+    }
+
+    /// Mounts the file system again, which replays its journal. No file may be open.
+    pub fn restore_power(&self) {
+        expect_success(Command::new("umount").arg(&self.mount_point));
+        self.mount();
+    }
+
+    fn mount(&self) {
+        let paths = [&self.directory.path().join("image"), &self.mount_point];
+        expect_success(Command::new("mount").args(["-o", &self.mount_options]).args(paths));
+    }
+}
+
+impl Drop for LoopDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.mount_point).status();
+    }
+}

@@ -1,0 +1,137 @@
+//! Each store that the manual describes keeps its acknowledged writes through a power loss.
+//!
+//! Each has a control, which loses a write. `scripts/test` runs these tests if it runs as root.
+
+use std::time::Duration;
+
+use leafsign_store::{ObjectName, ReservationStore, WriteOutcome};
+use leafsign_testkit::loop_disk::LoopDisk;
+use leafsign_testkit::postgres::PostgresServer;
+use leafsign_testkit::s3::S3Server;
+use tokio::sync::watch;
+
+use crate::directory::format_url;
+use crate::{HEAD, open_store, write_object};
+
+const MANUAL: &str = include_str!("../../../../docs/deployment.md");
+const MINIO_MOUNT_OPTIONS: &str = "defaults,dirsync";
+const ROUND_COUNT: usize = 3;
+
+/// Cuts the power while the record and a head count up, and returns how many acknowledged writes
+/// were undone. `restart` stops the server, restores the power and starts the server.
+async fn count_lost_writes(url: &str, disk: &LoopDisk, restart: impl Fn()) -> u64 {
+    let mut lost_count = 0;
+    disk.sync_all();
+    for _ in 0..ROUND_COUNT {
+        let mut writers = Vec::new();
+        for name in [ObjectName::Record, HEAD] {
+            let (sender, mut acknowledged) = watch::channel(0);
+            let (store, start_value) = (open_store(url), read_counter(url, name).await);
+            let task = tokio::spawn(increment_until_failure(store, name, sender));
+            acknowledged.wait_for(|value| *value >= start_value + 20).await.unwrap();
+            writers.push((name, acknowledged, task));
+        }
+        disk.cut_power();
+        for (_, _, task) in &mut writers {
+            tokio::time::timeout(Duration::from_secs(60), task).await.unwrap().unwrap();
+        }
+        restart();
+        for (name, acknowledged, _) in writers {
+            let value = *acknowledged.borrow();
+            lost_count += value.saturating_sub(read_counter(url, name).await);
+        }
+    }
+    lost_count
+}
+
+async fn increment_until_failure(
+    store: ReservationStore,
+    name: ObjectName,
+    acknowledged: watch::Sender<u64>,
+) {
+    let object = store.read(name).await.unwrap();
+    let mut value = object.as_ref().map_or(0, |object| parse_counter(&object.bytes));
+    let mut expected_version = object.map(|object| object.version);
+    // The length makes a directory store replace a head's file every few writes.
+    while let Ok(WriteOutcome::Written { version }) =
+        store.write(name, format!("{:10000}", value + 1).into(), expected_version.as_deref()).await
+    {
+        (value, expected_version) = (value + 1, Some(version));
+        acknowledged.send_replace(value);
+    }
+}
+
+async fn read_counter(url: &str, name: ObjectName) -> u64 {
+    open_store(url).read(name).await.unwrap().map_or(0, |object| parse_counter(&object.bytes))
+}
+
+fn parse_counter(bytes: &[u8]) -> u64 {
+    str::from_utf8(bytes).unwrap().trim().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root, for a loop device"]
+async fn directory_keeps_its_writes_and_loses_an_unsynced_copy() {
+    let disk = LoopDisk::create("defaults");
+    let directory = disk.mount_point.join("new/store");
+    let url = format_url(&directory);
+    assert_eq!(count_lost_writes(&url, &disk, || disk.restore_power()).await, 0);
+
+    // A reader must sync what it returns, since the writer may not have yet.
+    let expected = open_store(&url).read(HEAD).await.unwrap();
+    for (slot, is_read) in [(2, false), (3, true)] {
+        let name = ObjectName::Head(slot);
+        std::fs::copy(directory.join("head-1"), directory.join(name.to_string())).unwrap();
+        if is_read {
+            assert_eq!(open_store(&url).read(name).await.unwrap(), expected);
+        }
+        disk.cut_power();
+        disk.restore_power();
+        assert_eq!(
+            open_store(&url).read(name).await.unwrap(),
+            expected.clone().filter(|_| is_read)
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root, for a loop device"]
+async fn postgres_keeps_its_writes_and_loses_one_without_fsync() {
+    let disk = LoopDisk::create("defaults");
+    let server = PostgresServer::start_in(Some(&disk.mount_point));
+    let url = server.create_store("store");
+
+    let restart = || {
+        server.kill();
+        disk.restore_power();
+        server.restart();
+    };
+    assert_eq!(count_lost_writes(&url, &disk, restart).await, 0);
+
+    let name = ObjectName::Head(2);
+    write_object(&open_store(&url), name, "1", None).await;
+    server.reload_setting("fsync", "off");
+    let update = "UPDATE leafsign_objects SET bytes = '2' WHERE name = 'head-2' RETURNING name";
+    assert_eq!(server.run_sql("store", &[update]), "head-2");
+    disk.cut_power();
+    restart();
+    server.reload_setting("fsync", "on");
+    assert_eq!(read_counter(&url, name).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root, for a loop device"]
+async fn minio_keeps_its_writes_only_with_dirsync() {
+    assert!(MANUAL.contains(&format!("ext4 {MINIO_MOUNT_OPTIONS} ")));
+    for (mount_options, is_durable) in [(MINIO_MOUNT_OPTIONS, true), ("defaults", false)] {
+        let disk = LoopDisk::create(mount_options);
+        let server = S3Server::start_in(Some(&disk.mount_point));
+        let restart = || {
+            server.kill();
+            disk.restore_power();
+            server.restart();
+        };
+        let lost_count = count_lost_writes(&server.get_store_url("store"), &disk, restart).await;
+        assert_eq!(lost_count == 0, is_durable, "{lost_count} writes lost with {mount_options}");
+    }
+}
