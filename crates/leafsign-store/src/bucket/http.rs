@@ -134,13 +134,23 @@ async fn send_request(
 ) -> Result<HttpResponse, HttpError> {
     let upload_duration =
         Duration::from_secs(request.body().content_length() as u64 / MIN_UPLOAD_RATE);
-    let response =
-        limit_duration(STALL_TIMEOUT + upload_duration, client.execute(request)).await??;
+    let response = limit_duration(STALL_TIMEOUT + upload_duration, client.execute(request))
+        .await?
+        .map_err(allow_retry)?;
     let ((parts, mut body), mut bytes) = (response.into_parts(), Vec::new());
     while let Some(frame) = limit_duration(STALL_TIMEOUT, body.frame()).await? {
         bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
     }
     Ok(HttpResponse::from_parts(parts, bytes.into()))
+}
+
+/// `object_store` does not repeat a conditional write after a connection reset, which MinIO causes
+/// by closing a connection after a conflict. Repeating it is safe: at most one attempt is applied.
+fn allow_retry(error: HttpError) -> HttpError {
+    match error.kind() {
+        HttpErrorKind::Interrupted => HttpError::new(HttpErrorKind::Request, error),
+        _ => error,
+    }
 }
 
 async fn limit_duration<T>(

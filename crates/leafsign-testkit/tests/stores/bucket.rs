@@ -1,5 +1,6 @@
 //! The bucket store, on an S3 server with and without faults.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use http::header::{IF_MATCH, IF_NONE_MATCH};
@@ -7,7 +8,7 @@ use http::{Method, StatusCode};
 use leafsign_store::object_store::ObjectStoreExt;
 use leafsign_store::{ObjectName, StoreError, open_bucket};
 use leafsign_testkit::firewall::Firewall;
-use leafsign_testkit::mock_server::ANY_LOOPBACK_PORT;
+use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use leafsign_testkit::s3::{
     ACCESS_KEY_ID, BUCKET, FaultProxy, S3Mock, S3Server, SECRET_ACCESS_KEY, ServiceClass,
     StoreFault, format_store_url, write_credentials,
@@ -173,6 +174,26 @@ async fn only_the_stores_own_response_is_an_absent_object_or_a_conflict() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn repeats_a_write_after_a_connection_reset() {
+    let server = S3Server::start();
+    let (target, has_reset) = (server.address, AtomicBool::new(false));
+    let proxy = MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |mut stream| {
+        let is_first = !has_reset.swap(true, Ordering::Relaxed);
+        async move {
+            if is_first {
+                // Closing a socket with unread data resets its connection.
+                return stream.readable().await;
+            }
+            let mut target = tokio::net::TcpStream::connect(target).await?;
+            tokio::io::copy_bidirectional(&mut stream, &mut target).await.map(drop)
+        }
+    });
+    let url = format_store_url(proxy.address, &server.get_credentials_path(), "store");
+    write_record(&open_store(&url), "first", None).await;
+    assert_eq!(proxy.get_connection_count(), 2);
 }
 
 #[tokio::test]
