@@ -7,12 +7,14 @@ pub mod head_writes;
 pub mod heads;
 pub mod lease_and_timeout;
 pub mod leases;
+pub mod liveness;
 pub mod log;
 mod protocol;
-pub mod raft;
+pub mod records;
 pub mod restore;
 mod search;
 pub mod skip_cost;
+pub mod switch;
 
 pub use self::protocol::{Model, Protocol};
 pub use self::search::Report;
@@ -25,8 +27,9 @@ fn is_majority(count: usize, total_count: usize) -> bool {
     count > total_count / 2
 }
 
-fn get_common_len<T: PartialEq>(left: &[T], right: &[T]) -> usize {
-    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+/// Returns the indexes of the bits that are set in `bits`.
+fn list_bits(bits: u8) -> impl Iterator<Item = usize> + Clone {
+    (0..8).filter(move |index| bits >> index & 1 != 0)
 }
 
 /// Adds `item` to the set `sorted_items`, so that equal sets are equal states.

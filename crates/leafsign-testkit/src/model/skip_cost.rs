@@ -1,4 +1,4 @@
-//! How many unused leaves a cold start or a restore with intact stores skips.
+//! How many unused leaves a restore with intact stores skips.
 //!
 //! The real reservation of 1/65,536 to 1/256 of a key's capacity is scaled to 1/32 to 1/8 here.
 //! Demand is arbitrary. Leaves are spent in order, which does not change how many are unspent.
@@ -9,9 +9,9 @@ use super::{Model, Protocol};
 
 /// The bound is the largest reservation, the most requests that have waited at once, and for a
 /// restore of a two-level key the rest of a tree whose certificate the log lacks.
-pub const BOUNDED_SKIP: &str = "a cold start skips at most one reservation";
+pub const BOUNDED_SKIP: &str = "a restore skips at most one reservation";
 pub const BOUNDED_IDLE_SKIP: &str = "a key without requests loses at most the smallest reservation";
-pub const FROZEN_KEY_KEEPS_LEAVES: &str = "a frozen key loses leaves in one cold start only";
+pub const FROZEN_KEY_KEEPS_LEAVES: &str = "a frozen key loses leaves in one restore only";
 
 const MIN_RESERVATION_DIVISOR: u8 = 32;
 const MAX_RESERVATION_DIVISOR: u8 = 8;
@@ -36,7 +36,7 @@ pub enum Mutant {
     IgnoresDemand,
     /// S2: a frozen key reserves too.
     ReservesForFrozenKey,
-    /// S6: a restore skips to the end of a tree whose certificate the log has.
+    /// H6: a restore skips to the end of a tree whose certificate the log has.
     SkipsCertifiedTree,
 }
 
@@ -47,7 +47,7 @@ pub enum Action {
     LeaseLeaf,
     SpendLeaf,
     Freeze,
-    ColdStart { is_mark_missing: bool, has_certificate: bool },
+    Restore { has_certificate: bool },
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -76,10 +76,6 @@ impl Protocol for State {
 
     fn list_actions(&self, model: &SkipCostModel, actions: &mut Vec<Action>) {
         let is_active = !self.is_frozen;
-        let cold_start = |is_mark_missing, has_certificate| Action::ColdStart {
-            is_mark_missing,
-            has_certificate,
-        };
         let all_actions = [
             (Action::ReceiveRequest, is_active && self.waiting_count < MAX_WAITING_COUNT),
             (Action::Reserve, is_active || model.has_mutant(Mutant::ReservesForFrozenKey)),
@@ -89,10 +85,12 @@ impl Protocol for State {
                 is_active && self.waiting_count > 0 && self.lowest_unspent_leaf < self.frontier,
             ),
             (Action::Freeze, is_active),
-            (cold_start(false, true), true),
-            (cold_start(true, true), true),
+            (Action::Restore { has_certificate: true }, true),
             // The entry that creates a key holds the certificate of its first tree.
-            (cold_start(true, false), is_active && self.ceiling > model.config.tree_leaf_count),
+            (
+                Action::Restore { has_certificate: false },
+                is_active && self.ceiling > model.config.tree_leaf_count,
+            ),
         ];
         actions.extend(all_actions.iter().filter(|pair| pair.1).map(|pair| pair.0));
     }
@@ -109,8 +107,8 @@ impl Protocol for State {
                 self.lowest_unspent_leaf += 1;
             }
             Action::Freeze => self.is_frozen = true,
-            Action::ColdStart { is_mark_missing, has_certificate } => {
-                *self = model.start_epoch(self, is_mark_missing, has_certificate);
+            Action::Restore { has_certificate } => {
+                *self = model.start_epoch(self, has_certificate);
             }
         }
     }
@@ -156,9 +154,9 @@ impl SkipCostModel {
         (start + leaf_count + state.waiting_count).min(self.config.capacity)
     }
 
-    fn start_epoch(&self, state: &State, is_mark_missing: bool, has_certificate: bool) -> State {
+    fn start_epoch(&self, state: &State, has_certificate: bool) -> State {
         let skips_tree = !has_certificate || self.has_mutant(Mutant::SkipsCertifiedTree);
-        let unit = if is_mark_missing && skips_tree { self.config.tree_leaf_count } else { 1 };
+        let unit = if skips_tree { self.config.tree_leaf_count } else { 1 };
         let skip_end = state.ceiling.next_multiple_of(unit);
         let (invariant, max_skipped_count) = if state.has_started_frozen {
             (FROZEN_KEY_KEEPS_LEAVES, 0)

@@ -5,14 +5,19 @@ use leafsign_testkit::model::{LOWER_LEAVES, TOP_LEAVES};
 
 use crate::define_model_tests;
 
+const FIVE_SLOTS: &[u8] = &[0b11111];
+const ONE_NEW_HEAD: &[u8] = &[0b0111, 0b1011];
+const TWO_NEW_HEADS: &[u8] = &[0b00111, 0b01011, 0b11001];
+
 const ELECTIONS: Config = Config {
-    slot_count: 3,
+    memberships: &[0b111],
     max_ballot: 2,
     entry_count: 4,
     has_restores: false,
     has_trees: false,
     has_checkpoints: false,
 };
+const PROMOTION: Config = Config { memberships: ONE_NEW_HEAD, max_ballot: 1, ..ELECTIONS };
 const RESTORES: Config = Config { has_restores: true, ..ELECTIONS };
 const CHECKPOINTS: Config = Config { has_checkpoints: true, ..RESTORES };
 const TREES: Config = Config { has_trees: true, max_ballot: 1, entry_count: 5, ..RESTORES };
@@ -41,15 +46,22 @@ define_model_tests! {
         (Config { entry_count: 4, ..TREES }),
         (TREES; COMMIT_SLICE),
         (Config { max_ballot: 3, entry_count: 3, ..ELECTIONS }),
-        (Config { slot_count: 5, entry_count: 3, ..ELECTIONS }),
-        (Config { slot_count: 5, max_ballot: 1, entry_count: 3, ..RESTORES }),
+        (Config { memberships: FIVE_SLOTS, entry_count: 3, ..ELECTIONS }),
+        (Config { memberships: FIVE_SLOTS, max_ballot: 1, entry_count: 3, ..RESTORES }),
+        (Config { entry_count: 3, ..PROMOTION }),
+        (Config { max_ballot: 0, entry_count: 5, ..PROMOTION }),
+        (Config { memberships: TWO_NEW_HEADS, max_ballot: 0, ..PROMOTION }),
     ]
     deep: [
+        (PROMOTION),
+        (Config { max_ballot: 2, entry_count: 3, ..PROMOTION }),
+        (Config { memberships: TWO_NEW_HEADS, entry_count: 3, ..PROMOTION }),
+        (Config { memberships: TWO_NEW_HEADS, max_ballot: 0, entry_count: 5, ..PROMOTION }),
         (TREES),
         (Config { entry_count: 5, ..CHECKPOINTS }),
         (Config { max_ballot: 3, ..RESTORES }),
         (Config { max_ballot: 2, entry_count: 5, ..TREES }),
-        (Config { slot_count: 5, ..RESTORES }),
+        (Config { memberships: FIVE_SLOTS, ..RESTORES }),
     ]
     counterexamples: [
         catches_acknowledgement_before_head_write:
@@ -65,8 +77,14 @@ define_model_tests! {
         catches_lowered_vote: (ELECTIONS, LowersVote) => LOWER_LEAVES,
         catches_mark_moved_to_fork: (ELECTIONS, MovesMarkToFork) => LOWER_LEAVES,
         catches_mark_moved_to_earlier_ballot: (ELECTIONS, MovesMarkToEarlierBallot) => LOWER_LEAVES,
-        catches_takeover_that_replaces_mark: (ELECTIONS, TakeoverReplacesMark) => LOWER_LEAVES,
+        catches_adoption_that_replaces_mark: (ELECTIONS, AdoptionReplacesMark) => LOWER_LEAVES,
         catches_counted_recreated_head: (ELECTIONS, CountsRecreatedHead) => LOWER_LEAVES,
+        catches_promotion_without_joint_membership: (Config { max_ballot: 0, ..PROMOTION }, SkipsJointMembership) => LOWER_LEAVES,
+        catches_end_of_uncommitted_change: (Config { max_ballot: 0, ..PROMOTION }, FinishesUncommittedChange) => LOWER_LEAVES,
+        catches_count_by_earlier_membership: (Config { max_ballot: 0, ..PROMOTION }, CountsEarlierMembership) => LOWER_LEAVES,
+        catches_mixed_ballots: (Config { memberships: FIVE_SLOTS, entry_count: 3, ..ELECTIONS }, MixesBallots) => LOWER_LEAVES,
+        catches_checkpoint_that_uses_last_ballot:
+            (Config { max_ballot: 1, entry_count: 6, ..CHECKPOINTS }, CheckpointUsesLastBallot; COMMIT_TWO_BINDINGS) => LOWER_LEAVES,
         catches_ignored_mark_of_voter: (ELECTIONS, IgnoresMarkOfVoter) => LOWER_LEAVES,
         catches_mark_passed_by_position: (ELECTIONS, PassesMarkByPosition) => LOWER_LEAVES,
         catches_checkpoint_that_ignores_ballot:

@@ -6,9 +6,11 @@ mod head_writes;
 mod heads;
 mod lease_and_timeout;
 mod leases;
-mod raft;
+mod liveness;
+mod records;
 mod restore;
 mod skip_cost;
+mod switch;
 
 use std::collections::BTreeMap;
 

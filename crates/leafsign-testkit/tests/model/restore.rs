@@ -27,9 +27,9 @@ const UPGRADE: Bounds = Bounds { upgrades: 1, ..TWO_RESTORES };
 /// Backup 0 lacks the key. The restore of backup 2 skips further than one of backup 1 would.
 const RESTORE_AND_DROP_KEY: &[Action] = &[
     Action::CreateKey,
-    Action::BackUp { writes_mark: false },
+    Action::BackUp,
     Action::SpendLeaves,
-    Action::BackUp { writes_mark: false },
+    Action::BackUp,
     create_restore(2),
     Action::Tick { clock_offset: 0, pause: 1 },
     Action::SpendLeaves,

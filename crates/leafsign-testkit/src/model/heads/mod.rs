@@ -4,8 +4,9 @@
 //! processes. At any time a process of any slot may hold any log that was ever created, and lead
 //! any ballot that was ever won. Every message stays deliverable, and counts as soon as it is sent.
 //!
-//! A cold start is an election whose candidate writes the votes itself, so `Vote` is also a claim.
-//! The `head_writes` model justifies atomic writes, and the `records` model a single ceiling.
+//! `Vote` is also a restore's claim. A lost head is one that takes no more steps, so every head that
+//! can replace it exists from the start. The `head_writes` model justifies atomic writes. The record
+//! is one ceiling without an owner; the `records` model covers restores that claim other heads.
 
 mod state;
 
@@ -18,7 +19,9 @@ pub type HeadsModel = Model<State>;
 /// Bounds for one trace, and the optional parts of the model.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    pub slot_count: usize,
+    /// Each set of voters that a change may choose, as a bit set of heads. The first is the
+    /// initial one, and a model with restores has no other.
+    pub memberships: &'static [u8],
     pub max_ballot: Ballot,
     /// The number of entries in all forks together.
     pub entry_count: usize,
@@ -33,7 +36,7 @@ pub struct Config {
 pub enum Mutant {
     /// H1: an acknowledgement is sent before the head holds it.
     AcknowledgesBeforeHeadWrite,
-    /// H1, H5: a vote is sent before the head holds it, or a claim does not raise the vote.
+    /// H1: a vote is sent before the head holds it.
     VotesBeforeHeadWrite,
     /// H1: one vote counts on a process's memory of its head. Both shortcuts that write a vote
     /// together with the first acknowledgement do this: the candidate's, and a voter's that appends
@@ -45,22 +48,32 @@ pub enum Mutant {
     VoteReportsLogEnd,
     /// H1: an acknowledgement reports entries that were appended during the head's write.
     AcknowledgementReportsLogEnd,
-    /// H3: an append of a lower ballot lowers the vote, or a takeover resets it.
+    /// H3: an append of a lower ballot lowers the vote.
     LowersVote,
     /// H3: the mark moves to another fork of its ballot, as when a copied leader truncates.
     MovesMarkToFork,
     /// H3: the mark moves to an entry of an earlier ballot than the vote, and acknowledges it.
     MovesMarkToEarlierBallot,
-    /// H3: a takeover writes the end of its own log as the mark.
-    TakeoverReplacesMark,
-    /// H3: a missing head is created again, and counts at once.
+    /// H3: a process that adopts a head writes the end of its own log as the mark.
+    AdoptionReplacesMark,
+    /// H3: a missing head is created again with its old ID.
     CountsRecreatedHead,
-    /// H4, H5: a vote or claim counts although the log does not pass its mark.
+    /// H3: a new ID replaces a voter in one entry.
+    SkipsJointMembership,
+    /// H3: the joint membership ends before it is committed.
+    FinishesUncommittedChange,
+    /// H1: a follower counts acknowledgements by the voters from before a change in its log.
+    CountsEarlierMembership,
+    /// H1: acknowledgements of different ballots add up.
+    MixesBallots,
+    /// H4: a vote counts although the log does not pass its mark.
     IgnoresMarkOfVoter,
     /// H4: a log passes a mark by ballot and length, without the hash.
     PassesMarkByPosition,
     /// H4: a checkpoint passes every mark at a lower index, whatever its ballot.
     CheckpointIgnoresBallot,
+    /// H4: such a mark's ballot is compared with the log's last, not with the checkpoint's.
+    CheckpointUsesLastBallot,
     /// H4: a checkpoint covers uncommitted entries.
     CheckpointsUncommittedEntries,
     /// H6: a restore claims a minority.
@@ -81,7 +94,7 @@ pub enum Mutant {
     BindsAboveCeiling,
 }
 
-/// Slots are interchangeable, so `slot` indexes a list that is sorted after every action.
+/// Heads of the same memberships are interchangeable, so `slot` indexes a list that is sorted after every action.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Action {
     Vote {

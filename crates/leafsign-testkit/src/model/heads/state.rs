@@ -5,8 +5,11 @@ use stateright::Property;
 use super::{Action, Config, HeadsModel, Mutant};
 use crate::model::log::{Ballot, Head, Log, Payload};
 use crate::model::{
-    COMMITTED_ENTRIES, LOWER_LEAVES, Protocol, TOP_LEAVES, insert_sorted, is_majority,
+    COMMITTED_ENTRIES, LOWER_LEAVES, Protocol, TOP_LEAVES, insert_sorted, is_majority, list_bits,
 };
+
+/// Any other change enters the joint membership with the set of voters at that index.
+const FINISH_CHANGE: Payload = Payload::Change(7);
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct State {
@@ -21,6 +24,8 @@ pub struct State {
 
 #[derive(Clone, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 struct Slot {
+    /// Bit `n` is set if the head is a voter of membership `n`.
+    memberships: u8,
     head: Head,
     /// Sorted.
     votes: Vec<Head>,
@@ -34,12 +39,16 @@ impl Protocol for State {
     type Mutant = Mutant;
 
     fn new(model: &HeadsModel) -> Self {
-        Self {
-            slots: vec![Slot::default(); model.config.slot_count],
-            logs: vec![Log::EMPTY],
-            committed: vec![Log::EMPTY],
-            ceiling: 0,
-        }
+        let memberships = model.config.memberships;
+        let create_slot = |head: usize| {
+            let bits =
+                memberships.iter().enumerate().map(|(index, heads)| (heads >> head & 1) << index);
+            Slot { memberships: bits.sum(), ..Slot::default() }
+        };
+        let all_heads = memberships.iter().fold(0, |all_heads, heads| all_heads | heads);
+        let mut slots: Vec<_> = list_bits(all_heads).map(create_slot).collect();
+        slots.sort_unstable();
+        Self { slots, logs: vec![Log::EMPTY], committed: vec![Log::EMPTY], ceiling: 0 }
     }
 
     fn list_actions(&self, model: &HeadsModel, actions: &mut Vec<Action>) {
@@ -53,7 +62,7 @@ impl Protocol for State {
             actions.extend(ballots.map(|ballot| Action::Vote { slot, ballot }));
             let marks = self.logs.iter().filter(|mark| self.can_move_mark(model, own.head, **mark));
             actions.extend(marks.map(|mark| Action::Acknowledge { slot, mark: *mark }));
-            if let Some(Mutant::TakeoverReplacesMark | Mutant::CountsRecreatedHead) = model.mutant {
+            if let Some(Mutant::AdoptionReplacesMark | Mutant::CountsRecreatedHead) = model.mutant {
                 actions.push(Action::ResetHead { slot });
             }
         }
@@ -165,9 +174,12 @@ impl State {
             Some(Mutant::CheckpointsUncommittedEntries) => log,
             _ => self.get_committed_prefix(log),
         };
-        mark.get_len() < checkpoint.get_len()
-            && (mark.get_ballot() <= checkpoint.get_ballot()
-                || model.has_mutant(Mutant::CheckpointIgnoresBallot))
+        let max_ballot = match model.mutant {
+            Some(Mutant::CheckpointIgnoresBallot) => Ballot::MAX,
+            Some(Mutant::CheckpointUsesLastBallot) => log.get_ballot(),
+            _ => checkpoint.get_ballot(),
+        };
+        mark.get_len() < checkpoint.get_len() && mark.get_ballot() <= max_ballot
     }
 
     fn list_appends(
@@ -183,14 +195,10 @@ impl State {
                 |payload: &Payload| !self.logs.contains(&log.append_entry(ballot, *payload));
             (0..).map(Payload::Binding).find(is_new).into_iter().for_each(&mut add_append);
             if model.config.has_trees && find_slice(log).is_none() {
-                add_append(Payload::Slice(
-                    self.logs
-                        .iter()
-                        .filter_map(|it| find_slice(*it))
-                        .max()
-                        .map_or(0, |root| root + 1),
-                ));
+                let last_root = self.logs.iter().filter_map(|other| find_slice(*other)).max();
+                add_append(Payload::Slice(last_root.map_or(0, |root| root + 1)));
             }
+            self.list_changes(model, log).filter(is_new).for_each(&mut add_append);
         }
         if model.config.has_restores
             && ballot > log.get_ballot()
@@ -206,25 +214,52 @@ impl State {
         }
     }
 
+    /// Returns the membership entries that may follow `log`.
+    fn list_changes(&self, model: &HeadsModel, log: Log) -> impl Iterator<Item = Payload> {
+        let memberships = get_memberships(model, log);
+        let is_ready = memberships == get_memberships(model, self.get_committed_prefix(log))
+            || model.has_mutant(Mutant::FinishesUncommittedChange);
+        let is_joint = memberships.0 != memberships.1;
+        let others = (0..model.config.memberships.len() as u8)
+            .filter(move |index| !is_joint && *index != memberships.0);
+        others
+            .map(Payload::Change)
+            .chain(is_joint.then_some(FINISH_CHANGE))
+            .filter(move |_| is_ready)
+    }
+
     fn is_elected(&self, model: &HeadsModel, log: Log, ballot: Ballot) -> bool {
-        let count = self.count_votes(ballot, |mark| {
+        let is_passed = |mark| {
             self.passes_mark(model, log, mark) || model.has_mutant(Mutant::IgnoresMarkOfVoter)
-        });
-        let unwritten_count = usize::from(model.has_mutant(Mutant::MergesVoteWithAcknowledgement));
-        is_majority(count + unwritten_count, self.slots.len())
+        };
+        self.has_quorum(model, log, Mutant::MergesVoteWithAcknowledgement, |own| {
+            own.votes.iter().any(|it| it.vote == ballot && is_passed(it.mark))
+        })
     }
 
     /// H6.
     fn can_restore(&self, model: &HeadsModel, log: Log, ballot: Ballot) -> bool {
-        let missing_count = usize::from(model.has_mutant(Mutant::RestoreClaimsMinority));
         (self.committed.contains(&log) || model.has_mutant(Mutant::KeepsUncommittedEntries))
-            && is_majority(self.count_votes(ballot, |_| true) + missing_count, self.slots.len())
+            && self.has_quorum(model, log, Mutant::RestoreClaimsMinority, |own| {
+                own.votes.iter().any(|it| it.vote == ballot)
+            })
     }
 
-    fn count_votes(&self, ballot: Ballot, is_passed: impl Fn(Log) -> bool) -> usize {
-        let has_vote =
-            |own: &&Slot| own.votes.iter().any(|it| it.vote == ballot && is_passed(it.mark));
-        self.slots.iter().filter(has_vote).count()
+    /// Counts by the last membership of `log`. With `mutant`, one head fewer suffices.
+    fn has_quorum(
+        &self,
+        model: &HeadsModel,
+        log: Log,
+        mutant: Mutant,
+        is_counted: impl Fn(&Slot) -> bool,
+    ) -> bool {
+        let has_majority = |index: u8| {
+            let voters = self.slots.iter().filter(|own| own.memberships >> index & 1 != 0);
+            let count = voters.clone().filter(|own| is_counted(own)).count();
+            is_majority(count + usize::from(model.has_mutant(mutant)), voters.count())
+        };
+        let (old, new) = get_memberships(model, log);
+        has_majority(old) && (old == new || has_majority(new))
     }
 
     fn acknowledge_mark(&mut self, model: &HeadsModel, slot: usize, mark: Log) {
@@ -247,21 +282,37 @@ impl State {
         own.acknowledgements.retain(|old| old.vote != vote || !mark.contains(old.mark));
         insert_sorted(&mut own.acknowledgements, Head { vote, mark });
 
-        let unwritten_count = usize::from(model.has_mutant(Mutant::CountsUnwrittenAcknowledgement));
-        let is_committed = |prefix: &Log| {
-            let has_acknowledged = |own: &&Slot| {
-                own.acknowledgements.iter().any(|it| it.vote == vote && it.mark.contains(*prefix))
-            };
-            let count = self.slots.iter().filter(has_acknowledged).count();
-            prefix.get_ballot() == mark.get_ballot()
-                && is_majority(count + unwritten_count, self.slots.len())
-        };
-        if let Some(log) = mark.list_prefixes().rfind(is_committed) {
+        if let Some(log) = mark.list_prefixes().rfind(|log| self.can_commit(model, *log, vote)) {
             log.list_prefixes().for_each(|prefix| insert_sorted(&mut self.committed, prefix));
             for own in &mut self.slots {
                 own.acknowledgements.retain(|old| !log.contains(old.mark));
             }
         }
+    }
+
+    /// Returns whether a process that follows `ballot`, and holds `log` or more, can commit `log`.
+    fn can_commit(&self, model: &HeadsModel, log: Log, ballot: Ballot) -> bool {
+        let is_mixed = model.has_mutant(Mutant::MixesBallots);
+        let has_acknowledged = |own: &Slot| {
+            own.acknowledgements
+                .iter()
+                .any(|it| (it.vote == ballot || is_mixed) && it.mark.contains(log))
+        };
+        let is_held = |held: &&Log| {
+            (held.contains(log) && held.get_ballot() <= ballot)
+                || model.has_mutant(Mutant::CountsEarlierMembership)
+        };
+        (log.get_ballot() == ballot
+            || is_mixed
+            || model.has_mutant(Mutant::MovesMarkToEarlierBallot))
+            && self.logs.iter().filter(is_held).any(|held| {
+                self.has_quorum(
+                    model,
+                    *held,
+                    Mutant::CountsUnwrittenAcknowledgement,
+                    has_acknowledged,
+                )
+            })
     }
 
     fn get_committed_prefix(&self, log: Log) -> Log {
@@ -301,6 +352,16 @@ impl State {
             self.committed[..index].iter().any(|left| is_match(*left, *right))
         })
     }
+}
+
+/// Returns the indexes of the old and the new voters, which are equal outside a joint membership.
+fn get_memberships(model: &HeadsModel, log: Log) -> (u8, u8) {
+    log.list_payloads().fold((0, 0), |(old, new), payload| match payload {
+        FINISH_CHANGE => (new, new),
+        Payload::Change(next) if model.has_mutant(Mutant::SkipsJointMembership) => (next, next),
+        Payload::Change(next) => (old, next),
+        _ => (old, new),
+    })
 }
 
 /// Returns the leaf that the last entry of `log` binds.

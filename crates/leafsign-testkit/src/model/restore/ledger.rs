@@ -24,8 +24,8 @@ pub struct Key {
     pub index: usize,
     pub frontier: u8,
     pub line: Line,
-    /// The wall time of the last accepted mark, or of the key's creation if that is later.
-    pub accepted_wall_time: u8,
+    /// The wall time of the last committed entry.
+    pub committed_wall_time: u8,
     pub certified_tree_count: u8,
     pub is_from_version_1: bool,
 }
@@ -69,7 +69,7 @@ impl Ledger {
             |line: Line| line.ceiling + (end_time + margin).saturating_sub(line.wall_time);
         let is_from_last_entry = model.has_mutant(Mutant::BoundsFromLastEntry);
         let wall_time =
-            if is_from_last_entry { key.line.wall_time } else { key.accepted_wall_time };
+            if is_from_last_entry { key.line.wall_time } else { key.committed_wall_time };
         let receipt_bound = match receipt.lines[key.get_line_index(model)] {
             _ if model.has_mutant(Mutant::IgnoresReceipt) => 0,
             Some(line) if model.has_mutant(Mutant::FreezesReceiptLine) => line.ceiling,

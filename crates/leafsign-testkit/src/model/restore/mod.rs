@@ -1,7 +1,7 @@
 //! Pacing, receipts, the operator's answers, lost stores and the upgrade, for one two-level key.
 //!
-//! The key's rate is one leaf per time unit. The ownership model justifies one record instead of
-//! three stores, and a history that spends nothing once the next one starts; after a loss of the
+//! The key's rate is one leaf per time unit. The `records` model justifies one record instead of
+//! three stores, and a history that reserves nothing once the next one starts; after a loss of the
 //! stores the operator asserts that. Every history gives a lower tree a different root.
 
 mod ledger;
@@ -28,7 +28,7 @@ pub struct Config {
 pub struct Bounds {
     pub time_units: u8,
     pub ticks: u8,
-    /// Ticks of a cluster that cannot write to the stores, in a log that is later restored.
+    /// Ticks that are never committed, in a log that is later restored.
     pub stale_ticks: u8,
     pub leader_changes: u8,
     /// With zero, the key exists in every backup.
@@ -56,15 +56,15 @@ pub enum Limit {
 pub enum Mutant {
     /// S2: a reservation exceeds the pacing.
     ReservesBeyondPacing,
-    /// S5: a cold start refills the pacing bucket.
+    /// A restart of all replicas or a restore refills the pacing bucket.
     RefillsPacingBucket,
     /// S7: a cold start is automatic without a surviving process.
     StartsWithoutSurvivor,
     /// S7: a surviving process counts although the log lacks its mark.
     IgnoresMarkOfSurvivor,
-    /// S7: `--nothing-lost` is accepted although a mark is missing, and skips no tree.
+    /// S7: `--nothing-lost` is accepted although the log lacks a committed entry.
     AcceptsNothingLostWithMissingMark,
-    /// S8: `--restored` trusts the stores without a missing mark or a surviving process.
+    /// S8: `--restored` trusts the stores without heads ahead of the log or a surviving process.
     AssumesIntactStores,
     /// S8: a record from `--stores-lost` is trusted for logs from before that restore.
     TrustsRecreatedRecord,
@@ -83,7 +83,7 @@ pub enum Mutant {
     OmitsMargin,
     /// S8: the skip by time is not rounded up to a whole lower tree.
     OmitsRounding,
-    /// S8: the time is measured from the end of the log instead of the last accepted mark.
+    /// S8: the time is measured from the end of the log instead of the last committed entry.
     BoundsFromLastEntry,
     /// A new leader's first tick also counts time from before its term.
     CountsTimeBeforeTerm,
@@ -132,13 +132,10 @@ pub enum Action {
         clock_offset: u8,
     },
     ChangeLeader,
-    /// Writes a mark, and reserves and spends every leaf that the pacing allows.
+    /// Reserves and spends every leaf that the pacing allows.
     SpendLeaves,
     CreateKey,
-    /// With `writes_mark`, the stores first accept a mark.
-    BackUp {
-        writes_mark: bool,
-    },
+    BackUp,
     EmptyStores,
     /// `--stores-lost` claims the empty stores, and is interrupted.
     ClaimEmptyStores,

@@ -32,8 +32,8 @@ pub struct State {
 struct Backup {
     ledger: Ledger,
     record: Option<Record>,
-    /// Whether the log contains the mark that the stores hold now.
-    has_stored_mark: bool,
+    /// Whether the log passes the marks that the heads hold now.
+    passes_heads: bool,
     /// Whether it contains the mark of a signer that has run since the backup.
     has_signer_mark: bool,
 }
@@ -61,16 +61,13 @@ impl Protocol for State {
 
     fn list_actions(&self, model: &RestoreModel, actions: &mut Vec<Action>) {
         let (remaining, ledger) = (self.remaining, self.ledger);
-        let is_serving =
-            ledger.is_version_1 || (self.record.is_some() && ledger.epoch == self.owner);
         let is_upgraded = !ledger.is_version_1;
         let simple_actions = [
             (Action::AdvanceTime, remaining.time_units > 0),
             (Action::ChangeLeader, remaining.leader_changes > 0),
-            (Action::SpendLeaves, is_serving),
+            (Action::SpendLeaves, self.is_serving()),
             (Action::CreateKey, remaining.key_creations > 0 && ledger.key.is_none()),
-            (Action::BackUp { writes_mark: false }, remaining.backups > 0),
-            (Action::BackUp { writes_mark: true }, remaining.backups > 0 && is_serving),
+            (Action::BackUp, remaining.backups > 0),
             (Action::EmptyStores, remaining.store_losses > 0 && is_upgraded),
             (Action::ClaimEmptyStores, self.record.is_none() && is_upgraded),
             (Action::Upgrade { backup: None }, !is_upgraded),
@@ -127,11 +124,8 @@ impl Protocol for State {
                 self.remaining.key_creations -= 1;
                 self.create_key();
             }
-            Action::BackUp { writes_mark } => {
+            Action::BackUp => {
                 self.remaining.backups -= 1;
-                if writes_mark {
-                    self.write_mark();
-                }
                 return self.back_up();
             }
             Action::EmptyStores => {
@@ -144,6 +138,9 @@ impl Protocol for State {
             }
             Action::Upgrade { backup } => self.upgrade_ledger(model, backup),
             Action::ColdStart(cold_start) => self.start_epoch(model, cold_start),
+        }
+        if self.is_serving() && !matches!(action, Action::StaleTick { .. }) {
+            self.commit_entry();
         }
         self.certify_trees();
         if model.config.allows_stopped_at {
@@ -216,7 +213,7 @@ impl State {
         let is_record_complete =
             record.is_some_and(|record| record.complete_since_epoch <= backup.ledger.epoch);
         let is_mark_missing =
-            backup.ledger.is_version_1 || !(start.restores_stores || backup.has_stored_mark);
+            backup.ledger.is_version_1 || !(start.restores_stores || backup.passes_heads);
         let has_survivor =
             backup.has_signer_mark || model.has_mutant(Mutant::IgnoresMarkOfSurvivor);
         let is_plausible = !start.restores_stores
@@ -245,7 +242,7 @@ impl State {
             index: self.key_count.into(),
             frontier: 0,
             line: Line { ceiling: BURST, wall_time: self.time },
-            accepted_wall_time: self.time,
+            committed_wall_time: self.time,
             certified_tree_count: 0,
             is_from_version_1: self.ledger.is_version_1,
         });
@@ -255,20 +252,23 @@ impl State {
 
     fn back_up(&mut self) {
         let (ledger, record) = (self.ledger, self.record);
-        self.backups.push(Backup { ledger, record, has_stored_mark: true, has_signer_mark: true });
+        self.backups.push(Backup { ledger, record, passes_heads: true, has_signer_mark: true });
     }
 
-    fn write_mark(&mut self) {
+    fn is_serving(&self) -> bool {
+        self.ledger.is_version_1 || (self.record.is_some() && self.ledger.epoch == self.owner)
+    }
+
+    fn commit_entry(&mut self) {
         for backup in &mut self.backups {
-            backup.has_stored_mark &= backup.ledger == self.ledger;
+            backup.passes_heads &= backup.ledger == self.ledger;
         }
         if let Some(key) = &mut self.ledger.key {
-            key.accepted_wall_time = key.line.wall_time;
+            key.committed_wall_time = key.line.wall_time;
         }
     }
 
     fn spend_leaves(&mut self, model: &RestoreModel) {
-        self.write_mark();
         self.backups.iter_mut().for_each(|backup| backup.has_signer_mark = false);
         let Some(key) = &mut self.ledger.key else { return };
         let ceiling = key.line.ceiling + u8::from(model.has_mutant(Mutant::ReservesBeyondPacing));
@@ -308,7 +308,7 @@ impl State {
     fn start_epoch(&mut self, model: &RestoreModel, start: ColdStart) {
         self.remaining.cold_starts -= 1;
         self.owner += 1;
-        let Backup { mut ledger, record, has_stored_mark, .. } = self.backups[start.backup];
+        let Backup { mut ledger, record, passes_heads, .. } = self.backups[start.backup];
         if start.restores_stores {
             self.remaining.store_losses -= 1;
             self.record = record;
@@ -327,7 +327,9 @@ impl State {
             let is_unknown = ceiling.is_none()
                 && key.is_from_version_1
                 && !model.has_mutant(Mutant::TrustsAbsentCeiling);
-            key.frontier = key.frontier.max(ceiling.unwrap_or(0));
+            if is_restore {
+                key.frontier = key.frontier.max(ceiling.unwrap_or(0));
+            }
             if is_stores_lost || is_unknown {
                 key.frontier = key.frontier.max(time_bound);
             }
@@ -335,13 +337,13 @@ impl State {
                 key.frontier = key.frontier.next_multiple_of(TREE_LEAF_COUNT);
             }
             // Without a missing mark, the log has the slices of every tree that was certified.
-            let kept_tree_count = if has_stored_mark && !is_restore {
+            let kept_tree_count = if passes_heads && !is_restore {
                 key.frontier.div_ceil(TREE_LEAF_COUNT)
             } else {
                 key.frontier / TREE_LEAF_COUNT
             };
             key.certified_tree_count = key.certified_tree_count.max(kept_tree_count);
-            // A restore empties the pacing bucket; another cold start withdraws what it skipped.
+            // A restore empties the pacing bucket; a restart keeps it.
             let ceiling = match model.mutant {
                 Some(Mutant::RefillsPacingBucket) => key.frontier + BURST,
                 _ if is_restore => key.frontier,

@@ -1,0 +1,437 @@
+//! The state of the records model and its transitions.
+
+use stateright::Property;
+
+use super::{Action, Bounds, Config, MOVE_FINISHES, Mutant, Purpose, RESTORABLE, RecordsModel};
+use crate::model::{LOWER_LEAVES, Protocol, is_majority, list_bits};
+
+const MAX_STORE_COUNT: usize = 6;
+const MAX_EPOCH_COUNT: usize = 3;
+
+/// Fields named `*_stores`, `*_leaves` and `*_epochs` are bit sets.
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct State {
+    records: [Option<Record>; MAX_STORE_COUNT],
+    /// By epoch.
+    histories: [Option<History>; MAX_EPOCH_COUNT],
+    writes: Vec<Write>,
+    remaining: Bounds,
+    remaining_refill_count: u8,
+
+    // The remaining fields are for the checker only.
+    spent_leaves: u8,
+    spending_epochs: u8,
+    has_reuse: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+struct Record {
+    generation: u8,
+    owner: u8,
+    ceiling: u8,
+    is_retired: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+struct History {
+    generation: u8,
+    ceiling: u8,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+enum Phase {
+    Claiming {
+        claimed_stores: u8,
+        confirmed_stores: u8,
+    },
+    #[default]
+    Serving,
+    Retiring,
+    Filling,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+struct Write {
+    purpose: Purpose,
+    epoch: u8,
+    generation: u8,
+    ceiling: u8,
+    /// For a refill, the stores that were empty when it began.
+    empty_stores: u8,
+    written_stores: u8,
+    is_finished: bool,
+}
+
+impl Protocol for State {
+    type Config = Config;
+    type Action = Action;
+    type Mutant = Mutant;
+
+    fn new(model: &RecordsModel) -> Self {
+        let mut state = Self { remaining: model.config.bounds, ..Self::default() };
+        state.histories[0] = Some(History::default());
+        for store in list_bits(model.get_stores(0)) {
+            state.records[store] = Some(Record::default());
+        }
+        state
+    }
+
+    fn list_actions(&self, model: &RecordsModel, actions: &mut Vec<Action>) {
+        for epoch in 0..=model.config.bounds.restores {
+            match self.histories[usize::from(epoch)] {
+                // Clock error can order the epochs of two restores either way.
+                None => {
+                    let generations = self.records.iter().flatten().map(|record| record.generation);
+                    let generations = 0..=generations.max().unwrap_or(0);
+                    actions.extend(
+                        generations.map(|generation| Action::BeginRestore { epoch, generation }),
+                    );
+                }
+                Some(own) => {
+                    self.list_claim_actions(model, epoch, own, actions);
+                    self.list_leader_actions(model, epoch, own, actions);
+                }
+            }
+        }
+        for (write, own) in self.writes.iter().enumerate() {
+            let stores = list_bits(model.get_stores(own.generation));
+            let stores = stores.filter(|store| self.can_write(model, *own, *store));
+            actions.extend(stores.map(|store| Action::WriteRecord { write, store }));
+            if self.can_finish(model, *own) {
+                actions.push(Action::FinishWrite { write });
+            }
+        }
+        if self.remaining.store_losses > 0 {
+            let stores = (0..MAX_STORE_COUNT).filter(|store| self.records[*store].is_some());
+            actions.extend(stores.map(|store| Action::LoseRecord { store }));
+        }
+    }
+
+    fn apply_action(&mut self, model: &RecordsModel, action: Action) {
+        match action {
+            Action::BeginWrite { epoch, purpose } => self.begin_write(model, epoch, purpose),
+            Action::WriteRecord { write, store } => self.write_record(model, write, store),
+            Action::FinishWrite { write } => self.finish_write(model, write),
+            Action::BeginRestore { epoch, generation } => {
+                let phase = Phase::Claiming { claimed_stores: 0, confirmed_stores: 0 };
+                self.histories[usize::from(epoch)] =
+                    Some(History { generation, ceiling: 0, phase });
+            }
+            Action::Claim { epoch, store } => {
+                let record = self.records[store].get_or_insert_default();
+                if !model.has_mutant(Mutant::OmitsClaim) {
+                    record.owner = epoch;
+                }
+                let ceiling = record.ceiling;
+                let own = self.get_history_mut(epoch);
+                own.ceiling = own.ceiling.max(ceiling);
+                if let Phase::Claiming { claimed_stores, .. } = &mut own.phase {
+                    *claimed_stores |= 1 << store;
+                }
+            }
+            Action::ConfirmClaim { epoch, store } => {
+                if let Phase::Claiming { confirmed_stores, .. } =
+                    &mut self.get_history_mut(epoch).phase
+                {
+                    *confirmed_stores |= 1 << store;
+                }
+            }
+            Action::FinishRestore { epoch } => self.get_history_mut(epoch).phase = Phase::Serving,
+            Action::ClearSuccessor { epoch, store } => {
+                let record = self.records[store].map(|old| Record {
+                    owner: epoch,
+                    is_retired: false,
+                    ..old
+                });
+                self.records[store] = record;
+            }
+            Action::LoseRecord { store } => {
+                self.remaining.store_losses -= 1;
+                self.remaining_refill_count += 1;
+                self.records[store] = None;
+            }
+        }
+    }
+
+    fn list_properties() -> Vec<Property<RecordsModel>> {
+        vec![
+            Property::always(LOWER_LEAVES, |_, state: &State| !state.has_reuse),
+            Property::always(RESTORABLE, |model, state: &State| {
+                let mut generations = 0..model.config.store_lists.len() as u8;
+                state.has_lost_record(model)
+                    || (state.is_moving() && !model.has_mutant(Mutant::RestoresDuringMove))
+                    || generations.any(|generation| state.has_claimable_majority(model, generation))
+            }),
+            Property::always(MOVE_FINISHES, |model, state: &State| {
+                let has_restore = state.histories[1..].iter().any(Option::is_some);
+                has_restore || state.has_lost_record(model) || state.can_finish_move(model)
+            }),
+            Property::sometimes("three epochs spend leaves", |_, state: &State| {
+                state.spending_epochs == 0b111
+            }),
+            Property::sometimes("a record is refilled", |_, state: &State| {
+                state.writes.iter().any(|write| write.empty_stores & write.written_stores != 0)
+            }),
+            Property::sometimes("a restore signs after a move", |_, state: &State| {
+                state.spending_epochs == 0b11
+                    && state.histories[..2].iter().flatten().all(|own| own.generation > 0)
+            }),
+        ]
+    }
+}
+
+impl State {
+    fn list_claim_actions(
+        &self,
+        model: &RecordsModel,
+        epoch: u8,
+        own: History,
+        actions: &mut Vec<Action>,
+    ) {
+        let Phase::Claiming { claimed_stores, confirmed_stores } = own.phase else { return };
+        let is_claimed = model.has_majority(own.generation, claimed_stores)
+            || (claimed_stores != 0 && model.has_mutant(Mutant::ClaimsMinority));
+        // The confirmation can only stop a restore, and only a lost record makes it necessary.
+        let needs_confirmation = model.config.bounds.store_losses > 0
+            && !model.has_mutant(Mutant::OmitsClaimConfirmation);
+        if is_claimed
+            && (!needs_confirmation || model.has_majority(own.generation, confirmed_stores))
+        {
+            actions.push(Action::FinishRestore { epoch });
+        }
+        for store in list_bits(model.get_stores(own.generation) & !confirmed_stores) {
+            let record = self.records[store];
+            if claimed_stores & 1 << store != 0 {
+                if is_claimed && needs_confirmation && record.is_some_and(|it| it.owner == epoch) {
+                    actions.push(Action::ConfirmClaim { epoch, store });
+                }
+            } else if confirmed_stores == 0
+                && record.map_or(model.has_mutant(Mutant::ClaimsAbsentRecord), |record| {
+                    record.owner < epoch && record.is_claimable(model, own.generation)
+                })
+            {
+                actions.push(Action::Claim { epoch, store });
+            }
+        }
+    }
+
+    fn list_leader_actions(
+        &self,
+        model: &RecordsModel,
+        epoch: u8,
+        own: History,
+        actions: &mut Vec<Action>,
+    ) {
+        let is_serving = own.phase == Phase::Serving;
+        let may_raise = match own.phase {
+            Phase::Claiming { .. } => return,
+            Phase::Serving | Phase::Retiring => true,
+            Phase::Filling => model.has_mutant(Mutant::RaisesWhileFilling),
+        };
+        let is_next_list_known = usize::from(own.generation) + 1 < model.config.store_lists.len();
+        let purposes = [
+            (Purpose::Raise, may_raise && self.remaining.raises > 0),
+            (Purpose::Refill, is_serving && self.remaining_refill_count > 0),
+            (Purpose::Retire, is_serving && self.remaining.moves > 0 && is_next_list_known),
+        ];
+        let purposes = purposes.into_iter().filter(|(_, is_enabled)| *is_enabled);
+        actions.extend(purposes.map(|(purpose, _)| Action::BeginWrite { epoch, purpose }));
+        for store in list_bits(model.get_stores(own.generation)) {
+            if self.records[store].is_some_and(|record| {
+                record.is_retired && record.owner < epoch && record.generation == own.generation
+            }) {
+                actions.push(Action::ClearSuccessor { epoch, store });
+            }
+        }
+    }
+
+    fn can_write(&self, model: &RecordsModel, write: Write, store: usize) -> bool {
+        let Some(record) = self.records[store] else {
+            return match write.purpose {
+                Purpose::Refill => {
+                    write.empty_stores & !write.written_stores & 1 << store != 0
+                        && (model.has_majority(write.generation, write.written_stores)
+                            || model.has_mutant(Mutant::RefillsWithoutFreshWrites))
+                }
+                Purpose::Fill => !write.is_finished || model.has_mutant(Mutant::FillsFromSnapshot),
+                Purpose::Raise | Purpose::Retire | Purpose::ConfirmFill => false,
+            };
+        };
+        (record.owner <= write.epoch || model.has_mutant(Mutant::IgnoresOwner))
+            && match write.purpose {
+                Purpose::Raise | Purpose::Refill => {
+                    record.has_generation(model, write.generation) && !record.is_retired
+                }
+                Purpose::Retire | Purpose::ConfirmFill => record.generation == write.generation,
+                Purpose::Fill => record.generation <= write.generation,
+            }
+    }
+
+    fn can_finish(&self, model: &RecordsModel, write: Write) -> bool {
+        let is_current = self.histories[usize::from(write.epoch)]
+            .is_some_and(|own| own.generation == write.generation);
+        let has_quorum = |mutant| {
+            model.has_majority(write.generation, write.written_stores)
+                || (write.written_stores != 0 && model.has_mutant(mutant))
+        };
+        !write.is_finished
+            && match write.purpose {
+                Purpose::Raise => {
+                    has_quorum(Mutant::AcceptsMinorityWrite)
+                        && (is_current || model.has_mutant(Mutant::AcceptsRaiseOfOldGeneration))
+                }
+                Purpose::Refill => false,
+                Purpose::Retire => has_quorum(Mutant::RetiresMinority),
+                Purpose::Fill | Purpose::ConfirmFill => {
+                    write.written_stores == model.get_stores(write.generation)
+                }
+            }
+    }
+
+    fn begin_write(&mut self, model: &RecordsModel, epoch: u8, purpose: Purpose) {
+        let History { generation, mut ceiling, .. } = *self.get_history_mut(epoch);
+        let mut empty_stores = 0;
+        match purpose {
+            Purpose::Raise => {
+                self.remaining.raises -= 1;
+                ceiling += 1;
+            }
+            Purpose::Refill => {
+                self.remaining_refill_count -= 1;
+                if !model.has_mutant(Mutant::CountsWritesFromBeforeRefill) {
+                    let writes = self.writes.iter_mut().filter(|write| write.epoch == epoch);
+                    writes.for_each(|write| write.written_stores = 0);
+                }
+                let stores = (0..MAX_STORE_COUNT).filter(|store| self.records[*store].is_none());
+                empty_stores = stores.map(|store| 1 << store).sum();
+            }
+            Purpose::Retire => {
+                self.remaining.moves -= 1;
+                self.get_history_mut(epoch).phase = Phase::Retiring;
+            }
+            Purpose::Fill | Purpose::ConfirmFill => {
+                self.get_history_mut(epoch).phase = Phase::Filling
+            }
+        }
+        self.writes.push(Write {
+            purpose,
+            epoch,
+            generation,
+            ceiling,
+            empty_stores,
+            written_stores: 0,
+            is_finished: false,
+        });
+    }
+
+    fn write_record(&mut self, model: &RecordsModel, write: usize, store: usize) {
+        let own = &mut self.writes[write];
+        let Write { purpose, epoch, generation, ceiling, .. } = *own;
+        let old = self.records[store].filter(|old| old.generation >= generation);
+        let mut record = old.unwrap_or(Record { generation, owner: epoch, ..Record::default() });
+        if !model.has_mutant(Mutant::KeepsLowerOwner) {
+            record.owner = epoch;
+        }
+        let is_replaced = model.has_mutant(Mutant::ReplacesCeiling);
+        record.ceiling = if is_replaced { ceiling } else { record.ceiling.max(ceiling) };
+        record.is_retired |= purpose == Purpose::Retire;
+        self.records[store] = Some(record);
+        if !own.is_finished {
+            own.written_stores |= 1 << store;
+        }
+        // The new record gets the highest ceiling of the other stores.
+        if purpose == Purpose::Refill {
+            own.ceiling = record.ceiling;
+        }
+    }
+
+    fn finish_write(&mut self, model: &RecordsModel, write: usize) {
+        let Write { purpose, epoch, ceiling, .. } = self.writes[write];
+        (self.writes[write].is_finished, self.writes[write].written_stores) = (true, 0);
+        let own = self.get_history_mut(epoch);
+        match purpose {
+            Purpose::Raise => {
+                let leaves = (1u8 << ceiling).saturating_sub(1 << own.ceiling);
+                own.ceiling = own.ceiling.max(ceiling);
+                self.has_reuse |= self.spent_leaves & leaves != 0;
+                self.spent_leaves |= leaves;
+                self.spending_epochs |= u8::from(leaves != 0) << epoch;
+            }
+            Purpose::Retire => {
+                own.generation += 1;
+                self.begin_write(model, epoch, Purpose::Fill);
+            }
+            // Only a lost record makes the confirmation necessary.
+            Purpose::Fill
+                if model.config.bounds.store_losses > 0
+                    && !model.has_mutant(Mutant::OmitsFillConfirmation) =>
+            {
+                self.begin_write(model, epoch, Purpose::ConfirmFill)
+            }
+            Purpose::Fill | Purpose::ConfirmFill | Purpose::Refill => own.phase = Phase::Serving,
+        }
+    }
+
+    /// Runs the unfinished steps of the first history's move, as its next leader would.
+    fn can_finish_move(&self, model: &RecordsModel) -> bool {
+        let mut state = self.clone();
+        while let Some(write) = state.writes.iter().position(|write| {
+            !matches!(write.purpose, Purpose::Raise | Purpose::Refill) && !write.is_finished
+        }) {
+            for store in 0..MAX_STORE_COUNT {
+                model.try_action(&mut state, Action::WriteRecord { write, store });
+            }
+            if !model.try_action(&mut state, Action::FinishWrite { write }) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn has_claimable_majority(&self, model: &RecordsModel, generation: u8) -> bool {
+        let stores = list_bits(model.get_stores(generation));
+        let stores = stores.filter(|store| {
+            self.records[*store].is_some_and(|it| it.is_claimable(model, generation))
+        });
+        model.has_majority(generation, stores.map(|store| 1 << store).sum())
+    }
+
+    fn has_lost_record(&self, model: &RecordsModel) -> bool {
+        self.remaining.store_losses < model.config.bounds.store_losses
+    }
+
+    fn is_moving(&self) -> bool {
+        self.histories
+            .iter()
+            .flatten()
+            .any(|own| matches!(own.phase, Phase::Retiring | Phase::Filling))
+    }
+
+    fn get_history_mut(&mut self, epoch: u8) -> &mut History {
+        self.histories[usize::from(epoch)]
+            .as_mut()
+            .expect("an action names an epoch that has begun")
+    }
+}
+
+impl Record {
+    fn has_generation(self, model: &RecordsModel, generation: u8) -> bool {
+        self.generation == generation || model.has_mutant(Mutant::IgnoresGeneration)
+    }
+
+    fn is_claimable(self, model: &RecordsModel, generation: u8) -> bool {
+        self.has_generation(model, generation)
+            && (!self.is_retired || model.has_mutant(Mutant::ClaimsRetiredRecord))
+    }
+}
+
+impl RecordsModel {
+    fn get_stores(&self, generation: u8) -> u8 {
+        self.config.store_lists[usize::from(generation)]
+    }
+
+    fn has_majority(&self, generation: u8, stores: u8) -> bool {
+        is_majority(list_bits(stores).count(), list_bits(self.get_stores(generation)).count())
+    }
+}

@@ -1,0 +1,44 @@
+use leafsign_testkit::model::liveness::Mutant::*;
+use leafsign_testkit::model::liveness::{
+    Bounds, CLUSTER_RESUMES, Config, LivenessModel, MAJORITY_RESUMES,
+};
+
+use crate::define_model_tests;
+
+const CRASH: Bounds = Bounds { campaigns: 2, proposals: 1, rollbacks: 0, reverts: 0 };
+const ROLLBACK: Bounds = Bounds { campaigns: 1, rollbacks: 1, ..CRASH };
+const REVERT: Bounds = Bounds { campaigns: 0, proposals: 3, reverts: 1, ..CRASH };
+
+const fn create_config(slot_count: usize, bounds: Bounds) -> Config {
+    Config { slot_count, bounds }
+}
+
+define_model_tests! {
+    LivenessModel;
+    safe: [
+        (create_config(3, CRASH)),
+        (create_config(3, Bounds { proposals: 2, ..ROLLBACK })),
+        (create_config(3, REVERT)),
+        (create_config(3, Bounds { campaigns: 1, proposals: 2, ..REVERT })),
+        (create_config(5, Bounds { campaigns: 1, proposals: 0, ..CRASH })),
+        (create_config(5, Bounds { campaigns: 0, proposals: 2, ..CRASH })),
+    ]
+    deep: [
+        (create_config(3, Bounds { campaigns: 3, ..CRASH })),
+        (create_config(3, Bounds { campaigns: 2, proposals: 2, ..ROLLBACK })),
+        (create_config(3, Bounds { campaigns: 1, proposals: 4, ..REVERT })),
+        (create_config(5, ROLLBACK)),
+        (create_config(5, REVERT)),
+    ]
+    counterexamples: [
+        shows_limit_of_mark_on_no_disk: (create_config(3, REVERT), LosesMarkInRevert) => CLUSTER_RESUMES,
+        catches_head_written_beside_fsync: (create_config(3, CRASH), WritesHeadBesideFsync) => MAJORITY_RESUMES,
+        catches_truncation_before_replacement:
+            (create_config(3, CRASH), TruncatesBeforeReplacing) => MAJORITY_RESUMES,
+        catches_replacement_by_partial_log:
+            (create_config(3, CRASH), ReplacesWithPartialLog) => MAJORITY_RESUMES,
+        catches_replaced_fork_of_same_ballot: (create_config(3, REVERT), ReplacesForkOfSameBallot) => CLUSTER_RESUMES,
+        catches_withheld_vote_of_old_disk: (create_config(3, REVERT), WithholdsVoteOfOldDisk) => CLUSTER_RESUMES,
+        catches_comparison_of_log_ends: (create_config(3, REVERT), ComparesLogEnds) => CLUSTER_RESUMES,
+    ]
+}
