@@ -13,7 +13,7 @@ followers count acknowledgements). It has no hashing, queueing or fsync, and the
 The lease scheme gets every advantage: it knows each signer's mean rate per key, and it asks for the next lease when half of one is left.
 Workload: 60 signers, 12,000 requests/s for 300 s (3.6 million), 0.1% of them retried on another signer. With 1,000 keys, key `n` gets a share in proportion to `1/n`.
 
-    LEAFSIGN_MODEL_DEPTH=deep cargo test --release -p leafsign-testkit --test model lease_and_timeout -- --nocapture
+    cargo test --release -p leafsign-testkit --test model lease_and_timeout -- --ignored --nocapture
 
 ## Results
 Latencies are central / west / europe, in ms. Percentages are of the 3.6 million requests.

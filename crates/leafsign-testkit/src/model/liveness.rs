@@ -9,7 +9,7 @@ use stateright::Property;
 use super::log::{Ballot, Head, Log, Payload};
 use super::{COMMITTED_ENTRIES, Model, Protocol, is_majority, list_bits};
 
-pub const MAJORITY_RESUMES: &str = "any majority with intact disks resumes signing";
+pub const MAJORITY_RESUMES: &str = "any majority with intact disks and heads resumes signing";
 pub const CLUSTER_RESUMES: &str = "all replicas together resume after a fault of a minority";
 
 pub type LivenessModel = Model<State>;
@@ -27,6 +27,9 @@ pub struct Bounds {
     pub proposals: u8,
     pub rollbacks: u8,
     pub reverts: u8,
+    /// Heads that an interrupted restore claims.
+    pub claims: u8,
+    pub resumes: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -43,6 +46,10 @@ pub enum Mutant {
     WithholdsVoteOfOldDisk,
     /// A vote counts only if the candidate's log also ends no lower than the voter's.
     ComparesLogEnds,
+    /// A replica adopts the vote of a higher epoch from a peer whose head is stranded.
+    AdoptsStrandedVote,
+    /// The head that replaces a stranded one starts without a mark.
+    ReplacementDropsMark,
     /// Not a removed rule: [`CLUSTER_RESUMES`] is also required after a revert that leaves a mark on
     /// no disk.
     LosesMarkInRevert,
@@ -81,6 +88,21 @@ pub enum Action {
         leader: usize,
         len: usize,
     },
+    /// A restore claims the head, and goes no further.
+    StrandHead {
+        replica: usize,
+    },
+    /// Only a mutant takes this step.
+    AdoptStrandedVote {
+        replica: usize,
+    },
+    ReplaceHead {
+        replica: usize,
+    },
+    /// An operator's command claims every head, and starts an epoch on the coordinator's log.
+    Resume {
+        coordinator: usize,
+    },
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -100,6 +122,10 @@ struct Replica {
     disk: Log,
     role: Role,
     has_old_disk: bool,
+    /// Whether the head holds a higher epoch, or has a new ID. Promotions are in the `heads` model.
+    is_excluded: bool,
+    /// Whether a restore has claimed the head itself.
+    is_stranded: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -141,6 +167,7 @@ impl Protocol for State {
                 actions
                     .extend((0..own.disk.get_len()).map(|len| Action::RollBack { replica, len }));
             }
+            self.list_claim_actions(model, replica, actions);
             let mut add_marks = |log: Log| {
                 let marks = log.list_prefixes().filter(|mark| own.can_move_mark(*mark));
                 actions.extend(marks.map(|mark| Action::WriteMark { replica, mark }));
@@ -196,6 +223,31 @@ impl Protocol for State {
                 (own.disk, own.role, own.has_old_disk) =
                     (own.disk.get_prefix(len), Role::Follower, true);
             }
+            Action::StrandHead { replica } => {
+                self.remaining.claims -= 1;
+                let own = &mut self.replicas[replica];
+                (own.is_excluded, own.is_stranded) = (true, true);
+            }
+            Action::AdoptStrandedVote { replica } => self.replicas[replica].is_excluded = true,
+            Action::ReplaceHead { replica } => {
+                let head = &mut self.replicas[replica].head;
+                if model.has_mutant(Mutant::ReplacementDropsMark) {
+                    head.mark = Log::EMPTY;
+                }
+                head.vote = head.mark.get_ballot();
+            }
+            Action::Resume { coordinator } => {
+                self.remaining.resumes -= 1;
+                self.last_ballot += 1;
+                for own in &mut self.replicas {
+                    (own.head.vote, own.role) = (self.last_ballot, Role::Follower);
+                    (own.is_excluded, own.is_stranded) = (false, false);
+                }
+                let own = &mut self.replicas[coordinator];
+                own.role = Role::Leader {
+                    log: own.disk.append_entry(self.last_ballot, Payload::Binding(0)),
+                };
+            }
             Action::Revert { leader, len } => {
                 self.remaining.reverts -= 1;
                 let own = &mut self.replicas[leader];
@@ -214,7 +266,7 @@ impl Protocol for State {
             Property::always(MAJORITY_RESUMES, |model, state: &State| {
                 let is_intact_majority = |slots: &u8| {
                     list_bits(*slots).count() == model.config.slot_count / 2 + 1
-                        && list_bits(*slots).all(|slot| !state.replicas[slot].has_old_disk)
+                        && list_bits(*slots).all(|slot| state.replicas[slot].is_intact())
                 };
                 let mut majorities = (0..1 << model.config.slot_count).filter(is_intact_majority);
                 state.has_revert(model) || majorities.all(|slots| state.can_resume(model, slots))
@@ -240,6 +292,25 @@ impl Protocol for State {
 }
 
 impl State {
+    fn list_claim_actions(&self, model: &LivenessModel, replica: usize, actions: &mut Vec<Action>) {
+        let own = self.replicas[replica];
+        if own.is_stranded {
+            actions.push(Action::ReplaceHead { replica });
+        } else if self.remaining.claims > 0 {
+            actions.push(Action::StrandHead { replica });
+        }
+        if model.has_mutant(Mutant::AdoptsStrandedVote)
+            && self.replicas.iter().any(|other| other.is_stranded)
+        {
+            actions.push(Action::AdoptStrandedVote { replica });
+        }
+        if self.remaining.resumes > 0
+            && self.replicas.iter().all(|other| own.disk.passes(other.head.mark))
+        {
+            actions.push(Action::Resume { coordinator: replica });
+        }
+    }
+
     fn list_leader_actions(
         &self,
         model: &LivenessModel,
@@ -349,14 +420,22 @@ impl State {
 }
 
 impl Replica {
+    fn is_intact(&self) -> bool {
+        !self.has_old_disk && !self.is_stranded
+    }
+
     fn can_vote(&self, model: &LivenessModel, ballot: Ballot) -> bool {
-        self.head.vote < ballot
+        !self.is_excluded
+            && self.head.vote < ballot
             && (self.disk.passes(self.head.mark)
                 || !model.has_mutant(Mutant::WithholdsVoteOfOldDisk))
     }
 
     /// H3.
     fn can_move_mark(&self, mark: Log) -> bool {
-        mark != self.head.mark && mark.get_ballot() >= self.head.vote && mark.passes(self.head.mark)
+        !self.is_excluded
+            && mark != self.head.mark
+            && mark.get_ballot() >= self.head.vote
+            && mark.passes(self.head.mark)
     }
 }

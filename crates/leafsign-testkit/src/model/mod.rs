@@ -1,7 +1,7 @@
 //! Explicit-state models of the ledger's protocols.
 //!
 //! Each model has bounds that make it finite, and mutants that each remove one rule.
-//! journal/model.md has the rules (D1, S1 and so on), the abstractions and the results.
+//! docs/safety.md has the rules (D1, H1 and so on), and journal/heads-model.md the results.
 
 pub mod head_writes;
 pub mod heads;

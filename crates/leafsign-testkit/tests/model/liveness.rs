@@ -1,3 +1,4 @@
+use leafsign_testkit::model::COMMITTED_ENTRIES;
 use leafsign_testkit::model::liveness::Mutant::*;
 use leafsign_testkit::model::liveness::{
     Bounds, CLUSTER_RESUMES, Config, LivenessModel, MAJORITY_RESUMES,
@@ -5,9 +6,11 @@ use leafsign_testkit::model::liveness::{
 
 use crate::define_model_tests;
 
-const CRASH: Bounds = Bounds { campaigns: 2, proposals: 1, rollbacks: 0, reverts: 0 };
+const CRASH: Bounds =
+    Bounds { campaigns: 2, proposals: 1, rollbacks: 0, reverts: 0, claims: 0, resumes: 0 };
 const ROLLBACK: Bounds = Bounds { campaigns: 1, rollbacks: 1, ..CRASH };
 const REVERT: Bounds = Bounds { campaigns: 0, proposals: 3, reverts: 1, ..CRASH };
+const CLAIMS: Bounds = Bounds { campaigns: 0, proposals: 2, claims: 2, resumes: 1, ..CRASH };
 
 const fn create_config(slot_count: usize, bounds: Bounds) -> Config {
     Config { slot_count, bounds }
@@ -19,6 +22,7 @@ define_model_tests! {
         (create_config(3, CRASH)),
         (create_config(3, Bounds { proposals: 2, ..ROLLBACK })),
         (create_config(3, REVERT)),
+        (create_config(3, CLAIMS)),
         (create_config(3, Bounds { campaigns: 1, proposals: 2, ..REVERT })),
         (create_config(5, Bounds { campaigns: 1, proposals: 0, ..CRASH })),
         (create_config(5, Bounds { campaigns: 0, proposals: 2, ..CRASH })),
@@ -27,6 +31,7 @@ define_model_tests! {
         (create_config(3, Bounds { campaigns: 3, ..CRASH })),
         (create_config(3, Bounds { campaigns: 2, proposals: 2, ..ROLLBACK })),
         (create_config(3, Bounds { campaigns: 1, proposals: 4, ..REVERT })),
+        (create_config(3, Bounds { campaigns: 1, ..CLAIMS })),
         (create_config(5, ROLLBACK)),
         (create_config(5, REVERT)),
     ]
@@ -39,6 +44,9 @@ define_model_tests! {
             (create_config(3, CRASH), ReplacesWithPartialLog) => MAJORITY_RESUMES,
         catches_replaced_fork_of_same_ballot: (create_config(3, REVERT), ReplacesForkOfSameBallot) => CLUSTER_RESUMES,
         catches_withheld_vote_of_old_disk: (create_config(3, REVERT), WithholdsVoteOfOldDisk) => CLUSTER_RESUMES,
+        catches_adopted_stranded_vote: (create_config(3, CLAIMS), AdoptsStrandedVote) => MAJORITY_RESUMES,
+        catches_replacement_that_drops_mark:
+            (create_config(3, CLAIMS), ReplacementDropsMark) => COMMITTED_ENTRIES,
         catches_comparison_of_log_ends: (create_config(3, REVERT), ComparesLogEnds) => CLUSTER_RESUMES,
     ]
 }

@@ -56,7 +56,7 @@ pub enum Mutant {
     MovesMarkToEarlierBallot,
     /// H3: a process that adopts a head writes the end of its own log as the mark.
     AdoptionReplacesMark,
-    /// H3: a missing head is created again with its old ID.
+    /// H3: a missing head is created again with an ID that it had, as by a resumed RNG.
     CountsRecreatedHead,
     /// H3: a new ID replaces a voter in one entry.
     SkipsJointMembership,

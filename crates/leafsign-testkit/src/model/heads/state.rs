@@ -335,7 +335,7 @@ impl State {
                 Payload::Slice(_) => has_slice = true,
                 Payload::Binding(_) => has_ceiling = true,
                 Payload::Restore(1..)
-                    if !(has_slice && has_ceiling) && !model.has_mutant(Mutant::OmitsTreeSkip) =>
+                    if !(model.has_mutant(Mutant::OmitsTreeSkip) || (has_slice && has_ceiling)) =>
                 {
                     return None;
                 }
