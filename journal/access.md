@@ -37,3 +37,23 @@ The rejected options were reasoned about, not built.
 ## What failed
 
 `oidc-provider-mock` 0.3.4 starts with Authlib 1.10, but its authorization endpoint then answers 500. The tests pin Authlib 1.6.5.
+
+## Release 0.3.0: what a stolen credential can do
+
+A review of 0.2.0 found three ways to sign without permission, and one way to sign the wrong bytes. The rejected options were reasoned about, not built.
+
+| problem | choice | rejected |
+|---|---|---|
+| The backup machine held the operator's certificate, which issues admin tokens | A role `backup-operator`. The replica allows it a list of requests, so a new request is refused until it is listed. | A check in the command: a thief does not run our command. A bearer token for backups: they must work while signers are down. |
+| Tokens outlived their revoked certificate | The token's login record names the certificate, as TLS verified it. The leader compares it with its own revocation list. The state's format is unchanged. | `cluster replace` sends a revocation: the thief can still issue tokens until the replicas have the new `ca.pem`, and a restore would bring the tokens back. |
+| Tokens that those tokens created | Admin tokens inherit the certificate. Teams' tokens do not. | All descendants: the manual has admins work with such tokens, so one lost laptop would stop every pipeline, and a thief could still leave a login rule. |
+| A rule for a self-hosted issuer needed no owner | One list of owner claims for all issuers, checked again at each login, so stored rules are covered. | Deleting stored rules at the upgrade: the admin could not see what to recreate. |
+| `key update --profile caliptra` made a digest pipeline hash twice | The ledger refuses a change of `sign`'s defaults once the key has signed. For keys that 0.2.0 has changed already, `sign` refuses a 48-byte input without `--prehash`. | A warning: pipelines do not read it. Ignoring profiles in `sign`: that silently changes what 0.2.0's commands sign. |
+
+GitHub's page on OIDC with reusable workflows says that `job_workflow_ref` names the called workflow, and the other claims the caller. It also lets a repository put that claim
+into its own `sub`, so an exact `sub` counts as an owner only if it does not consist of such claims.
+
+The token from `cluster bootstrap` or `recover --replace-admin-tokens` records no certificate. A thief can run neither against a serving ledger.
+
+Key sets: RFC 7518 forbids a leading zero byte in `n`, but says that libraries produce one, and bug reports show it and the standard Base64 alphabet in published sets.
+The signer now normalizes both, and reads only the members that it needs.

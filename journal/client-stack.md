@@ -19,7 +19,21 @@ Found on the way:
 - The client could always resolve IPv6-only names. The fault was in `cluster init`, which made a node with a DNS name listen on `0.0.0.0`.
 - `openssl req -x509` marks its certificate as a CA. curl accepts it as a server's certificate if it is trusted; webpki does not, so `tls.rs` adds that case.
 
-Still worse than `curl --retry --max-time`: a call never has two attempts on one endpoint. If the only endpoint is a load balancer and its back end hangs, the call waits for the balancer's timeout.
+In 0.2.0 a call never had two attempts on one endpoint, so it waited for a lone load balancer whose back end hung. It took a gateway's 404 as final, and waited 10 s for a name's silent first address.
+One mechanism now covers all three: a repeated attempt replaces the connection, at most once in 500 ms, and starts at the name's next address. A connect timeout per address was rejected, since it misses an address
+that accepts TCP and then hangs.
+
+## One round trip for `sign`
+`sign` needs the key's profile before it can choose the message, and the public key to verify, so 0.2.0 read the key's status first.
+
+| option | result |
+|---|---|
+| Fetch the status beside the request | Two requests and two ledger entries, and a wrong guess spends a leaf. Rejected. |
+| A cache of profiles in the signer | A cold signer still needs the round trip, and a restore can replace a key. Rejected. |
+| Guess "no profile", and let the ledger check it | Chosen. The guess travels as a reserved expected key, so no message changed, and a ledger of 0.2.0 refuses it, which sends the client down the old path. The reply carries the public key on request. |
+
+A `caliptra` or `mbedtls` key now takes three round trips without `--public-key`, instead of two; such a key signs at most 32,768 times. Above 512 KiB, and for a pipe, `sign` still asks first.
+HTTP/1.1 would save the signer part of a connection's cost, but the probe of a slow signer would then be a second handshake, so the CLI stays on HTTP/2.
 
 ## Start-up without an environment variable
 AWS-LC seeds its generator from CPU jitter unless it is built with `AWS_LC_SYS_NO_JITTER_ENTROPY`, and `cargo install --git` does not read `.cargo/config.toml`.
@@ -33,6 +47,8 @@ It has no Cargo feature and no run-time switch for this, and aws-lc-rs cannot de
 
 The first attempt gained nothing, because rustls also offers a share of the first classical group, which was P-384. A test now checks the ClientHello.
 Nodes and operator commands sign with a client certificate, so they still seed the generator once per process; a checkout keeps the variable for them.
+A model reviewed the group for 0.3.0 against rustls's own: the order of the shares and secrets, the length checks, the rejection of small-order points and the hybrid component agree, and the tests run it against that implementation.
+It stays, because the library's group would add the 55 ms above to every command.
 Dropping the post-quantum exchange, and overriding AWS-LC's entropy symbols at link time, were rejected without a trial.
 
 ## Wide inputs

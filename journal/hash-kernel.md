@@ -146,7 +146,16 @@ only on the digits of the message digest. No statistical timing test was run.
 
 ## Other back ends, batches and hashes
 
-The command and the machine are those of docs/library.md. Rates are per second, and ratios are to purecrypto 0.10.4 in the same invocation.
+`cargo bench -p leafsign-lms --bench rates`, on one vCPU of a shared AMD EPYC (Zen 5) VM, with `avx512`, SHA-256 and H10.
+These are medians of 7 alternating runs, with the ratio to purecrypto 0.10.4.
+
+| per second | W8 | W4 |
+|---|---|---|
+| Leaves built | 8,131 (5.0x) | 93,110 (4.6x) |
+| Build, sign and verify; purecrypto does not verify | 6,559 (5.2x) | 48,779 (3.6x) |
+| Verify one | 14,408 (4.0x) | 97,329 (2.7x) |
+
+A busy sibling hyperthread takes up to half of these rates. The next table has the same command and machine. Rates are per second, and ratios are to purecrypto 0.10.4 in the same invocation.
 The tables of hash families and of subtree options predate the second tuning.
 
 | | purecrypto | `avx512` | `sha-ni` | `avx2` | `portable` | `avx512`, worst of 6 invocations |
