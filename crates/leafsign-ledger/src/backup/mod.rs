@@ -178,11 +178,20 @@ impl Backup {
     }
 
     /// Removes the generations that are no longer kept, with one per day for `day_count` days,
-    /// and then every object that no generation needs.
+    /// and then every object that no generation needs. After an error, the generations whose
+    /// manifests remain are still valid.
     pub fn remove_expired_generations(&mut self, day_count: u32) -> Result<()> {
         let times_ms = Vec::from_iter(self.generations.values().map(|kept| kept.wall_time_ms));
         let mut selection = retention::select_generations(&times_ms, day_count).into_iter();
-        self.generations.retain(|_, _| selection.next().expect("one value per generation"));
+        let is_expired = |_: &_, _: &mut _| !selection.next().expect("one value per generation");
+        let expired = Vec::from_iter(self.generations.extract_if(.., is_expired));
+        let result = self.remove_unneeded_objects();
+        // Otherwise the next `open_store` would read each of these manifests again.
+        self.generations.extend(expired.into_iter().filter(|(name, _)| self.names.contains(name)));
+        result
+    }
+
+    fn remove_unneeded_objects(&mut self) -> Result<()> {
         let needed_names = self.list_needed_names();
         // In descending order, so that no manifest outlives its objects.
         for name in Vec::from_iter(self.names.difference(&needed_names).cloned()).iter().rev() {

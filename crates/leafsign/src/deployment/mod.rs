@@ -9,7 +9,6 @@
 
 mod registry;
 mod spec;
-mod stores;
 
 use std::path::{Path, PathBuf};
 
@@ -23,9 +22,8 @@ use toml::{Table, Value};
 
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::spec::{Node, Spec};
-pub use self::stores::{STORES_FIELD, check_stores_outside, parse_store_urls};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
-use crate::node::LedgerConfig;
+use crate::node::{LedgerConfig, STORES_FIELD};
 use crate::operator::OperatorConfig;
 
 pub const OPERATOR_FILE: &str = "operator.toml";

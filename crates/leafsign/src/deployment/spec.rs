@@ -15,7 +15,7 @@ use leafsign_transport::Role;
 use serde::Deserialize;
 use toml::{Table, Value};
 
-use super::{STORES_FIELD, parse_store_urls};
+use crate::node::{STORES_FIELD, parse_store_urls};
 
 const DEFAULT_LEDGER_PORT: u16 = 7100;
 const DEFAULT_SIGNER_PORT: u16 = 7101;

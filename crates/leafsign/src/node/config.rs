@@ -14,7 +14,7 @@ use leafsign_transport::TlsFiles;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
-use crate::deployment::{STORES_FIELD, check_stores_outside, parse_store_urls};
+use super::stores::{STORES_FIELD, check_stores_outside, parse_store_urls};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -3,6 +3,7 @@
 mod config;
 mod host;
 mod metrics;
+mod stores;
 
 use std::backtrace::Backtrace;
 use std::io::IsTerminal;
@@ -15,6 +16,7 @@ use tracing_subscriber::prelude::*;
 pub use self::config::{LedgerConfig, read_key_encryption_key};
 pub use self::host::SystemHost;
 pub use self::metrics::render_metrics;
+pub use self::stores::{STORES_FIELD, check_stores_outside, parse_store_urls};
 use crate::{GlobalOptions, UsageError};
 
 const LOG_FILTER_VARIABLE: &str = "LEAFSIGN_LOG";

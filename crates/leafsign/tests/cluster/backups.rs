@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
+use http::{Method, StatusCode};
 use leafsign_testkit::cluster::wait_until;
-use leafsign_testkit::s3::S3Server;
+use leafsign_testkit::s3::{BUCKET, FaultProxy, S3Server, StoreFault};
 use serde_json::Value;
 
 use crate::recovery_fixture::RecordedCluster;
@@ -77,6 +78,10 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
 fn backs_up_to_a_bucket() {
     let (mut recorded, server) = (RecordedCluster::start(), S3Server::start());
     let url = server.get_store_url("backups/ledger");
+    // A provider's console creates a prefix like this.
+    let proxy = FaultProxy::start(&server);
+    let marker_url = format!("http://{}/{BUCKET}/backups/ledger/", proxy.address);
+    recorded.run_shell(&format!("curl --silent --fail --request PUT --data '' {marker_url}"));
     recorded.assert_failure(&format!("{RESTORE} --backup '{url}' --data-dir new"), "no finished");
     let first = run_backup(&recorded, &url);
     recorded.sign_round();
@@ -90,6 +95,50 @@ fn backs_up_to_a_bucket() {
         "{RESTORE} --backup '{url}' --data-dir new
          cmp -n {archive_len} new/archive-00000000 data/ledger-0/archive-00000000"
     ));
+}
+
+#[test]
+fn backup_without_permission_to_delete_warns_and_adds_one_generation() {
+    let (mut recorded, server) = (RecordedCluster::start(), S3Server::start());
+    let proxy = FaultProxy::start(&server);
+    let url = proxy.get_store_url("backup");
+    // This is a checkpoint of an interrupted backup, which the next one removes.
+    let orphan_url =
+        format!("http://{}/{BUCKET}/backup/checkpoint-{:010}-{:032}", proxy.address, 1, 0);
+    recorded.run_shell(&format!("curl --silent --fail --request PUT --data x {orphan_url}"));
+    proxy.set_fault(StoreFault::Refuses(Method::DELETE, StatusCode::FORBIDDEN, "AccessDenied"));
+    for generation in [1, 2] {
+        recorded.sign_round();
+        let output = recorded.run_shell(&format!("leafsign cluster backup --output '{url}' 2>&1"));
+        assert!(output.contains("can be deleted") && output.contains("AccessDenied"), "{output}");
+        assert_eq!(verify_backup(&recorded, &url)["generation"], generation);
+    }
+    proxy.set_fault(StoreFault::None);
+    run_backup(&recorded, &url);
+    recorded.run_shell(&format!("curl --silent {orphan_url} | grep NoSuchKey"));
+}
+
+#[test]
+fn continuous_backup_retries_a_stalled_request_and_stops_during_one() {
+    let (recorded, server) = (RecordedCluster::start(), S3Server::start());
+    let proxy = FaultProxy::start(&server);
+    let args = format!(
+        "cluster backup --output {} --continuous --interval 1",
+        proxy.get_store_url("backup")
+    );
+    let backup = recorded.fixture.cluster.spawn_command(args.split(' '));
+    let stall_request = || {
+        proxy.set_fault(StoreFault::Unreachable);
+        let request_count = proxy.get_counters().request_count;
+        wait_until("a request stalls", || {
+            (proxy.get_counters().request_count > request_count).then_some(())
+        });
+    };
+    stall_request();
+    proxy.set_fault(StoreFault::None);
+    wait_for_current_backup(&recorded);
+    stall_request();
+    assert!(backup.terminate().success());
 }
 
 #[test]

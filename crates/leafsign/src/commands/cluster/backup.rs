@@ -96,11 +96,17 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         scrub_position: ScrubPosition::default(),
         failed_slot: None,
     };
+    // A request to a bucket blocks this task, so another task cancels it.
+    let location = job.location.clone();
+    let termination = tokio::spawn(async move {
+        termination.await;
+        location.cancel_requests();
+    });
     tokio::select! {
         result = job.repeat_backup() => return result,
-        () = termination => {}
+        _ = termination => {}
     }
-    // A write to a bucket needs the runtime until it ends.
+    // A blocking task may still use the runtime.
     job.close_backup();
     ensure!(args.continuous, "interrupted; the backup's earlier generations are valid");
     Ok(())
@@ -140,6 +146,7 @@ impl BackupJob<'_> {
             match result {
                 Ok(()) if !args.continuous => return Ok(()),
                 Ok(()) => sleep(Duration::from_secs(args.interval.into())).await,
+                Err(_) if self.location.is_cancelled() => std::future::pending().await,
                 Err(BackupError::Transient(error)) if attempt_count < MAX_ATTEMPT_COUNT => {
                     eprintln!("retrying: {error:#}");
                     sleep(RETRY_DELAY).await;
@@ -190,11 +197,16 @@ impl BackupJob<'_> {
         };
         let result = copy_archive(source, &checkpoint, start_offset, append_records).await;
         result.map_err(|error| self.convert_transfer_error(source, error))?;
-        let number = self.access_backup(|backup| {
-            let number = backup.commit_checkpoint(&checkpoint)?;
-            backup.remove_expired_generations(self.args.keep_days)?;
-            Ok(number)
-        })?;
+        let number = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint))?;
+        // The generation is complete, so a retry would only add another.
+        let removal = self
+            .access_backup(|backup| Ok(backup.remove_expired_generations(self.args.keep_days)))?;
+        if let Err(error) = removal {
+            eprintln!(
+                "warning: the backup {} grows until its expired objects can be deleted: {error}",
+                self.location
+            );
+        }
         self.scrub_position = scrub_position;
         // A bucket has no lock, so another writer may have removed an object.
         self.open_backup()?;

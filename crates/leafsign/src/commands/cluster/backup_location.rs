@@ -12,11 +12,13 @@ use leafsign_ledger::backup::{Backup, BackupStore, DirectoryStore, Generation};
 use leafsign_ledger::storage::{OsFileSystem, Result, StorageError};
 use leafsign_store::object_store::path::Path;
 use leafsign_store::object_store::{self, GetOptions, ObjectStore, ObjectStoreExt};
-use leafsign_store::{StoreUrl, describe_error, open_bucket};
+use leafsign_store::{StoreUrl, describe_error, is_object_absent, open_bucket};
 use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 
 use crate::time::format_time;
 
+#[derive(Clone)]
 pub enum BackupLocation {
     Directory(PathBuf),
     Bucket(Arc<BucketStore>),
@@ -28,6 +30,7 @@ pub struct BucketStore {
     client: Arc<dyn ObjectStore>,
     prefix: Path,
     runtime: Handle,
+    cancellation: SetOnce<()>,
 }
 
 /// The options that select a generation to read.
@@ -51,7 +54,19 @@ impl BackupLocation {
             return Ok(Self::Directory(directory.to_owned()));
         }
         let (client, prefix) = open_bucket(text)?;
-        Ok(Self::Bucket(Arc::new(BucketStore { url, client, prefix, runtime: Handle::current() })))
+        let (runtime, cancellation) = (Handle::current(), SetOnce::new());
+        Ok(Self::Bucket(Arc::new(BucketStore { url, client, prefix, runtime, cancellation })))
+    }
+
+    /// Fails the current and all later requests to a bucket.
+    pub fn cancel_requests(&self) {
+        if let Self::Bucket(store) = self {
+            let _ = store.cancellation.set(());
+        }
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        matches!(self, Self::Bucket(store) if store.cancellation.initialized())
     }
 
     /// Creates a missing directory, and locks it against other writers until the store is dropped.
@@ -122,11 +137,14 @@ impl BucketStore {
         name: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
-        self.runtime.block_on(request).map_err(|error| StorageError::Io {
-            operation,
-            file: name.to_owned(),
-            cause: io::Error::other(describe_error(&error)),
-        })
+        let result = self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = self.cancellation.wait() => Err(io::ErrorKind::Interrupted.into()),
+                result = request => result.map_err(|error| io::Error::other(describe_error(&error))),
+            }
+        });
+        result.map_err(|cause| StorageError::Io { operation, file: name.to_owned(), cause })
     }
 }
 
@@ -134,14 +152,16 @@ impl BackupStore for BucketStore {
     fn list_objects(&self) -> Result<Vec<String>> {
         let request = self.client.list_with_delimiter(Some(&self.prefix));
         let objects = self.run_request("list", "the bucket", request)?.objects;
-        Ok(objects.iter().filter_map(|object| Some(object.location.filename()?.into())).collect())
+        // A provider's console creates a prefix as an empty object of that name.
+        let objects = objects.iter().filter(|object| object.location != self.prefix);
+        Ok(objects.filter_map(|object| Some(object.location.filename()?.into())).collect())
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         self.run_request("read", name, async {
             match self.client.get_opts(&self.prefix.clone().join(name), options).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) if is_object_absent(&error) => Ok(None),
                 response => Ok(Some(response?.bytes().await?.into())),
             }
         })
@@ -155,7 +175,7 @@ impl BackupStore for BucketStore {
     fn remove_object(&self, name: &str) -> Result<()> {
         self.run_request("remove", name, async {
             match self.client.delete(&self.prefix.clone().join(name)).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) if is_object_absent(&error) => Ok(()),
                 result => result,
             }
         })

@@ -12,11 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::Args;
 use super::store::get_default_store;
 use crate::UsageError;
-use crate::deployment::{
-    CLIENT_FILE, Changes, OPERATOR_FILE, STORES_FIELD, Spec, check_stores_outside,
-    parse_store_urls, write_deployment,
-};
+use crate::deployment::{CLIENT_FILE, Changes, OPERATOR_FILE, Spec, write_deployment};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, replace_file};
+use crate::node::{STORES_FIELD, check_stores_outside, parse_store_urls};
 use crate::secrets::generate_token;
 
 const SETTINGS_FILE: &str = "dev.toml";
