@@ -8,4 +8,5 @@ pub mod history;
 pub mod load;
 pub mod report;
 pub mod signature;
+mod violation;
 pub mod workload;

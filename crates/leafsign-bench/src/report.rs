@@ -3,9 +3,21 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use crate::check::{Fault, Findings};
+use crate::violation::Findings;
+
+/// A fault during a run. Times are Unix milliseconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub name: String,
+    pub start_ms: i64,
+    pub end_ms: i64,
+    /// Signers that had no path to a majority from `start_ms` to `end_ms`.
+    #[serde(default)]
+    pub isolated_endpoints: Vec<String>,
+}
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {

@@ -12,7 +12,6 @@ mod progress;
 mod scan;
 #[cfg(test)]
 mod tests;
-mod violation;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -30,10 +29,11 @@ use self::latency::LatencyTables;
 pub use self::leaves::LeafChecker;
 use self::partitions::Partitions;
 use self::progress::Progress;
-pub use self::violation::{Findings, Violation, ViolationKind};
 use crate::history::{HistoryReader, StatusSample, derive_message, format_request_id};
+pub use crate::report::Fault;
 use crate::report::Report;
 use crate::signature::Leaf;
+pub use crate::violation::{Findings, Violation, ViolationKind};
 
 /// History bytes per partition, which is about 500,000 requests.
 const PARTITION_INPUT_LEN: u64 = 16 << 20;
@@ -47,18 +47,6 @@ pub struct CheckOptions {
     pub has_all_traffic: bool,
     /// Largest difference between the clocks of the histories and of `faults`.
     pub clock_error_ms: u32,
-}
-
-/// A fault during a run. Times are Unix milliseconds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    pub name: String,
-    pub start_ms: i64,
-    pub end_ms: i64,
-    /// Signers that had no path to a majority from `start_ms` to `end_ms`.
-    #[serde(default)]
-    pub isolated_endpoints: Vec<String>,
 }
 
 /// Reads histories, then optionally the audit log, and reports.
