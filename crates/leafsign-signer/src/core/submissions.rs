@@ -63,7 +63,6 @@ pub(super) struct PendingRequest {
     pub expires_at: Duration,
     /// Whether a copy with an unknown outcome was submitted, so that no refusal is definite.
     pub may_be_bound: bool,
-    is_probe: bool,
 }
 
 impl Submissions {

@@ -79,18 +79,13 @@ fn probes_with_one_request_while_a_tree_is_not_ready() {
     let mut harness = Harness::start();
     harness.request(1, 0..100);
     let mut batch = harness.take_batch();
-    for _ in 0..400 {
+    let first_request = batch.requests[0].clone();
+    for _ in 0..100 {
         harness.refuse(&batch, &Refusal::TreeNotReady);
-        harness.advance_ms(20);
-        batch = harness
-            .take_batches()
-            .into_iter()
-            .reduce(|first, probe| {
-                harness.refuse(&first, &Refusal::TreeNotReady);
-                probe
-            })
-            .unwrap();
-        assert_eq!(batch.requests.len(), 1);
+        // No other probe follows while this one is unanswered, and it returns to the front.
+        (0..4).for_each(|_| harness.advance_ms(20));
+        batch = harness.take_batch();
+        assert_eq!(batch.requests, std::slice::from_ref(&first_request));
     }
     harness.bind(&batch);
     let batch = harness.take_batch();

@@ -1,4 +1,8 @@
 //! Requests that wait for their key's next tree.
+//!
+//! The first request of each key is its *probe*: it is submitted again and again to find out whether
+//! the tree is ready. A refused probe returns to the front, so the requests stay in order, and the
+//! first of those with one ID wins a conflict.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -6,26 +10,41 @@ use std::time::Duration;
 use compact_str::CompactString;
 
 use super::PendingRequest;
-use crate::core::LEDGER_TIMEOUT;
+use crate::core::{CallId, LEDGER_TIMEOUT};
 
 /// How long after its deadline a request may wait for its key's next tree.
 const TREE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Period at which one held request per key is submitted to find out whether the tree is ready.
+/// Least time between two probes of a key.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::core) struct HeldRequests {
     /// By key name. No queue is empty.
     queues: BTreeMap<CompactString, VecDeque<PendingRequest>>,
+    /// The unanswered probe of each key that has one.
+    probes: BTreeMap<CompactString, CallId>,
     next_probe_at: Duration,
 }
 
 impl HeldRequests {
     /// Holds `pending` until a request for its key shows that the ledger can bind again.
     pub fn hold_request(&mut self, pending: PendingRequest) {
-        let expires_at = pending.deadline + TREE_TIMEOUT;
+        let is_probe = self.end_probe(&pending);
         let queue = self.queues.entry(pending.request.key_name.clone()).or_default();
-        queue.push_back(PendingRequest { expires_at, is_probe: false, ..pending });
+        let pending = PendingRequest { expires_at: pending.deadline + TREE_TIMEOUT, ..pending };
+        if is_probe { queue.push_front(pending) } else { queue.push_back(pending) }
+    }
+
+    /// Returns whether `pending` was its key's probe.
+    pub(super) fn end_probe(&mut self, pending: &PendingRequest) -> bool {
+        let key_name = &pending.request.key_name;
+        self.probes.get(key_name) == Some(&pending.call.id)
+            && self.probes.remove(key_name).is_some()
+    }
+
+    /// Call it for each refused call, so that a probe that expires gets a successor.
+    pub fn forget_call(&mut self, call_id: CallId) {
+        self.probes.retain(|_, probe_id| *probe_id != call_id);
     }
 
     pub(super) fn count_requests(&self) -> usize {
@@ -44,26 +63,19 @@ impl HeldRequests {
     }
 
     pub(super) fn get_probe_deadline(&self) -> Option<Duration> {
-        (!self.queues.is_empty()).then_some(self.next_probe_at)
+        let lacks_probe = |key_name| !self.probes.contains_key(key_name);
+        self.queues.keys().any(lacks_probe).then_some(self.next_probe_at)
     }
 
     pub(super) fn take_due_probes(&mut self, now: Duration) -> Vec<PendingRequest> {
         let mut probes = Vec::new();
-        if self.get_probe_deadline().is_some_and(|deadline| now >= deadline) {
+        if now >= self.next_probe_at && self.get_probe_deadline().is_some() {
             self.next_probe_at = now + PROBE_INTERVAL;
-            self.queues.retain(|_, queue| {
-                // Requests with one ID stay in order, so that the first of a batch wins a conflict.
-                let request_id = queue[0].request.request_id.clone();
-                let (taken, kept): (VecDeque<_>, _) = std::mem::take(queue)
-                    .into_iter()
-                    .partition(|pending| pending.request.request_id == request_id);
-                let expires_at = now + LEDGER_TIMEOUT;
-                probes.extend(taken.into_iter().map(|probe| PendingRequest {
-                    expires_at,
-                    is_probe: true,
-                    ..probe
-                }));
-                *queue = kept;
+            self.queues.retain(|key_name, queue| {
+                if let Some(probe) = queue.pop_front_if(|_| !self.probes.contains_key(key_name)) {
+                    self.probes.insert(key_name.clone(), probe.call.id);
+                    probes.push(PendingRequest { expires_at: now + LEDGER_TIMEOUT, ..probe });
+                }
                 !queue.is_empty()
             });
         }

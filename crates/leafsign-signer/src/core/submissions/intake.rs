@@ -30,14 +30,7 @@ impl Core {
         let (deadline, expires_at) = (start + ATTEMPT_TIMEOUT * 9 / 10, start + LEDGER_TIMEOUT);
         let admit = |(call_id, request)| {
             let call = self.admit_call(client, call_id, context)?;
-            Some(PendingRequest {
-                call,
-                request,
-                deadline,
-                expires_at,
-                may_be_bound: false,
-                is_probe: false,
-            })
+            Some(PendingRequest { call, request, deadline, expires_at, may_be_bound: false })
         };
         let requests = calls.into_iter().filter_map(admit).collect();
         self.submissions.queue_call(requests);

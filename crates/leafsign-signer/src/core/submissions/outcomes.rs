@@ -97,10 +97,9 @@ impl Core {
             // A signer that leaves service builds no tree, so it sends waiting callers elsewhere.
             let must_hold =
                 self.service == Service::Serving && matches!(answer, Err(Refusal::TreeNotReady));
-            let ends_hold = match &answer {
-                Ok(binding) => pending.is_probe || !binding.get_leaf().is_replayed,
-                Err(_) => pending.is_probe && !must_hold,
-            };
+            let is_ended_probe = !must_hold && self.submissions.held.end_probe(&pending);
+            let ends_hold = is_ended_probe
+                || answer.as_ref().is_ok_and(|binding| !binding.get_leaf().is_replayed);
             if ends_hold {
                 for released in self.submissions.held.release_requests(now, &request.key_name) {
                     self.submissions.queue_request(released);
