@@ -106,6 +106,7 @@ impl Leader {
         used_keys.dedup();
         for key_index in used_keys {
             self.record_lease_use(summary, key_index, session);
+            self.trees.record_key_use(key_index);
         }
         // Its leases are decided before it, and its effect is in the state already.
         self.open_batch().decisions.push(Decision::Sign(batch));
@@ -181,6 +182,7 @@ impl Leader {
     }
 
     fn defer_request(&mut self, key_index: KeyIndex, id: u64) -> Verdict {
+        self.trees.record_key_use(key_index);
         let key = self.state.get_key(key_index);
         let allowed_count =
             key.leaves.get_paced_end(self.state.header.clock.elapsed_us) - key.leaves.frontier;

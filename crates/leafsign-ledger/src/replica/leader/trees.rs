@@ -42,6 +42,11 @@ pub(super) struct TreeWork {
     claimed_bytes: usize,
     /// Unbuilt trees with the seconds until each is needed, most urgent first.
     queue: Vec<(u64, KeyIndex, u32)>,
+    /// The keys that were used since the last plan, or that had an unbuilt tree then. No other key
+    /// needs one, so idle keys cost nothing.
+    active_keys: BTreeSet<KeyIndex>,
+    /// The keys from this index on have not been planned yet.
+    planned_key_count: usize,
     certifying: BTreeSet<TreeId>,
     /// The accepted mark for which trees were last searched to certify, unless some were left.
     certified_for_index: Option<u64>,
@@ -62,6 +67,11 @@ struct Claim {
 }
 
 impl TreeWork {
+    /// Call it when a key's frontier or demand may have risen.
+    pub fn record_key_use(&mut self, key_index: KeyIndex) {
+        self.active_keys.insert(key_index);
+    }
+
     pub fn list_metrics(&self) -> [StageMetrics; 2] {
         let create_metrics = |name, queued_count, in_flight, limit| StageMetrics {
             name,
@@ -212,15 +222,29 @@ impl Leader {
 
     /// Updates the queue from the keys' demand, and ends the logged and the silent claims.
     pub(super) fn plan_tree_jobs(&mut self, summary: &Summary) {
-        let (TreeWork { claims, lost_slices, claimed_bytes, queue, .. }, state) =
-            (&mut self.trees, &self.state);
+        let TreeWork {
+            claims,
+            lost_slices,
+            claimed_bytes,
+            queue,
+            active_keys,
+            planned_key_count,
+            ..
+        } = &mut self.trees;
+        let state = &self.state;
+        let first_new_index = std::mem::replace(planned_key_count, summary.key_count);
+        active_keys
+            .extend((first_new_index..summary.key_count).map(|index| KeyIndex(index as u32)));
         queue.clear();
-        // A job carries a seed, which only an applied key gives (D3).
-        let applied_keys = state.list_keys().take(summary.key_count);
-        for (key_index, key) in applied_keys {
-            let trees = list_unbuilt_trees(key, summary.rates.get_peak_rate(key_index, key));
-            queue.extend(trees.map(|(tree_index, seconds)| (seconds, key_index, tree_index)));
-        }
+        active_keys.retain(|&key_index| {
+            let (key, earlier_len) = (state.get_key(key_index), queue.len());
+            // A job carries a seed, which only an applied key gives (D3).
+            if (key_index.0 as usize) < summary.key_count {
+                let trees = list_unbuilt_trees(key, summary.rates.get_peak_rate(key_index, key));
+                queue.extend(trees.map(|(tree_index, seconds)| (seconds, key_index, tree_index)));
+            }
+            queue.len() > earlier_len
+        });
         queue.sort_unstable();
         let is_needed = |TreeJobId { tree_id, .. }: &TreeJobId, slice_index: u32| {
             state
