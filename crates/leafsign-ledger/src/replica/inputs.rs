@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leafsign_protocol::Slot;
 
-use super::messages::Proposal;
+use super::messages::{Proposal, Request};
 use crate::state::Origin;
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -38,10 +38,12 @@ impl Inputs {
         self.byte_count
     }
 
+    /// Returns whether the oldest proposal changes no authorization, so that it can be decided while
+    /// earlier requests to sign are still being looked up.
     pub fn is_next_signing(&self) -> bool {
-        self.queue
-            .front()
-            .is_some_and(|(_, proposal, ..)| proposal.request.get_sign_requests().is_some())
+        self.queue.front().is_some_and(|(_, Proposal { request, .. }, ..)| {
+            matches!(request, Request::Barrier) || request.get_sign_requests().is_some()
+        })
     }
 
     /// Returns the oldest proposal, and its estimated bytes.

@@ -117,7 +117,12 @@ impl LedgerState {
         let needs_reply = effects.needs_reply(origin);
         let mut signed_items = Vec::with_capacity(if needs_reply { items.len() } else { 0 });
         let mut used_keys = Vec::new();
+        let is_current = self.sessions.is_current(fencing_token);
         for item in items {
+            // A replay changes nothing, so only the replica that replies reads its binding.
+            if !needs_reply && is_current && matches!(item.verdict, Verdict::Replay) {
+                continue;
+            }
             let result = match self.apply_verdict(fencing_token, &item, records) {
                 Ok(result) => result,
                 Err(ApplyError::Storage(error)) => return Err(error),

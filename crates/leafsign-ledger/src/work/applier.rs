@@ -299,11 +299,13 @@ impl Applier {
     /// Reads the records that applying `batch` will read, while a failure still changes nothing.
     fn check_lookups(&mut self, batch: &Batch) -> Result<(), StorageError> {
         for decision in &batch.decisions {
-            let Decision::Sign(SignBatch { items, .. }) = decision else { continue };
+            let Decision::Sign(SignBatch { origin, items, .. }) = decision else { continue };
             self.archive.index_all_records()?;
             let records = Records::Archive(&mut self.archive);
             for item in items {
-                if let Verdict::Replay | Verdict::Rebind(_) = item.verdict {
+                let is_replied =
+                    matches!(item.verdict, Verdict::Replay) && origin.slot == self.slot;
+                if is_replied || matches!(item.verdict, Verdict::Rebind(_)) {
                     self.state.look_up(item, &records)?;
                 }
             }
