@@ -5,7 +5,7 @@ This replaces the `raft`, `ownership`, `replies` and `decisions` models of [mode
 ## Problem
 Release 0.2.0 reads the stores before each reply, which cannot stop the copy of a history that wrote nothing outside. Heads replace those reads.
 Their first draft had six holes, and random search missed two of them. The throwaway model that found them left out 5 replicas, certificates, checkpoints,
-lost heads, the rolling switch and liveness. Moving the stores had reused leaves in 0.2.0, although a model covered it: that model had no interrupted command.
+lost heads, the rolling switch and liveness. Moving the stores had reused leaves in 0.2.0, although a model covered it: there, the switch to the new stores was one atomic step.
 
 ## Options
 1. One model with processes, disks, snapshots and stores. The throwaway needed 2 to 4 million states for 3 replicas alone. Not extended.

@@ -79,10 +79,14 @@ define_model_tests! {
         catches_mark_moved_to_earlier_ballot: (ELECTIONS, MovesMarkToEarlierBallot) => LOWER_LEAVES,
         catches_adoption_that_replaces_mark: (ELECTIONS, AdoptionReplacesMark) => LOWER_LEAVES,
         catches_counted_recreated_head: (ELECTIONS, CountsRecreatedHead) => LOWER_LEAVES,
-        catches_promotion_without_joint_membership: (Config { max_ballot: 0, ..PROMOTION }, SkipsJointMembership) => LOWER_LEAVES,
-        catches_end_of_uncommitted_change: (Config { max_ballot: 0, ..PROMOTION }, FinishesUncommittedChange) => LOWER_LEAVES,
-        catches_count_by_earlier_membership: (Config { max_ballot: 0, ..PROMOTION }, CountsEarlierMembership) => LOWER_LEAVES,
-        catches_mixed_ballots: (Config { memberships: FIVE_SLOTS, entry_count: 3, ..ELECTIONS }, MixesBallots) => LOWER_LEAVES,
+        catches_promotion_without_joint_membership:
+            (Config { max_ballot: 0, ..PROMOTION }, SkipsJointMembership) => LOWER_LEAVES,
+        catches_end_of_uncommitted_change:
+            (Config { max_ballot: 0, ..PROMOTION }, FinishesUncommittedChange) => LOWER_LEAVES,
+        catches_count_by_earlier_membership:
+            (Config { max_ballot: 0, ..PROMOTION }, CountsEarlierMembership) => LOWER_LEAVES,
+        catches_mixed_ballots:
+            (Config { memberships: FIVE_SLOTS, entry_count: 3, ..ELECTIONS }, MixesBallots) => LOWER_LEAVES,
         catches_checkpoint_that_uses_last_ballot:
             (Config { max_ballot: 1, entry_count: 6, ..CHECKPOINTS }, CheckpointUsesLastBallot; COMMIT_TWO_BINDINGS) => LOWER_LEAVES,
         catches_ignored_mark_of_voter: (ELECTIONS, IgnoresMarkOfVoter) => LOWER_LEAVES,

@@ -36,17 +36,23 @@ define_model_tests! {
         (create_config(5, REVERT)),
     ]
     counterexamples: [
-        shows_limit_of_mark_on_no_disk: (create_config(3, REVERT), LosesMarkInRevert) => CLUSTER_RESUMES,
-        catches_head_written_beside_fsync: (create_config(3, CRASH), WritesHeadBesideFsync) => MAJORITY_RESUMES,
+        shows_limit_of_mark_on_no_disk:
+            (create_config(3, REVERT), LosesMarkInRevert) => CLUSTER_RESUMES,
+        catches_head_written_beside_fsync:
+            (create_config(3, CRASH), WritesHeadBesideFsync) => MAJORITY_RESUMES,
         catches_truncation_before_replacement:
             (create_config(3, CRASH), TruncatesBeforeReplacing) => MAJORITY_RESUMES,
         catches_replacement_by_partial_log:
             (create_config(3, CRASH), ReplacesWithPartialLog) => MAJORITY_RESUMES,
-        catches_replaced_fork_of_same_ballot: (create_config(3, REVERT), ReplacesForkOfSameBallot) => CLUSTER_RESUMES,
-        catches_withheld_vote_of_old_disk: (create_config(3, REVERT), WithholdsVoteOfOldDisk) => CLUSTER_RESUMES,
-        catches_adopted_stranded_vote: (create_config(3, CLAIMS), AdoptsStrandedVote) => MAJORITY_RESUMES,
+        catches_replaced_fork_of_same_ballot:
+            (create_config(3, REVERT), ReplacesForkOfSameBallot) => CLUSTER_RESUMES,
+        catches_withheld_vote_of_old_disk:
+            (create_config(3, REVERT), WithholdsVoteOfOldDisk) => CLUSTER_RESUMES,
+        catches_adopted_stranded_vote:
+            (create_config(3, CLAIMS), AdoptsStrandedVote) => MAJORITY_RESUMES,
         catches_replacement_that_drops_mark:
             (create_config(3, CLAIMS), ReplacementDropsMark) => COMMITTED_ENTRIES,
-        catches_comparison_of_log_ends: (create_config(3, REVERT), ComparesLogEnds) => CLUSTER_RESUMES,
+        catches_comparison_of_log_ends:
+            (create_config(3, REVERT), ComparesLogEnds) => CLUSTER_RESUMES,
     ]
 }

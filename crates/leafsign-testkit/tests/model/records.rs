@@ -1,6 +1,8 @@
 use leafsign_testkit::model::LOWER_LEAVES;
 use leafsign_testkit::model::records::Mutant::*;
-use leafsign_testkit::model::records::{Action, Bounds, Config, Purpose, RESTORABLE, RecordsModel};
+use leafsign_testkit::model::records::{
+    Action, Bounds, Config, MOVE_FINISHES, Purpose, RESTORABLE, RecordsModel,
+};
 
 use crate::define_model_tests;
 
@@ -74,27 +76,39 @@ define_model_tests! {
     counterexamples: [
         shows_limit_of_restore_during_move:
             (create_config(ALL_REPLACED, MOVE), RestoresDuringMove) => RESTORABLE,
-        catches_minority_write: (create_config(THREE_STORES, RESTORE), AcceptsMinorityWrite) => LOWER_LEAVES,
+        catches_minority_write:
+            (create_config(THREE_STORES, RESTORE), AcceptsMinorityWrite) => LOWER_LEAVES,
         catches_ignored_owner: (create_config(THREE_STORES, RESTORE), IgnoresOwner) => LOWER_LEAVES,
         catches_lower_owner_left_in_place:
             (create_config(TO_ONE_STORE, Bounds { restores: 2, ..MOVE }), KeepsLowerOwner; RESTORE_SECOND_EPOCH) => LOWER_LEAVES,
         catches_replaced_ceiling: (create_config(TWO_ADDED, MOVE), ReplacesCeiling) => LOWER_LEAVES,
-        catches_minority_claim: (create_config(THREE_STORES, RESTORE), ClaimsMinority) => LOWER_LEAVES,
-        catches_restore_without_claim: (create_config(THREE_STORES, RESTORE), OmitsClaim) => LOWER_LEAVES,
-        catches_unconfirmed_claim: (create_config(THREE_STORES, REFILL), OmitsClaimConfirmation) => LOWER_LEAVES,
-        catches_claim_of_absent_record: (create_config(THREE_STORES, REFILL), ClaimsAbsentRecord) => LOWER_LEAVES,
-        catches_ignored_generation: (create_config(TWO_ADDED, MOVE), IgnoresGeneration) => LOWER_LEAVES,
+        catches_minority_claim:
+            (create_config(THREE_STORES, RESTORE), ClaimsMinority) => LOWER_LEAVES,
+        catches_restore_without_claim:
+            (create_config(THREE_STORES, RESTORE), OmitsClaim) => LOWER_LEAVES,
+        catches_unconfirmed_claim:
+            (create_config(THREE_STORES, REFILL), OmitsClaimConfirmation) => LOWER_LEAVES,
+        catches_claim_of_absent_record:
+            (create_config(THREE_STORES, REFILL), ClaimsAbsentRecord) => LOWER_LEAVES,
+        catches_ignored_generation:
+            (create_config(TWO_ADDED, MOVE), IgnoresGeneration) => LOWER_LEAVES,
         catches_refill_without_fresh_writes:
             (create_config(THREE_STORES, REFILL), RefillsWithoutFreshWrites) => LOWER_LEAVES,
         catches_raise_counted_across_refill:
             (create_config(THREE_STORES, REFILL), CountsWritesFromBeforeRefill) => LOWER_LEAVES,
-        catches_retired_minority: (create_config(TO_ONE_STORE, MOVE), RetiresMinority) => LOWER_LEAVES,
-        catches_claim_of_retired_record: (create_config(TO_ONE_STORE, MOVE), ClaimsRetiredRecord) => LOWER_LEAVES,
+        catches_retired_minority:
+            (create_config(TO_ONE_STORE, MOVE), RetiresMinority) => LOWER_LEAVES,
+        catches_claim_of_retired_record:
+            (create_config(TO_ONE_STORE, MOVE), ClaimsRetiredRecord) => LOWER_LEAVES,
         catches_raise_of_old_generation:
             (create_config(TO_ONE_STORE, MOVE), AcceptsRaiseOfOldGeneration) => LOWER_LEAVES,
+        catches_fill_that_refuses_used_store:
+            (create_config(ONE_REPLACED, MOVE), FillRefusesUsedStore) => MOVE_FINISHES,
         catches_unconfirmed_fill:
             (create_config(TWO_ADDED, MOVE_AND_LOSS), OmitsFillConfirmation; RESTORE_DURING_FILL) => LOWER_LEAVES,
-        catches_raise_while_filling: (create_config(TWO_ADDED, MOVE_AND_LOSS), RaisesWhileFilling; RESTORE_DURING_FILL) => LOWER_LEAVES,
-        catches_fill_from_snapshot: (create_config(TWO_ADDED, MOVE_AND_LOSS), FillsFromSnapshot; FINISH_MOVE) => LOWER_LEAVES,
+        catches_raise_while_filling:
+            (create_config(TWO_ADDED, MOVE_AND_LOSS), RaisesWhileFilling; RESTORE_DURING_FILL) => LOWER_LEAVES,
+        catches_fill_from_snapshot:
+            (create_config(TWO_ADDED, MOVE_AND_LOSS), FillsFromSnapshot; FINISH_MOVE) => LOWER_LEAVES,
     ]
 }

@@ -62,6 +62,8 @@ pub enum Mutant {
     ClaimsRetiredRecord,
     /// A ceiling that the old stores accepted is logged after the move has left them.
     AcceptsRaiseOfOldGeneration,
+    /// The fill refuses a store that holds a record of an earlier generation.
+    FillRefusesUsedStore,
     /// The move goes on without writing each new record a second time.
     OmitsFillConfirmation,
     /// Ceilings rise on the new stores before all of them are filled.

@@ -264,6 +264,9 @@ impl State {
                     record.has_generation(model, write.generation) && !record.is_retired
                 }
                 Purpose::Retire | Purpose::ConfirmFill => record.generation == write.generation,
+                Purpose::Fill if model.has_mutant(Mutant::FillRefusesUsedStore) => {
+                    record.generation == write.generation
+                }
                 Purpose::Fill => record.generation <= write.generation,
             }
     }
