@@ -55,7 +55,7 @@ The search found 6 and 8. The others were found by argument while writing the mo
 
 ## Two ways to win time back
 - **Duplicated writes are safe. Pipelined writes are safe only if the store compares the predecessor's bytes,** or their hash. With a counter as the version, a clone's write `n` fails and its `n + 1` succeeds.
-  A counter also fails without pipelining once a head is created again.
+  A counter also fails without pipelining once a head is created again, and so does a random version once a clone repeats its RNG.
 - **The first append may travel with the campaign, but may not reach a disk before the election is won.** A stale clone would fsync it and fail its head's write, and its log would then end in a ballot
   that passes every mark. A replica may hold the entry in memory until it has seen a majority of written votes whose marks the preceding log passes. That is an ordinary election followed by an append, so it saves a network delay and no write.
 
@@ -72,6 +72,22 @@ The mutant in which a claim ignored the record's generation survived, because ra
 | A snapshot holds a request that creates a head or a record, and resumes after that object was lost again. | `catches_counted_recreated_head`, `catches_fill_from_snapshot` show the effect |
 
 Not modelled: a snapshot of 0.2.0 that elects a high ballot among its old IDs and then replicates to switched replicas, and inputs that cross a restore.
+
+## Results
+No invariant fails with these rules, and every reachability property holds. `tests/model` has the bounds: at most 3 elections or 5 entries in `heads`, and 2 restores and 2 moves in `records`.
+
+| model | configurations, default / larger | states, default / larger | counterexample tests |
+|---|---|---|---|
+| `heads` | 10 / 9 | 2.8 M / 92 M | 28 |
+| `head_writes` | 2 / 2 | 0.1 M / 19 M | 8 |
+| `records` | 7 / 6 | 1.9 M / 106 M | 19 |
+| `liveness` | 7 / 6 | 0.8 M / 38 M | 9 |
+| `switch` | 1 / 2 | 0.3 M / 25 M | 4 |
+| `leases` | 1 / 1 | 0.3 M / 16 M | 9 |
+| `restore` | 8 / 5 | 0.5 M / 11 M | 25 |
+| `skip_cost` | 3 / 0 | 0.02 M | 5 |
+
+The default tests took 28 s on two pinned cores (56 s of CPU), and the larger bounds about 45 minutes of CPU. Each is one run of the dev profile, on a busy 32-core VM.
 
 ## What did not work
 - Without dropping the votes after the last append and the acknowledgements of committed entries, `heads` had three times the states.

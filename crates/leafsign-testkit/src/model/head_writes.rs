@@ -30,6 +30,8 @@ pub enum Precondition {
     Bytes,
     /// A version that counts the writes.
     Counter,
+    /// A version that the writer draws from an RNG, which a clone repeats.
+    RandomVersion,
 }
 
 /// How often each action can occur in one trace.
@@ -103,6 +105,7 @@ struct Object {
     id: u8,
     head: Head,
     counter: u8,
+    random_version: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -117,6 +120,8 @@ struct Process {
     confirmed: Object,
     /// Oldest first.
     pending: Vec<Object>,
+    /// The last value of its RNG, or 0 unless the precondition uses it.
+    random_version: u8,
 }
 
 impl Protocol for State {
@@ -150,6 +155,9 @@ impl Protocol for State {
             let is_match = match model.config.precondition {
                 Precondition::Bytes => *expected == self.stored,
                 Precondition::Counter => expected.counter == self.stored.counter,
+                Precondition::RandomVersion => {
+                    expected.random_version == self.stored.random_version
+                }
             };
             if is_match || model.has_mutant(Mutant::WritesUnconditionally) {
                 actions.push(Action::ApplyRequest { request });
@@ -163,9 +171,9 @@ impl Protocol for State {
     fn apply_action(&mut self, model: &HeadWritesModel, action: Action) {
         match action {
             Action::RaiseVote { process } => {
-                self.send_write(process, |head| Head { vote: head.vote + 1, ..head });
+                self.send_write(model, process, |head| Head { vote: head.vote + 1, ..head });
             }
-            Action::MoveMark { process } => self.send_write(process, |head| {
+            Action::MoveMark { process } => self.send_write(model, process, |head| {
                 let mark = head.mark.append_entry(head.vote, Payload::Binding(process as u8));
                 Head { mark, ..head }
             }),
@@ -209,12 +217,22 @@ impl Protocol for State {
 }
 
 impl State {
-    fn send_write(&mut self, process: usize, change_head: impl Fn(Head) -> Head) {
+    fn send_write(
+        &mut self,
+        model: &HeadWritesModel,
+        process: usize,
+        change_head: impl Fn(Head) -> Head,
+    ) {
         self.remaining.writes -= 1;
         let own = &mut self.processes[process];
+        own.random_version += u8::from(model.config.precondition == Precondition::RandomVersion);
         let expected = *own.pending.last().unwrap_or(&own.confirmed);
-        let next =
-            Object { head: change_head(expected.head), counter: expected.counter + 1, ..expected };
+        let next = Object {
+            head: change_head(expected.head),
+            counter: expected.counter + 1,
+            random_version: own.random_version,
+            ..expected
+        };
         own.pending.push(next);
         insert_sorted(&mut self.requests, Request { expected, next });
     }
@@ -246,7 +264,8 @@ impl State {
             self.has_conflict = true;
             let is_kept = model.has_mutant(Mutant::KeepsOwnHeadAfterConflict);
             let head = if is_kept { own.confirmed.head } else { stored.head };
-            *own = Process { confirmed: Object { head, ..stored }, pending: Vec::new() };
+            own.confirmed = Object { head, ..stored };
+            own.pending.clear();
         } else if model.has_mutant(Mutant::ReplacesUnansweredWrite) {
             own.pending.clear();
         }

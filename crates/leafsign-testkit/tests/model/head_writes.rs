@@ -30,6 +30,8 @@ define_model_tests! {
             (Config { max_pending_count: 2, ..SERIAL }) => MONOTONIC_HEAD,
         catches_repeated_counter_of_recreated_head:
             (Config { bounds: PIPELINED.bounds, ..SERIAL }) => MONOTONIC_HEAD,
+        catches_repeated_random_version:
+            (Config { precondition: Precondition::RandomVersion, ..SERIAL }) => MONOTONIC_HEAD,
         catches_unconditional_write: (SERIAL, WritesUnconditionally) => MONOTONIC_HEAD,
         catches_release_of_queued_messages: (PIPELINED, ReleasesQueuedMessages) => WRITTEN_MESSAGES,
         catches_success_inferred_from_counter: (SERIAL, ComparesCounterOnly) => WRITTEN_MESSAGES,
