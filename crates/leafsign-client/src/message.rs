@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
@@ -16,6 +16,9 @@ use leafsign_lms::{HssVerifier, VerifyError};
 use crate::Error;
 
 const CHUNK_LEN: u64 = 256 * 1024;
+/// A longer file is read on a second thread, since reading takes a third as long as hashing.
+const MIN_READ_AHEAD_LEN: u64 = 16 << 20;
+const READ_AHEAD_CHUNK_COUNT: usize = 8;
 
 /// The bytes to sign.
 #[derive(Clone, Debug)]
@@ -75,10 +78,16 @@ impl MessageFile {
 
     /// Passes the whole content to `consume`, in order. Blocks.
     pub fn read_chunks(&self, mut consume: impl FnMut(&[u8])) -> Result<(), Error> {
-        for offset in (0..self.get_len().max(1)).step_by(CHUNK_LEN as usize) {
-            consume(&self.read_chunk(offset)?);
+        let offsets = (0..self.get_len().max(1)).step_by(CHUNK_LEN as usize);
+        let mut chunks = offsets.map(|offset| self.read_chunk(offset));
+        if self.get_len() < MIN_READ_AHEAD_LEN {
+            return chunks.try_for_each(|chunk| chunk.map(|chunk| consume(&chunk)));
         }
-        Ok(())
+        std::thread::scope(|scope| {
+            let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_CHUNK_COUNT);
+            scope.spawn(move || chunks.try_for_each(|chunk| sender.send(chunk).ok()));
+            receiver.into_iter().try_for_each(|chunk| chunk.map(|chunk| consume(&chunk)))
+        })
     }
 
     /// Withholds the last chunk of a modified file, so that no signer gets a mix of two versions.

@@ -10,22 +10,23 @@ use indicatif::{ProgressBar, ProgressFinish};
 use leafsign_client::Client;
 use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord};
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
+use rayon::prelude::*;
 use serde_json::json;
-use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use crate::input::open_input;
 use crate::output::{OutputFile, print_bytes, print_result};
 use crate::time::{format_time, parse_time_ms};
 use crate::user::audit_log::{ExportWriter, FormattedRecords, TrustedHashes, verify_export};
 use crate::user::audit_search::{
-    MergedRecords, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
+    MergedRecords, PagePipeline, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
 };
 use crate::user::run_with_client;
 use crate::user::tokens::resolve_token_id;
 use crate::{GlobalOptions, UsageError};
 
-const EXPORT_QUEUE_PAGE_COUNT: usize = 4;
+/// Fewer records are formatted without starting the thread pool.
+const FORMAT_TASK_RECORD_COUNT: usize = 2000;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -124,20 +125,17 @@ async fn search_log(
     let mut search = MergedRecords::new(client, create_queries(client, args).await?);
     let mut text = String::from(if options.json { "{\"records\": [" } else { "" });
     while record_count < limit {
-        let records = search.fetch_records().await?;
+        let mut records = search.fetch_records().await?;
         if records.is_empty() {
             break;
         }
-        for (_, record) in (record_count..limit).zip(&records) {
-            if options.json {
-                text += if record_count == 0 { "\n  " } else { ",\n  " };
-                text += &serde_json::to_string(record)?;
-            } else {
-                text += &format_record(record);
-            }
-            record_count += 1;
-        }
-        print_bytes(std::mem::take(&mut text))?;
+        records.truncate(usize::try_from(limit - record_count).unwrap_or(usize::MAX));
+        let (prefix, is_json, first_index) =
+            (std::mem::take(&mut text), options.json, record_count);
+        record_count += records.len() as u64;
+        // On another thread, so that this one goes on fetching.
+        let print_page = move || print_bytes(prefix + &format_page(&records, first_index, is_json));
+        spawn_blocking(print_page).await??;
     }
     if options.json {
         print_bytes(text + "\n]}\n")?;
@@ -188,45 +186,23 @@ async fn create_queries(client: &Client, args: SearchArgs) -> anyhow::Result<Vec
     Ok(digests.into_iter().map(create_query).collect())
 }
 
-/// Stops at `head`, so the export ends even if the log grows faster than it is read. While this
-/// task fetches a page, other threads decode and write the earlier ones.
+/// Stops at `head`, so the export ends even if the log grows faster than it is read.
 async fn write_export(client: &Client, file: OutputFile, head: AuditHead) -> anyhow::Result<()> {
-    let (sender, mut receiver) =
-        mpsc::channel::<JoinHandle<anyhow::Result<FormattedRecords>>>(EXPORT_QUEUE_PAGE_COUNT);
+    let mut pages = PagePipeline::start(client, AuditQuery::default(), FormattedRecords::new);
     let runtime = tokio::runtime::Handle::current();
-    let write_pages = spawn_blocking(move || {
+    let write_pages = move || {
         let mut writer = ExportWriter::new(file, head);
         let progress_bar =
             ProgressBar::new(head.record_count).with_finish(ProgressFinish::AndClear);
         while !writer.is_complete()
-            && let Some(page) = receiver.blocking_recv()
+            && let Some(page) = runtime.block_on(pages.receive_page())?
         {
-            writer.write_records(&runtime.block_on(page)??)?;
+            writer.write_records(&page)?;
             progress_bar.set_position(writer.get_record_count());
         }
-        anyhow::Ok(writer)
-    });
-    let fetch_pages = async {
-        let mut pages = client.list_audit_pages(AuditQuery::default());
-        while let Some(page) = pages.fetch_encoded_page().await? {
-            let page = spawn_blocking(move || Ok(FormattedRecords::new(page.decode()?.records)));
-            if sender.send(page).await.is_err() {
-                break;
-            }
-        }
-        anyhow::Ok(())
+        writer.write_head()?.commit()
     };
-    let fetch_result = tokio::select! {
-        result = fetch_pages => result,
-        () = sender.closed() => Ok(()),
-    };
-    drop(sender);
-    // Waited for after a failed fetch too, because dropping the writer removes the partial file.
-    let writer = write_pages.await??;
-    if !writer.is_complete() {
-        fetch_result?;
-    }
-    writer.write_head()?.commit()
+    spawn_blocking(write_pages).await?
 }
 
 async fn get_head(client: &Client) -> anyhow::Result<AuditHead> {
@@ -257,6 +233,27 @@ fn verify_file(
         }
         text
     })
+}
+
+/// `first_index` counts the records that are printed already.
+fn format_page(records: &[AuditRecord], first_index: u64, is_json: bool) -> String {
+    let format_entry = |(index, record): (usize, &AuditRecord)| {
+        if !is_json {
+            return format_record(record);
+        }
+        let separator = if first_index == 0 && index == 0 { "" } else { "," };
+        let json = serde_json::to_string(record).expect("a record has a JSON encoding");
+        format!("{separator}\n  {json}")
+    };
+    if records.len() < FORMAT_TASK_RECORD_COUNT {
+        return records.iter().enumerate().map(format_entry).collect();
+    }
+    records
+        .par_iter()
+        .enumerate()
+        .with_min_len(FORMAT_TASK_RECORD_COUNT)
+        .map(format_entry)
+        .collect()
 }
 
 fn format_head(head: &AuditHead) -> String {

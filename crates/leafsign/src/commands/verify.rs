@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::anyhow;
-use leafsign_client::Message;
+use leafsign_client::{Message, MessageFile};
 use leafsign_lms::{
     HssPublicKey, HssSignature, MessageDigest, MessageHasher, VerifyError, VerifyJob,
     verify_hss_batch,
@@ -15,13 +15,14 @@ use serde::Serialize;
 use crate::input::is_standard_input;
 use crate::output::print_result;
 use crate::user::formats::{
-    MESSAGE_FORMS, Prehash, SignatureFormat, convert_signature_to_hss, derive_message, is_stream,
-    list_signed_files, open_message_file, read_public_key, read_signature,
+    MESSAGE_FORMS, Prehash, SignatureFormat, convert_signature_to_hss, derive_message,
+    finish_digest, is_stream, list_signed_files, read_public_key, read_signature, read_stream,
 };
 use crate::{GlobalOptions, UsageError};
 
 /// Signatures of one batch share the hash kernel's lanes and the check of their upper levels.
 const BATCH_FILE_COUNT: usize = 64;
+const MAX_STREAM_COPY_BYTES: usize = 4 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,7 +73,7 @@ struct HashedFile {
     leaf_index: Option<u64>,
     digest: MessageDigest,
     /// The other values of `--prehash` are tried on this, if the signature is invalid. `None` for a
-    /// file that can be opened again, so that a batch holds no descriptors.
+    /// file that can be opened again, so that a batch holds no descriptors, and for a long stream.
     stream_copy: Option<Message>,
 }
 
@@ -117,7 +118,7 @@ fn check_arguments(args: &Args) -> Result<(), UsageError> {
 
 impl Verifier<'_> {
     fn hash_file(&self, path: &Path) -> anyhow::Result<HashedFile> {
-        let file = Message::from(open_message_file(path)?);
+        let file = (!is_stream(path)).then(|| MessageFile::open(path)).transpose()?;
         let default_path = path.with_added_extension("sig");
         let signature = read_signature(self.args.signature.as_ref().unwrap_or(&default_path))?;
         let signature = convert_signature_to_hss(signature, self.args.format, &self.parsed_key)?;
@@ -125,8 +126,26 @@ impl Verifier<'_> {
             .map_err(|error| anyhow!("invalid signature: {error}"))?
             .compute_key_leaf_index();
         let mut hasher = MessageHasher::for_hss_signature(self.public_key, &signature)?;
-        derive_message(&file, self.args.prehash)?.read_chunks(|chunk| hasher.update(chunk))?;
-        let stream_copy = is_stream(path).then_some(file);
+        let mut prehasher = self.args.prehash.map(Prehash::create_hasher);
+        let mut consume = |chunk: &[u8]| match &mut prehasher {
+            Some(prehasher) => prehasher.update(chunk),
+            None => hasher.update(chunk),
+        };
+        let mut stream_copy = file.is_none().then(Vec::new);
+        match file {
+            Some(file) => file.read_chunks(consume)?,
+            None => read_stream(path, |chunk| {
+                consume(chunk);
+                stream_copy.take_if(|copy| copy.len() + chunk.len() > MAX_STREAM_COPY_BYTES);
+                if let Some(copy) = &mut stream_copy {
+                    copy.extend_from_slice(chunk);
+                }
+            })?,
+        }
+        if let Some(prehasher) = prehasher {
+            hasher.update(&finish_digest(prehasher));
+        }
+        let stream_copy = stream_copy.map(Message::from);
         Ok(HashedFile { signature, leaf_index, digest: hasher.finish(), stream_copy })
     }
 
@@ -157,7 +176,7 @@ impl Verifier<'_> {
 
     /// Names the value of `--prehash` with which the signature is valid, if there is one.
     fn explain_error(&self, path: &Path, file: HashedFile, error: VerifyError) -> String {
-        let content = file.stream_copy.or_else(|| open_message_file(path).ok().map(Message::from));
+        let content = file.stream_copy.or_else(|| MessageFile::open(path).ok().map(Message::from));
         let is_valid = |form: &Option<Prehash>| {
             let message = content.as_ref().and_then(|content| derive_message(content, *form).ok());
             message.is_some_and(|message| {

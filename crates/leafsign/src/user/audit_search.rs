@@ -5,13 +5,17 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-use leafsign_client::{AuditPages, Client, Message};
+use leafsign_client::{Client, Error, Message};
 use leafsign_lms::{HssPublicKey, HssSignature, verify_lms};
 use leafsign_protocol::MessageDigest;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::formats::{Prehash, convert_signature_to_hss, open_message_file, read_signature};
+
+const QUEUED_PAGE_COUNT: usize = 3;
 
 /// A file in every form in which `sign` can have sent it.
 pub struct SearchedFile {
@@ -27,9 +31,12 @@ pub struct SignedLeaf {
 }
 
 /// The records of several queries, oldest first.
-pub struct MergedRecords<'a> {
-    searches: Vec<(AuditPages<'a>, VecDeque<AuditRecord>)>,
+pub struct MergedRecords {
+    searches: Vec<(PagePipeline<VecDeque<AuditRecord>>, VecDeque<AuditRecord>)>,
 }
+
+/// The pages of one query. While a task fetches one, other threads decode and convert earlier ones.
+pub struct PagePipeline<T>(mpsc::Receiver<JoinHandle<Result<T, Error>>>);
 
 impl SearchedFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -106,19 +113,45 @@ pub fn find_signed_leaf(
     }
 }
 
-impl<'a> MergedRecords<'a> {
-    pub fn new(client: &'a Client, queries: Vec<AuditQuery>) -> Self {
-        let start_search = |query| (client.list_audit_pages(query), VecDeque::new());
+impl<T: Send + 'static> PagePipeline<T> {
+    pub fn start(client: &Client, query: AuditQuery, convert: fn(Vec<AuditRecord>) -> T) -> Self {
+        let (client, (sender, receiver)) = (client.clone(), mpsc::channel(QUEUED_PAGE_COUNT));
+        tokio::spawn(async move {
+            let mut pages = client.list_audit_pages(query);
+            while let Ok(permit) = sender.reserve().await
+                && let Some(page) = pages.fetch_encoded_page().await.transpose()
+            {
+                let is_error = page.is_err();
+                permit.send(spawn_blocking(move || Ok(convert(page?.decode()?.records))));
+                if is_error {
+                    break;
+                }
+            }
+        });
+        Self(receiver)
+    }
+
+    /// Returns `None` after the last page.
+    pub async fn receive_page(&mut self) -> anyhow::Result<Option<T>> {
+        let Some(conversion) = self.0.recv().await else { return Ok(None) };
+        Ok(Some(conversion.await??))
+    }
+}
+
+impl MergedRecords {
+    pub fn new(client: &Client, queries: Vec<AuditQuery>) -> Self {
+        let start_search =
+            |query| (PagePipeline::start(client, query, VecDeque::from), VecDeque::new());
         Self { searches: queries.into_iter().map(start_search).collect() }
     }
 
-    /// Returns the next records, or none at the end. Holds at most one page per query.
+    /// Returns the next records, or none at the end.
     pub async fn fetch_records(&mut self) -> anyhow::Result<Vec<AuditRecord>> {
         let fetches = self.searches.iter_mut().map(async |(pages, records)| {
             while records.is_empty()
-                && let Some(page) = pages.fetch_page().await?
+                && let Some(page) = pages.receive_page().await?
             {
-                *records = page.records.into();
+                *records = page;
             }
             anyhow::Ok(())
         });

@@ -46,20 +46,11 @@ impl Prehash {
     /// Returns the digest of a stream, which needs no temporary copy. Blocks.
     pub fn compute_stream_digest(self, path: &Path) -> anyhow::Result<Bytes> {
         let mut hasher = self.create_hasher();
-        let mut read_stream = || {
-            let mut reader = BufReader::with_capacity(PIPE_BUFFER_LEN, open_input(path)?);
-            while let chunk @ [_, ..] = reader.fill_buf()? {
-                hasher.update(chunk);
-                let chunk_len = chunk.len();
-                reader.consume(chunk_len);
-            }
-            anyhow::Ok(())
-        };
-        read_stream().with_context(|| path.display().to_string())?;
+        read_stream(path, |chunk| hasher.update(chunk))?;
         Ok(finish_digest(hasher))
     }
 
-    fn create_hasher(self) -> Box<dyn DynDigest> {
+    pub fn create_hasher(self) -> Box<dyn DynDigest> {
         match self {
             Self::Sha256 => Box::new(Sha256::default()),
             Self::Sha384 => Box::new(Sha384::default()),
@@ -67,7 +58,21 @@ impl Prehash {
     }
 }
 
-fn finish_digest(mut hasher: Box<dyn DynDigest>) -> Bytes {
+/// Passes all of the stream at `path` to `consume`, in order. Blocks.
+pub fn read_stream(path: &Path, mut consume: impl FnMut(&[u8])) -> anyhow::Result<()> {
+    let mut read_chunks = || {
+        let mut reader = BufReader::with_capacity(PIPE_BUFFER_LEN, open_input(path)?);
+        while let chunk @ [_, ..] = reader.fill_buf()? {
+            consume(chunk);
+            let chunk_len = chunk.len();
+            reader.consume(chunk_len);
+        }
+        anyhow::Ok(())
+    };
+    read_chunks().with_context(|| path.display().to_string())
+}
+
+pub fn finish_digest(mut hasher: Box<dyn DynDigest>) -> Bytes {
     let mut digest = vec![0; hasher.output_size()];
     hasher.finalize_into_reset(&mut digest).expect("the buffer has the digest's length");
     digest.into()

@@ -52,10 +52,19 @@ fn every_input_can_be_standard_input() {
     let config = toml::to_string(&fixture.load_config()).unwrap();
     fixture.write_file("client.toml", config);
     fixture.run_shell("leafsign --config - key list < client.toml");
+    fixture.run_shell(
+        "head -c 20M /dev/urandom > long; leafsign sign --key key long
+        leafsign sign --key key --prehash sha256 --output digest.sig long
+        cat long | leafsign verify --public-key key.pub --signature long.sig -
+        cat long | leafsign verify --public-key key.pub --signature digest.sig --prehash sha256 -
+        cd $(dirname $LEAFSIGN_CONFIG); leafsign cluster status --operator-config - < operator.toml",
+    );
+    let truncated = "head -c -1 long | leafsign verify --public-key key.pub --signature long.sig -";
+    fixture.assert_failure(truncated, 1, "does not match");
     fixture.assert_failure("leafsign verify --public-key - --signature - a < a", 2, "only one");
     fixture.assert_failure("leafsign verify --public-key key.pub - < a", 2, "--signature");
     fixture.assert_failure("leafsign sign --key key --public-key - - < key.pub", 1, "only one");
-    assert_eq!(fixture.get_status().spent, 2);
+    assert_eq!(fixture.get_status().spent, 4);
 }
 
 #[test]
