@@ -10,4 +10,6 @@ mod system;
 
 pub use listener::bind_listener;
 pub use metrics::serve_metrics;
-pub use system::{SystemClock, fill_random, prepare_node_process, wait_for_termination};
+pub use system::{
+    SystemClock, fill_random, get_descriptor_limit, prepare_node_process, wait_for_termination,
+};

@@ -62,6 +62,8 @@ pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
                     && let Some(oldest) = handles.pop_front()
                 {
                     oldest.abort();
+                    // Its descriptor stays open until the runtime has dropped the task.
+                    tasks.join_next().await;
                 }
                 handles.push_back(tasks.spawn(handle_socket(socket, address)));
             }

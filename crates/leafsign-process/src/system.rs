@@ -49,6 +49,11 @@ pub fn wait_for_termination() -> impl Future<Output = ()> + Send + 'static {
     }
 }
 
+/// Returns the most descriptors that this process may open.
+pub fn get_descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// Prepares a process that holds seeds: disables core dumps, makes new files private, and raises
 /// the open file limit to its maximum.
 pub fn prepare_node_process() -> io::Result<()> {

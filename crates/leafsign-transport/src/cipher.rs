@@ -5,7 +5,6 @@
 //! is AES-256-GCM-SIV (RFC 8452), which then reveals only whether two packets are equal.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use bytes::Bytes;
 use zeroize::Zeroizing;
 
 const HEADER_LEN: usize = 16;
@@ -18,34 +17,39 @@ const EXPORTER_LABEL: &[u8] = b"EXPORTER-leafsign-datagrams";
 /// Tells a shared socket which connection a datagram belongs to.
 pub(crate) type DatagramId = [u8; 8];
 
-pub(crate) struct Cipher {
+/// Encrypts the datagrams that this end sends.
+pub(crate) struct Sealer {
     id: DatagramId,
-    sealing_key: LessSafeKey,
-    opening_key: LessSafeKey,
+    key: LessSafeKey,
 }
 
-impl Cipher {
-    pub fn new<T>(connection: &rustls::ConnectionCommon<T>, is_client: bool) -> Self {
-        let mut secret = Zeroizing::new([0; 2 * KEY_LEN + size_of::<DatagramId>()]);
-        connection
-            .export_keying_material(&mut secret[..], EXPORTER_LABEL, None)
-            .expect("the handshake is complete");
-        Self::from_secret(&secret[..], is_client)
-    }
+/// Authenticates and decrypts the peer's datagrams.
+pub(crate) struct Opener {
+    pub id: DatagramId,
+    key: LessSafeKey,
+}
 
-    fn from_secret(secret: &[u8], is_client: bool) -> Self {
-        let create_key = |is_first: bool| {
-            let key = &secret[usize::from(!is_first) * KEY_LEN..][..KEY_LEN];
-            LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("KEY_LEN is right"))
-        };
-        let id = *secret.last_chunk().expect("the secret ends in the ID");
-        Self { id, sealing_key: create_key(is_client), opening_key: create_key(!is_client) }
-    }
+pub(crate) fn export_ciphers<T>(
+    connection: &rustls::ConnectionCommon<T>,
+    is_client: bool,
+) -> (Sealer, Opener) {
+    let mut secret = Zeroizing::new([0; 2 * KEY_LEN + size_of::<DatagramId>()]);
+    connection
+        .export_keying_material(&mut secret[..], EXPORTER_LABEL, None)
+        .expect("the handshake is complete");
+    create_ciphers(&secret[..], is_client)
+}
 
-    pub fn get_id(&self) -> DatagramId {
-        self.id
-    }
+pub(crate) fn create_ciphers(secret: &[u8], is_client: bool) -> (Sealer, Opener) {
+    let create_key = |is_first: bool| {
+        let key = &secret[usize::from(!is_first) * KEY_LEN..][..KEY_LEN];
+        LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("KEY_LEN is right"))
+    };
+    let id = *secret.last_chunk().expect("the secret ends in the ID");
+    (Sealer { id, key: create_key(is_client) }, Opener { id, key: create_key(!is_client) })
+}
 
+impl Sealer {
     /// Appends a datagram to `output`, if `write_packet` appends a packet and returns its number.
     pub fn seal_packet(
         &self,
@@ -60,19 +64,18 @@ impl Cipher {
         };
         let (header, packet) = output[start..].split_at_mut(HEADER_LEN);
         header.copy_from_slice([self.id, number.to_be_bytes()].as_flattened());
-        let tag =
-            self.sealing_key.seal_in_place_separate_tag(to_nonce(number), Aad::empty(), packet);
+        let tag = self.key.seal_in_place_separate_tag(to_nonce(number), Aad::empty(), packet);
         output.extend_from_slice(tag.expect("a packet is short enough").as_ref());
         true
     }
+}
 
+impl Opener {
     /// Returns the number and the packet of `datagram`, unless the peer did not send it so.
-    pub fn open_datagram(&self, mut datagram: Vec<u8>) -> Option<(u64, Bytes)> {
+    pub fn open_datagram<'a>(&self, datagram: &'a mut [u8]) -> Option<(u64, &'a [u8])> {
         let (header, sealed) = datagram.split_at_mut_checked(HEADER_LEN)?;
         let number = u64::from_be_bytes(*header.last_chunk()?);
-        let len =
-            self.opening_key.open_in_place(to_nonce(number), Aad::empty(), sealed).ok()?.len();
-        Some((number, Bytes::from(datagram).slice(HEADER_LEN..HEADER_LEN + len)))
+        Some((number, self.key.open_in_place(to_nonce(number), Aad::empty(), sealed).ok()?))
     }
 }
 
@@ -89,22 +92,22 @@ mod tests {
     #[test]
     fn opens_only_unchanged_datagrams_of_the_peer() {
         let secret: Vec<u8> = (0..72).collect();
-        let [client, server] =
-            [true, false].map(|is_client| Cipher::from_secret(&secret, is_client));
+        let [(sealer, client), (_, server)] =
+            [true, false].map(|is_client| create_ciphers(&secret, is_client));
         let mut datagram = Vec::new();
-        client.seal_packet(&mut datagram, |output| {
+        sealer.seal_packet(&mut datagram, |output| {
             output.extend_from_slice(b"tree seed");
             Some(7)
         });
-        assert!(datagram.starts_with(&server.get_id()));
+        assert!(datagram.starts_with(&server.id));
         assert!(!datagram.windows(4).any(|window| window == b"seed"));
-        assert_eq!(server.open_datagram(datagram.clone()), Some((7, "tree seed".into())));
-        assert_eq!(client.open_datagram(datagram.clone()), None);
+        assert_eq!(server.open_datagram(&mut datagram.clone()), Some((7, &b"tree seed"[..])));
+        assert_eq!(client.open_datagram(&mut datagram.clone()), None);
         for index in size_of::<DatagramId>()..datagram.len() {
             let mut changed = datagram.clone();
             changed[index] ^= 1;
-            assert_eq!(server.open_datagram(changed), None);
-            assert_eq!(server.open_datagram(datagram[..index].to_vec()), None);
+            assert_eq!(server.open_datagram(&mut changed), None);
+            assert_eq!(server.open_datagram(&mut datagram[..index].to_vec()), None);
         }
     }
 }

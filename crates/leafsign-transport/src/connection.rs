@@ -14,19 +14,17 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_rustls::TlsStream;
 
-use crate::cipher::{Cipher, OVERHEAD_LEN};
-use crate::endpoint::{Addresses, Endpoint, Port};
+use crate::cipher::{OVERHEAD_LEN, Sealer, export_ciphers};
+use crate::endpoint::{Addresses, Endpoint, Packet, Port};
+use crate::liveness::Liveness;
 use crate::queue::{SendQueue, get_max_frame_len};
 use crate::session::{Path, Session, StreamKind, create_data_error};
+use crate::socket::{BBR_RESTART_INTERVAL, restart_bbr};
 use crate::stream::{BATCH_LEN, PairingToken, Stream};
 use crate::{Credentials, Role, versions};
 
 /// Time allowed for the TCP and TLS handshakes and the server's first record together.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A peer that is not heard for this long is reported as silent.
-const SILENCE_THRESHOLD: Duration = Duration::from_millis(600);
-/// A connection that stays silent for this long is closed.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A link that uses the fallback this long after its start, and hears its peer, says so once.
 const FALLBACK_WARNING_DELAY: Duration = Duration::from_secs(3);
 /// Datagrams to take before the other work gets a turn.
@@ -42,13 +40,16 @@ pub(crate) struct Connection {
     peer: Role,
     wire_version: u32,
     session: Session,
+    liveness: Liveness,
     start_time: Instant,
-    cipher: Cipher,
+    sealer: Sealer,
     port: Port,
     /// Where datagrams go: the source of the highest packet, and at first the stream's server.
     addresses: Option<Addresses>,
     /// `None` on a server, and after the warning.
     fallback_warning_time: Option<Duration>,
+    bbr_restart_time: Duration,
+    packets: Vec<Packet>,
     datagrams: Vec<u8>,
     datagram_lens: Vec<usize>,
 }
@@ -63,20 +64,26 @@ impl Connection {
         let (socket, tls) = stream.get_ref();
         let wire_version = versions::get_negotiated_version(tls)
             .ok_or_else(|| create_data_error("the peer named no wire version"))?;
-        let (cipher, addresses) = match &stream {
+        let ((sealer, opener), addresses) = match &stream {
             TlsStream::Client(stream) => {
                 let addresses = Addresses { remote: socket.peer_addr()?, local_ip: None };
-                (Cipher::new(stream.get_ref().1, true), Some(addresses))
+                (export_ciphers(stream.get_ref().1, true), Some(addresses))
             }
-            TlsStream::Server(stream) => (Cipher::new(stream.get_ref().1, false), None),
+            TlsStream::Server(stream) => (export_ciphers(stream.get_ref().1, false), None),
         };
         // A UDP header is shorter than a TCP header, so a datagram of this length should pass too.
         let datagram_len = MAX_DATAGRAM_LEN.min(socket2::SockRef::from(socket).tcp_mss()? as usize);
         let max_packet_len = datagram_len.saturating_sub(OVERHEAD_LEN);
         Ok(Self {
-            session: Session::new(addresses.is_some(), get_max_frame_len(peer), max_packet_len),
+            session: Session::new(
+                wire_version,
+                addresses.is_some(),
+                get_max_frame_len(peer),
+                max_packet_len,
+            ),
+            liveness: Liveness::default(),
             start_time: Instant::now(),
-            port: endpoint.open_port(cipher.get_id()),
+            port: endpoint.open_port(opener),
             fallback_warning_time: addresses.map(|_| FALLBACK_WARNING_DELAY),
             datagrams: Vec::new(),
             datagram_lens: Vec::new(),
@@ -84,7 +91,9 @@ impl Connection {
             control_receiver: None,
             peer,
             wire_version,
-            cipher,
+            sealer,
+            packets: Vec::new(),
+            bbr_restart_time: Duration::ZERO,
             addresses,
         })
     }
@@ -117,7 +126,7 @@ impl Connection {
     }
 
     /// Exchanges frames until the connection fails, and returns the cause. `on_silence` gets `true`
-    /// when the peer goes silent, and `false` when it is heard again.
+    /// when data stops in either direction, and `false` when it passes again.
     pub async fn run(
         mut self,
         credentials: &Credentials,
@@ -141,7 +150,11 @@ impl Connection {
                     budget.made_progress();
                     continue;
                 }
-                let (is_silent, silence_deadline) = self.check_silence()?;
+                let (is_silent, silence_deadline) = self.liveness.check_progress(
+                    self.start_time.elapsed(),
+                    self.session.get_progress_time(),
+                    self.session.get_last_receive_time(),
+                )?;
                 if std::mem::replace(&mut was_silent, is_silent) != is_silent {
                     on_silence(is_silent);
                 }
@@ -153,19 +166,8 @@ impl Connection {
         tokio::select! {
             biased;
             Err(error) = exchange => error,
-            error = credentials.wait_for_revocation(&certificate) => create_data_error(error),
+            error = credentials.wait_for_rejection(&certificate) => create_data_error(error),
         }
-    }
-
-    /// Returns whether the peer is silent, and when to check again.
-    fn check_silence(&self) -> io::Result<(bool, Duration)> {
-        let (now, last_time) = (self.start_time.elapsed(), self.session.get_last_receive_time());
-        if now >= last_time + SILENCE_TIMEOUT {
-            let message = format!("the peer sent nothing for {SILENCE_TIMEOUT:?}");
-            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
-        }
-        let is_silent = now >= last_time + SILENCE_THRESHOLD;
-        Ok((is_silent, last_time + if is_silent { SILENCE_TIMEOUT } else { SILENCE_THRESHOLD }))
     }
 
     fn receive_control_stream(&mut self, context: &mut Context<'_>) {
@@ -195,14 +197,11 @@ impl Connection {
         if has_progress {
             self.warn_of_fallback(now);
         }
-        let mut datagrams = Vec::new();
-        let _ = self.port.inbox.poll_recv_many(context, &mut datagrams, BATCH_DATAGRAM_COUNT);
-        for datagram in datagrams {
+        self.port.take_packets(context.waker(), BATCH_DATAGRAM_COUNT, &mut self.packets);
+        for Packet { number, bytes, addresses } in self.packets.drain(..) {
             has_progress = true;
-            if let Some((number, packet)) = self.cipher.open_datagram(datagram.bytes)
-                && self.session.handle_packet(now, number, &packet, on_frame)?
-            {
-                self.addresses = Some(datagram.addresses);
+            if self.session.handle_packet(now, number, &bytes, on_frame)? {
+                self.addresses = Some(addresses);
             }
         }
         Ok(has_progress)
@@ -215,8 +214,8 @@ impl Connection {
         {
             tracing::warn!(
                 peer = %self.peer,
-                "no UDP packet is answered, so the link uses TCP, which is slow between regions; \
-                 open the replica's port for UDP"
+                "UDP packets are dropped, so the link uses TCP, which is slow between regions; \
+                 open the replica's port for UDP, without a rate limit"
             );
         }
     }
@@ -230,7 +229,7 @@ impl Connection {
         let mut start = 0;
         while start < BATCH_LEN
             && self
-                .cipher
+                .sealer
                 .seal_packet(&mut self.datagrams, |output| self.session.poll_packet(now, output))
         {
             self.datagram_lens.push(self.datagrams.len() - start);
@@ -247,6 +246,10 @@ impl Connection {
         has_progress: &mut bool,
     ) -> io::Result<Option<Duration>> {
         let (now, mut next_time) = (self.start_time.elapsed(), None);
+        if now >= self.bbr_restart_time {
+            self.bbr_restart_time = now + BBR_RESTART_INTERVAL;
+            self.streams.iter().try_for_each(|(_, stream)| restart_bbr(stream.tls.get_ref().0))?;
+        }
         for (kind, stream) in self.streams.iter_mut().rev() {
             let append_record = |output: &mut _| self.session.poll_record(now, *kind, output);
             if stream.poll_write(context, has_progress, append_record)?.is_ready() {

@@ -215,12 +215,14 @@ impl Credentials {
         self.snapshot.read().clone()
     }
 
-    /// Returns once the files have changed so that they reject `peer`, an accepted certificate.
-    pub(crate) async fn wait_for_revocation(&self, peer: &CertificateDer<'_>) -> rustls::Error {
+    /// Returns once `peer`, an accepted certificate, has expired, or changed files reject it.
+    pub(crate) async fn wait_for_rejection(&self, peer: &CertificateDer<'_>) -> rustls::Error {
+        let expiry =
+            CertificateInfo::parse(peer).map_or(SystemTime::UNIX_EPOCH, |info| info.expiry);
         let mut checked = Weak::new();
         loop {
             let snapshot = self.get_snapshot();
-            if !checked.ptr_eq(&Arc::downgrade(&snapshot))
+            if (!checked.ptr_eq(&Arc::downgrade(&snapshot)) || SystemTime::now() > expiry)
                 && let Err(error) = snapshot.verify_certificate(peer)
             {
                 return error;

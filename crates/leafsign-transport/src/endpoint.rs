@@ -1,27 +1,30 @@
 //! A UDP socket that carries the datagrams of one or many connections.
+//!
+//! A datagram is authenticated in the receive buffer, so only the peer's take any memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::task::Waker;
 
-use parking_lot::RwLock;
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
-use crate::cipher::DatagramId;
+use crate::cipher::{DatagramId, Opener};
 
 /// The most that one call sends or receives per buffer, with segmentation offload.
 const MAX_BATCH_LEN: usize = 65_000;
 const RECEIVE_BUFFER_COUNT: usize = 8;
 /// Requested for each direction; the kernel grants up to its own limit.
 const SOCKET_BUFFER_LEN: usize = 4 << 20;
-/// Datagrams that may await one connection; more are dropped, as in a full socket buffer.
-const MAX_QUEUED_DATAGRAM_COUNT: usize = 4096;
+/// Bytes that may await one connection; more are dropped, as in a full socket buffer.
+const MAX_QUEUED_LEN: usize = 2 * SOCKET_BUFFER_LEN;
 
 /// Dropping it stops the reception.
 pub(crate) struct Endpoint {
@@ -32,18 +35,31 @@ pub(crate) struct Endpoint {
 struct Shared {
     socket: UdpSocket,
     state: UdpSocketState,
-    inboxes: RwLock<HashMap<DatagramId, mpsc::Sender<Datagram>>>,
+    inboxes: RwLock<HashMap<DatagramId, Arc<Inbox>>>,
+}
+
+struct Inbox {
+    opener: Opener,
+    queue: Mutex<PacketQueue>,
+}
+
+#[derive(Default)]
+struct PacketQueue {
+    packets: VecDeque<Packet>,
+    memory_len: usize,
+    waker: Option<Waker>,
 }
 
 /// One connection's share of an [`Endpoint`].
 pub(crate) struct Port {
-    pub inbox: mpsc::Receiver<Datagram>,
+    inbox: Arc<Inbox>,
     endpoint: Arc<Endpoint>,
-    id: DatagramId,
 }
 
-pub(crate) struct Datagram {
-    pub bytes: Vec<u8>,
+/// The contents of an authenticated datagram.
+pub(crate) struct Packet {
+    pub number: u64,
+    pub bytes: Bytes,
     pub addresses: Addresses,
 }
 
@@ -70,11 +86,11 @@ impl Endpoint {
         Ok(Arc::new(Self { shared, task }))
     }
 
-    /// Starts to collect the datagrams that begin with `id`.
-    pub fn open_port(self: &Arc<Self>, id: DatagramId) -> Port {
-        let (sender, inbox) = mpsc::channel(MAX_QUEUED_DATAGRAM_COUNT);
-        self.shared.inboxes.write().insert(id, sender);
-        Port { inbox, endpoint: self.clone(), id }
+    /// Starts to collect the datagrams that `opener` accepts.
+    pub fn open_port(self: &Arc<Self>, opener: Opener) -> Port {
+        let inbox = Arc::new(Inbox { opener, queue: Mutex::default() });
+        self.shared.inboxes.write().insert(inbox.opener.id, inbox.clone());
+        Port { inbox, endpoint: self.clone() }
     }
 }
 
@@ -84,7 +100,38 @@ impl Drop for Endpoint {
     }
 }
 
+impl Packet {
+    fn get_memory_len(&self) -> usize {
+        2 * size_of::<Self>() + self.bytes.len()
+    }
+}
+
+impl Inbox {
+    fn add_datagram(&self, datagram: &mut [u8], addresses: Addresses) {
+        let Some((number, bytes)) = self.opener.open_datagram(datagram) else { return };
+        let packet = Packet { number, bytes: Bytes::copy_from_slice(bytes), addresses };
+        let mut queue = self.queue.lock();
+        if queue.memory_len + packet.get_memory_len() <= MAX_QUEUED_LEN {
+            queue.memory_len += packet.get_memory_len();
+            queue.packets.push_back(packet);
+            queue.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
 impl Port {
+    /// Moves up to `max_count` packets to `output`. If there is none, the next wakes `waker`.
+    pub fn take_packets(&self, waker: &Waker, max_count: usize, output: &mut Vec<Packet>) {
+        let queue = &mut *self.inbox.queue.lock();
+        if queue.packets.is_empty() {
+            queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
+        }
+        for packet in queue.packets.drain(..max_count.min(queue.packets.len())) {
+            queue.memory_len -= packet.get_memory_len();
+            output.push(packet);
+        }
+    }
+
     /// Sends `bytes`, which are datagrams of the lengths `lens`. One that fails counts as lost.
     pub fn send_datagrams(&self, addresses: Addresses, mut bytes: &[u8], mut lens: &[usize]) {
         let Shared { socket, state, .. } = &*self.endpoint.shared;
@@ -113,7 +160,7 @@ impl Port {
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.endpoint.shared.inboxes.write().remove(&self.id);
+        self.endpoint.shared.inboxes.write().remove(&self.inbox.opener.id);
     }
 }
 
@@ -128,15 +175,37 @@ impl Shared {
             let Ok(count) = self.socket.async_io(Interest::READABLE, receive).await else {
                 continue;
             };
-            for (buffer, meta) in buffers.iter().zip(&metadata[..count]) {
+            let inboxes = self.inboxes.read();
+            for (buffer, meta) in buffers.iter_mut().zip(&metadata[..count]) {
                 let addresses = Addresses { remote: meta.addr, local_ip: meta.dst_ip };
-                let inboxes = self.inboxes.read();
-                for bytes in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                    if let Some(inbox) = bytes.first_chunk().and_then(|id| inboxes.get(id)) {
-                        let _ = inbox.try_send(Datagram { bytes: bytes.to_vec(), addresses });
+                for datagram in buffer[..meta.len].chunks_mut(meta.stride.max(1)) {
+                    if let Some(inbox) = datagram.first_chunk().and_then(|id| inboxes.get(id)) {
+                        inbox.add_datagram(datagram, addresses);
                     }
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cipher::create_ciphers;
+
+    #[test]
+    fn queues_no_forged_datagram_and_a_bounded_length_of_replays() {
+        let [(sealer, _), (_, opener)] = [true, false].map(|end| create_ciphers(&[7; 72], end));
+        let inbox = Inbox { opener, queue: Mutex::default() };
+        let addresses = Addresses { remote: ([127, 0, 0, 1], 1).into(), local_ip: None };
+        let mut datagram = Vec::new();
+        sealer.seal_packet(&mut datagram, |output| {
+            output.resize(60_000, 0);
+            Some(1)
+        });
+        inbox.add_datagram(&mut datagram[..50_000].to_vec(), addresses);
+        assert_eq!(inbox.queue.lock().packets.len(), 0);
+        (0..200).for_each(|_| inbox.add_datagram(&mut datagram.clone(), addresses));
+        assert_eq!(inbox.queue.lock().packets.len(), MAX_QUEUED_LEN / 60_100);
     }
 }

@@ -8,7 +8,7 @@ use leafsign_protocol::Priority;
 use parking_lot::Mutex;
 
 use crate::Role;
-use crate::session::{CHANNEL_COUNT, PRIORITIES, Path, Session};
+use crate::session::{CHANNEL_COUNT, Measurements, PRIORITIES, Path, Session};
 
 /// Most bytes in a frame from a replica.
 pub const MAX_REPLICA_FRAME_LEN: usize = 64 << 20;
@@ -23,6 +23,7 @@ pub struct ConnectionStatus {
     pub wire_version: u32,
     /// The path of the frames that this end sends.
     pub path: Path,
+    pub measurements: Measurements,
     queued_lens: [usize; CHANNEL_COUNT],
 }
 
@@ -51,7 +52,8 @@ impl ConnectionStatus {
 impl SendQueue {
     pub fn new(sender: Role, receiver: Role, number: u64, wire_version: u32) -> Self {
         let (path, queued_lens) = (Path::FallbackStream, [0; CHANNEL_COUNT]);
-        let status = ConnectionStatus { number, wire_version, path, queued_lens };
+        let measurements = Measurements::default();
+        let status = ConnectionStatus { number, wire_version, path, measurements, queued_lens };
         Self {
             state: Mutex::new(State { status, frames: Vec::new(), failure: None, waker: None }),
             max_frame_len: get_max_frame_len(sender),
@@ -97,6 +99,7 @@ impl SendQueue {
         state.frames.drain(..).for_each(|(frame, priority)| session.push_frame(frame, priority));
         state.status.queued_lens = PRIORITIES.map(|priority| session.get_queued_len(priority));
         state.status.path = session.get_path();
+        state.status.measurements = session.get_measurements();
         state.waker = waker.filter(|_| !has_frames).cloned();
         Ok(has_frames)
     }

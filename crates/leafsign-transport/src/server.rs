@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use leafsign_process::get_descriptor_limit;
 use leafsign_process::listener::{accept_connections, listen_on};
 use leafsign_protocol::{Address, ConnectionId, Priority};
 use parking_lot::{Mutex, RwLock};
@@ -26,11 +27,15 @@ use crate::stream::PairingToken;
 use crate::{CertificateInfo, ConnectionStatus, Credentials, Role, versions};
 
 const MAX_HANDSHAKE_COUNT: usize = 1024;
-/// Signers past this count are refused; replicas and operators are not, so they are never locked out.
-const MAX_CONNECTION_COUNT: usize = 4096;
+const MAX_SIGNER_COUNT: usize = 4096;
+/// Connections beyond the limit for signers, so that signers never lock an operator out.
+const RESERVED_CONNECTION_COUNT: usize = 32;
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Accepts [`Link`](crate::Link)s. Dropping it closes the port and all connections.
+///
+/// Handshakes take at most a quarter of the process's descriptors, and signers half, since a replica
+/// exits when it cannot open a file.
 pub struct Server {
     shared: Arc<Shared>,
     local_address: SocketAddr,
@@ -97,7 +102,7 @@ impl Server {
         let acceptor = shared.clone();
         let task = tokio::spawn(accept_connections(
             listener,
-            MAX_HANDSHAKE_COUNT,
+            MAX_HANDSHAKE_COUNT.min(get_descriptor_limit() / 4),
             move |socket, remote_address| acceptor.clone().admit_peer(socket, remote_address),
         ));
         Ok(Self { shared, local_address, task: task.abort_handle() })
@@ -164,6 +169,7 @@ impl Shared {
         let connection = Connection::new(stream, peer.role, &self.endpoint)?;
         if let Some(connections) = &mut *self.connections.lock() {
             while connections.try_join_next().is_some() {}
+            check_connection_count(connections.len(), peer.role)?;
             connections.spawn(self.clone().serve_peer(connection, peer));
         }
         Ok(())
@@ -198,9 +204,6 @@ impl Shared {
         let stream = result?;
         let certificates = stream.get_ref().1.peer_certificates().expect("links use mutual TLS");
         let peer = CertificateInfo::parse(&certificates[0]).map_err(io::Error::other)?;
-        if peer.role == Role::Signer && self.queues.read().len() >= MAX_CONNECTION_COUNT {
-            return Err(io::Error::other(format!("{MAX_CONNECTION_COUNT} peers are connected")));
-        }
         Ok((stream.into(), peer))
     }
 
@@ -238,6 +241,23 @@ impl Shared {
         }
         was_current
     }
+}
+
+/// Refuses a further peer of `role` beside `count` others. A replica is never refused.
+fn check_connection_count(count: usize, role: Role) -> io::Result<()> {
+    let descriptor_limit = get_descriptor_limit();
+    let max_signer_count = MAX_SIGNER_COUNT.min(descriptor_limit / 2);
+    let max_count = match role {
+        Role::Replica(_) => usize::MAX,
+        Role::Signer => max_signer_count,
+        Role::Operator | Role::BackupOperator => max_signer_count + RESERVED_CONNECTION_COUNT,
+    };
+    if count >= max_count {
+        return Err(io::Error::other(format!(
+            "{count} peers are connected, which is the limit with {descriptor_limit} open files"
+        )));
+    }
+    Ok(())
 }
 
 /// Binds the same port for TCP and UDP.

@@ -3,10 +3,13 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use leafsign_process::listener::create_socket;
 use tokio::net::{TcpSocket, TcpStream};
 
+/// Below BBR's 10 s, even if an idle connection handles it a keepalive late.
+pub(crate) const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(8);
 const RECEIVE_BUFFER_LEN: u32 = 4 << 20;
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_LEN: u32 = 128 << 10;
@@ -30,6 +33,23 @@ pub(crate) fn create_link_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     }
     socket.set_nodelay(true)?;
     Ok(socket)
+}
+
+/// Starts the socket's congestion control anew if that is BBR, and keeps its window.
+///
+/// After 10 s without a new least round trip, BBR sends only 4 packets per round trip for 200 ms,
+/// which delays the log and heartbeats. Reno has no such pause, but cannot carry the log at 0.1% loss.
+pub(crate) fn restart_bbr(stream: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(stream);
+        let name = socket.tcp_congestion()?;
+        // Every process may choose Reno and the host's default, unless a sandbox forbids both.
+        if name.starts_with(b"bbr") && socket.set_tcp_congestion(b"reno").is_ok() {
+            let _ = socket.set_tcp_congestion(&name);
+        }
+    }
+    Ok(())
 }
 
 /// Connects to the first of `addresses` that accepts.

@@ -1,13 +1,18 @@
-//! The congestion window and the pacing of one channel. See journal/links.md.
+//! The congestion window and the pacing of one channel. See journal/links.md and
+//! journal/link-paths.md.
 //!
 //! Random loss is no signal. The window grows until a queue stands at the bottleneck for a whole
 //! round trip, or a large share of packets is lost, and then falls to just below what the path
-//! delivered. That empties the queue, so the base round trip stays measurable. A channel with a
-//! lower delay target therefore yields to one with a higher target.
+//! delivered. That empties the queue if it is the channel's own.
+//!
+//! The log ignores a queue that this does not empty, since TCP flows that fill it ignore it too.
+//! Bulk yields to any queue; and where one overflows, it follows CUBIC's curve (RFC 9438).
 
 use std::time::Duration;
 
 use leafsign_protocol::Priority;
+
+use super::timing::{IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY};
 
 const MIN_WINDOW_LEN: f64 = 2400.0;
 const MAX_WINDOW_LEN: f64 = (32 << 20) as f64;
@@ -26,13 +31,16 @@ const PROBE_GAIN: f64 = 1.25;
 const CAUTIOUS_ROUND_COUNT: u32 = 10;
 /// The step after losses, which come without the warning of a queue.
 const LOSS_GROWTH_STEP: f64 = 0.03;
-/// A smaller window leaves a full path's rate unchanged. If the rate falls to this share instead, and
-/// the round trip stays, the delay is not this channel's queue.
-const LONGER_PATH_SHARE: f64 = 0.8;
-/// A bottleneck with a short queue drops packets of all priorities. A background channel that causes
-/// this keeps to this share of its rate, and for this long, since each new probe would stall them.
-const YIELD_SHARE: f64 = 0.6;
-const YIELD_TIME: Duration = Duration::from_secs(30);
+/// While its own queue stands, a channel has the path's whole rate. If its rate falls to this share
+/// instead, the delay is another flow's queue, or a longer path.
+const FOREIGN_QUEUE_SHARE: f64 = 0.8;
+/// `beta_cubic` and `C` of RFC 9438, the latter in bytes for packets of 1,400.
+const CUBIC_DECREASE: f64 = 0.7;
+const CUBIC_GROWTH: f64 = 0.4 * 1400.0;
+/// `W_max` as a share of what the path held. Below CUBIC's own, so that a TCP flow gains on bulk.
+const CUBIC_PLATEAU_SHARE: f64 = 0.75;
+/// A loss is an overflow, not random, if it comes with a queue of this length.
+const MIN_OVERFLOW_DELAY: Duration = MAX_ACK_DELAY.checked_div(2).unwrap();
 /// A channel that was idle, or whose timer was late, sends this much time's share at once.
 const MAX_BURST_TIME: Duration = Duration::from_millis(4);
 
@@ -43,22 +51,38 @@ pub struct Controller {
     open_rate: f64,
     /// Whether it gives way to a delay that it does not cause.
     is_background: bool,
+    /// The round trip without this channel's own queue.
     base_round_trip: Duration,
     window_len: f64,
-    /// A limit on `window_len`, and when it ends.
-    ceiling: Option<(f64, Duration)>,
     next_send_time: Duration,
     uncongested_round_count: u32,
-    /// A share of the window.
-    growth_step: f64,
+    /// Whether the latest congestion showed as losses, not as delay.
+    was_lossy: bool,
     /// Packets lost lately beyond [`TOLERATED_LOSS`].
     excess_loss_count: f64,
     round: Option<Round>,
-    /// The first of the latest rounds that all had the same excessive delay.
-    plateau: Option<Round>,
+    /// If the latest rounds were all delayed: the first one's rate, and the last one's round trip.
+    delayed_rounds: Option<(f64, Duration)>,
+    /// When the delay last proved to be another flow's queue.
+    foreign_queue_time: Option<Duration>,
+    /// The end of the latest round whose queue exceeded the target delay.
+    delayed_time: Option<Duration>,
+    /// Of the last two rounds.
+    queues: [Queue; 2],
+    last_loss: Option<(Duration, Queue)>,
+    /// The time of the latest overflow, and the window at which growth then pauses.
+    overflow: Option<(Duration, f64)>,
 }
 
-/// What one [`super::wire::Ack`] shows about a channel.
+/// The round trip that one acknowledgement measures.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub now: Duration,
+    pub round_trip: Duration,
+    pub base_round_trip: Duration,
+}
+
+/// What one acknowledgement shows about a channel.
 #[derive(Default)]
 pub struct Feedback {
     pub delivered_count: u32,
@@ -66,12 +90,25 @@ pub struct Feedback {
     pub delivered_len: usize,
     /// Whether a higher priority lost a packet despite its redundancy.
     pub has_foreground_loss: bool,
+    /// Whether frames wait for the window.
+    pub has_backlog: bool,
+}
+
+/// How many of a round's samples show a delay of [`MIN_OVERFLOW_DELAY`].
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Queue {
+    Rare,
+    /// More than half.
+    Frequent,
+    /// All, which a busy host's jitter seldom causes.
+    Standing,
 }
 
 /// The feedback of one base round trip.
 struct Round {
     start_time: Duration,
     sample_count: u32,
+    queued_sample_count: u32,
     min_round_trip: Duration,
     total: Feedback,
     /// Bytes per second since `start_time`.
@@ -81,7 +118,7 @@ struct Round {
 impl Controller {
     pub fn new(priority: Priority) -> Self {
         let (target_delay_ms, open_rate) = match priority {
-            Priority::Control => (100, 4e6),
+            Priority::Control => (400, 4e6),
             Priority::Log => (40, 32e6),
             Priority::Bulk => (10, 2e6),
         };
@@ -90,15 +127,27 @@ impl Controller {
             open_rate,
             is_background: priority == Priority::Bulk,
             base_round_trip: Duration::ZERO,
-            window_len: 0.0,
-            ceiling: None,
+            window_len: MIN_WINDOW_LEN,
             next_send_time: Duration::ZERO,
             uncongested_round_count: u32::MAX,
-            growth_step: LOSS_GROWTH_STEP,
+            was_lossy: false,
             excess_loss_count: 0.0,
             round: None,
-            plateau: None,
+            delayed_rounds: None,
+            foreign_queue_time: None,
+            delayed_time: None,
+            queues: [Queue::Rare; 2],
+            last_loss: None,
+            overflow: None,
         }
+    }
+
+    pub fn get_window_len(&self) -> usize {
+        self.window_len as usize
+    }
+
+    pub fn has_sample(&self) -> bool {
+        !self.base_round_trip.is_zero()
     }
 
     /// Returns when the next packet may be sent, or `None` while the window is full.
@@ -108,8 +157,17 @@ impl Controller {
 
     pub fn record_send(&mut self, now: Duration, len: usize) {
         let interval = self.base_round_trip.mul_f64(len as f64 / (PROBE_GAIN * self.window_len));
-        self.next_send_time =
-            self.next_send_time.max(now.saturating_sub(MAX_BURST_TIME)) + interval;
+        // A segment that did not wait for its turn leaves no debt.
+        let start_time = self.next_send_time.clamp(now.saturating_sub(MAX_BURST_TIME), now);
+        self.next_send_time = start_time + interval;
+    }
+
+    /// A background channel earns no burst while it waits for its window, since a short queue would
+    /// drop other flows' packets for it.
+    pub fn record_wait(&mut self, now: Duration, in_flight_len: usize) {
+        if self.is_background && self.get_send_time(in_flight_len).is_none() {
+            self.next_send_time = self.next_send_time.max(now);
+        }
     }
 
     /// Returns whether a channel with `in_flight_len` bytes in flight is close to the path's limit.
@@ -117,76 +175,132 @@ impl Controller {
         self.was_congested_recently() && 2.0 * in_flight_len as f64 > self.window_len
     }
 
-    /// Returns whether the path has become longer, so that `base_round_trip` is outdated.
-    pub fn record_ack(
-        &mut self,
-        now: Duration,
-        round_trip: Duration,
-        base_round_trip: Duration,
-        feedback: &Feedback,
-    ) -> bool {
-        self.base_round_trip = base_round_trip;
-        if self.window_len == 0.0 {
-            self.window_len = self.get_open_len().clamp(MIN_WINDOW_LEN, MAX_WINDOW_LEN);
+    pub fn was_lossy_recently(&self) -> bool {
+        self.was_lossy && self.was_congested_recently()
+    }
+
+    /// Returns the end of the latest round with losses, and whether most packets were queued then.
+    pub fn get_last_loss(&self) -> Option<(Duration, bool)> {
+        self.last_loss.map(|(time, queue)| (time, queue != Queue::Rare))
+    }
+
+    pub fn forget_losses(&mut self) {
+        (self.was_lossy, self.excess_loss_count) = (false, 0.0);
+    }
+
+    pub fn record_ack(&mut self, sample: Sample, feedback: &Feedback) {
+        if !self.has_sample() {
+            self.base_round_trip = sample.base_round_trip;
+            self.window_len = self.get_open_len().max(MIN_WINDOW_LEN);
         }
+        let Some(round) = self.advance_round(sample, feedback) else { return };
+        let queue_delay = round.min_round_trip.saturating_sub(sample.base_round_trip);
+        let is_delayed = queue_delay > self.target_delay;
+        self.delayed_time = is_delayed.then_some(sample.now).or(self.delayed_time);
+        let queue = match queue_delay >= MIN_OVERFLOW_DELAY {
+            true => Queue::Standing,
+            false if 2 * round.queued_sample_count > round.sample_count => Queue::Frequent,
+            false => Queue::Rare,
+        };
+        // A loss shows up to two rounds later than the queue that caused it.
+        let [older_queue, old_queue] = self.queues;
+        self.queues = [old_queue, queue];
+        if round.total.lost_count > 0 {
+            self.last_loss = Some((sample.now, queue.max(old_queue).max(older_queue)));
+        }
+        let is_foreign = self.detect_foreign_queue(sample.now, &round, is_delayed);
+        self.base_round_trip = match is_foreign {
+            true => round.min_round_trip.max(sample.base_round_trip),
+            false => sample.base_round_trip,
+        };
+        let is_lossy = self.record_losses(&round.total);
+        let window_len = match is_delayed && !is_foreign {
+            true => self.shrink_window(&round, false),
+            false if is_lossy => self.shrink_window(&round, true),
+            false => self.grow_window(round.delivery_rate),
+        };
+        let max_len = self.update_ceiling(sample.now, &round);
+        self.window_len = window_len.min(max_len).max(MIN_WINDOW_LEN);
+    }
+
+    /// Adds an acknowledgement to the current round, and returns the round if that ends it.
+    fn advance_round(&mut self, sample: Sample, feedback: &Feedback) -> Option<Round> {
+        let Sample { now, round_trip, base_round_trip } = sample;
         let round = self.round.get_or_insert(Round {
             start_time: now,
             sample_count: 0,
+            queued_sample_count: 0,
             min_round_trip: round_trip,
-            total: Feedback::default(),
+            total: Feedback { has_backlog: true, ..Feedback::default() },
             delivery_rate: 0.0,
         });
         round.sample_count += 1;
+        round.queued_sample_count += u32::from(round_trip >= base_round_trip + MIN_OVERFLOW_DELAY);
         round.min_round_trip = round.min_round_trip.min(round_trip);
         round.total.delivered_count += feedback.delivered_count;
         round.total.lost_count += feedback.lost_count;
         round.total.has_foreground_loss |= feedback.has_foreground_loss;
+        round.total.has_backlog &= feedback.has_backlog;
         if now > round.start_time {
             round.total.delivered_len += feedback.delivered_len;
             let duration = now - round.start_time;
             round.delivery_rate = round.total.delivered_len as f64 / duration.as_secs_f64();
         }
-        let is_over = |round: &mut Round| {
+        self.round.take_if(|round| {
             round.sample_count >= MIN_SAMPLE_COUNT && now >= round.start_time + base_round_trip
-        };
-        let Some(round) = self.round.take_if(is_over) else { return false };
-        let is_delayed = round.min_round_trip > base_round_trip + self.target_delay;
-        let is_lossy = self.record_losses(&round.total);
-        let plateau = self.plateau.take().filter(|plateau| {
-            plateau.min_round_trip.abs_diff(round.min_round_trip) < self.target_delay / 4
-        });
-        let is_path_longer = plateau
-            .as_ref()
-            .is_some_and(|plateau| round.delivery_rate < LONGER_PATH_SHARE * plateau.delivery_rate);
-        let window_len = match &plateau {
-            Some(plateau) if is_path_longer => {
-                let restored_len = plateau.delivery_rate * round_trip.as_secs_f64();
-                self.window_len.max(PROBE_GAIN * restored_len)
-            }
-            _ if is_delayed => {
-                // Each round then adds a third of the target to the queue.
-                self.shrink_window(&round, self.target_delay.div_duration_f64(3 * base_round_trip))
-            }
-            _ if is_lossy => self.shrink_window(&round, LOSS_GROWTH_STEP),
-            _ => self.grow_window(round.delivery_rate),
-        };
-        self.window_len = window_len.min(self.update_ceiling(now, &round)).max(MIN_WINDOW_LEN);
-        if is_delayed && !is_path_longer && !self.is_background && !is_lossy {
-            self.plateau = plateau.or(Some(round));
-        }
-        is_path_longer
+        })
     }
 
-    /// Returns the longest window for the next round.
+    /// Returns whether the queue is another flow's. A channel that sends all that it has keeps this
+    /// verdict; one that its window limits tests it again after [`IDLE_INTERVAL`].
+    fn detect_foreign_queue(&mut self, now: Duration, round: &Round, is_delayed: bool) -> bool {
+        let lifetime = if round.total.has_backlog { IDLE_INTERVAL } else { 6 * IDLE_INTERVAL };
+        self.foreign_queue_time.take_if(|time| now > *time + lifetime);
+        if let Some(time) = &mut self.foreign_queue_time {
+            if is_delayed && !round.total.has_backlog {
+                *time = now;
+            }
+            return true;
+        }
+        if !is_delayed || self.is_background {
+            self.delayed_rounds = None;
+            return false;
+        }
+        let (first_rate, last_round_trip) =
+            self.delayed_rounds.unwrap_or((round.delivery_rate, round.min_round_trip));
+        self.delayed_rounds = Some((first_rate, round.min_round_trip));
+        let is_draining = round.min_round_trip + self.target_delay / 4 < last_round_trip;
+        let is_slowed = round.total.has_backlog
+            && round.total.lost_count == 0
+            && round.delivery_rate < FOREIGN_QUEUE_SHARE * first_rate;
+        if is_draining || !is_slowed {
+            return false;
+        }
+        (self.delayed_rounds, self.foreign_queue_time) = (None, Some(now));
+        let restored_len = PROBE_GAIN * first_rate * round.min_round_trip.as_secs_f64();
+        (self.window_len, self.uncongested_round_count) =
+            (self.window_len.max(restored_len), u32::MAX);
+        true
+    }
+
+    /// Returns the longest window for the next round. A short queue overflows before its delay
+    /// reaches the target, and drops the packets of all priorities and of other flows.
     fn update_ceiling(&mut self, now: Duration, round: &Round) -> f64 {
         let Feedback { delivered_count, lost_count, has_foreground_loss, .. } = round.total;
-        // Random loss at a low rate takes fewer packets per round than this, and a partition more.
-        let is_overflow = (TOLERATED_BURST_COUNT as u32..delivered_count).contains(&lost_count);
-        if self.is_background && has_foreground_loss && is_overflow {
-            let len = YIELD_SHARE * round.delivery_rate * self.base_round_trip.as_secs_f64();
-            self.ceiling = Some((len, now + YIELD_TIME));
+        // A queue that has held the target delay does not overflow below it.
+        let is_short = self.delayed_time.is_none_or(|time| now > time + IDLE_INTERVAL);
+        let is_overflow = is_short && self.last_loss == Some((now, Queue::Standing));
+        // A tunnel drops bursts without queueing them. A partition takes more packets than this.
+        let is_burst = (TOLERATED_BURST_COUNT as u32..delivered_count).contains(&lost_count);
+        let is_new = self.overflow.is_none_or(|(time, _)| now > time + 3 * round.min_round_trip);
+        if self.is_background && is_new && (is_overflow || has_foreground_loss && is_burst) {
+            let held_len = round.delivery_rate * round.min_round_trip.as_secs_f64();
+            self.overflow = Some((now, CUBIC_PLATEAU_SHARE * held_len));
         }
-        self.ceiling.filter(|(_, end_time)| now < *end_time).map_or(MAX_WINDOW_LEN, |(len, _)| len)
+        let Some((time, len)) = self.overflow else { return MAX_WINDOW_LEN };
+        let recovery_time = ((1.0 - CUBIC_DECREASE) * len / CUBIC_GROWTH).cbrt();
+        let offset = (now - time).as_secs_f64() - recovery_time;
+        MAX_WINDOW_LEN.min(len + CUBIC_GROWTH * offset.powi(3))
     }
 
     /// Returns whether the losses show congestion.
@@ -203,15 +317,16 @@ impl Controller {
         self.uncongested_round_count < CAUTIOUS_ROUND_COUNT
     }
 
+    /// A longer round trip than [`KEEPALIVE_INTERVAL`] holds a queue, and proves no capacity.
     fn get_open_len(&self) -> f64 {
-        self.open_rate * self.base_round_trip.as_secs_f64()
+        self.open_rate * self.base_round_trip.min(KEEPALIVE_INTERVAL).as_secs_f64()
     }
 
-    fn shrink_window(&mut self, round: &Round, growth_step: f64) -> f64 {
+    fn shrink_window(&mut self, round: &Round, is_lossy: bool) -> f64 {
         if round.total.delivered_count + round.total.lost_count == 0 {
             return self.window_len;
         }
-        (self.uncongested_round_count, self.growth_step) = (0, growth_step);
+        (self.uncongested_round_count, self.was_lossy) = (0, is_lossy);
         let drained_len = DRAIN_GAIN * round.delivery_rate * self.base_round_trip.as_secs_f64();
         drained_len.clamp(MAX_DECREASE * self.window_len, self.window_len)
     }
@@ -220,7 +335,9 @@ impl Controller {
         let (base, target) = (self.base_round_trip.as_secs_f64(), self.target_delay.as_secs_f64());
         self.uncongested_round_count = self.uncongested_round_count.saturating_add(1);
         let step_count = self.uncongested_round_count.saturating_sub(CAUTIOUS_ROUND_COUNT).max(1);
-        let gain = PROBE_GAIN.min(1.0 + f64::from(step_count) * self.growth_step);
+        // After a delay, each round adds a third of the target to the queue.
+        let step = if self.was_lossy { LOSS_GROWTH_STEP } else { target / (3.0 * base) };
+        let gain = PROBE_GAIN.min(1.0 + f64::from(step_count) * step);
         // The constant lets channels that share a bottleneck converge to equal rates.
         let grown_len = gain * self.window_len + MIN_WINDOW_LEN / 2.0;
         let proven_len = delivery_rate * (PROBE_GAIN * base + 2.0 * target);

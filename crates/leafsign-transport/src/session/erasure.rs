@@ -57,6 +57,12 @@ impl Decoder {
         shard: Bytes,
     ) -> io::Result<Vec<(u64, Segment)>> {
         let (first, segment_count) = (block.first_transmission, usize::from(block.segment_count));
+        if segment_count > MAX_BLOCK_SEGMENT_COUNT
+            || usize::from(index) >= count_recovery_shards(segment_count)
+        {
+            let message = format!("no block of {segment_count} segments has a shard {index}");
+            return Err(create_data_error(message));
+        }
         let known = self.segments.range(first..first.saturating_add(segment_count as u64));
         let missing_count = segment_count - known.clone().count();
         if missing_count == 0 {

@@ -38,11 +38,11 @@ impl FrameWriter {
         self.queued_len
     }
 
-    /// Moves the next bytes, at most `max_len`, to `output`.
-    pub fn write_chunk(&mut self, output: &mut Vec<u8>, max_len: usize) {
+    /// Removes the next bytes, at most `max_len`.
+    pub fn take_chunk(&mut self, max_len: usize) -> Bytes {
         let chunk_len = max_len.min(self.queued_len);
         self.queued_len -= chunk_len;
-        let mut output = output.limit(chunk_len);
+        let mut output = Vec::with_capacity(chunk_len).limit(chunk_len);
         while output.has_remaining_mut() {
             let (header, frame) = &self.frames[0];
             let mut rest = Buf::chain(&header[..], &frame[..]);
@@ -55,6 +55,7 @@ impl FrameWriter {
                 self.offset = 0;
             }
         }
+        output.into_inner().into()
     }
 }
 
@@ -134,10 +135,9 @@ mod tests {
             sent.iter().for_each(|frame| writer.push_frame(frame.clone()));
             let mut received = Vec::new();
             while writer.get_queued_len() > 0 {
-                let mut chunk = Vec::new();
-                writer.write_chunk(&mut chunk, chunk_len);
+                let chunk = writer.take_chunk(chunk_len);
                 assert!(chunk.len() <= chunk_len);
-                reader.read_chunk(chunk.into(), |frame| received.push(frame)).unwrap();
+                reader.read_chunk(chunk, |frame| received.push(frame)).unwrap();
             }
             assert_eq!(received, sent, "chunk_len {chunk_len}");
         }

@@ -5,13 +5,17 @@
 //! The receiver orders the segments of all paths. Times count from the session's start.
 
 mod congestion;
+mod datagram_path;
 mod erasure;
 mod frames;
+mod loss;
 mod receiver;
 mod route;
 mod sender;
+mod stream_path;
 #[cfg(test)]
 mod tests;
+mod timing;
 mod wire;
 
 use std::io;
@@ -20,22 +24,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_protocol::Priority;
 
-use self::frames::{FrameReader, append_frame};
+use self::congestion::Sample;
+use self::datagram_path::{DatagramPath, Probing};
 use self::receiver::Receiver;
 pub use self::route::Path;
-use self::route::{KEEPALIVE_INTERVAL, Route};
-use self::sender::{AckSummary, Sender};
-use self::wire::{Ack, Body, MAX_HEADER_LEN, PacketHeader, RecordHeader, Segment};
+use self::route::{Health, NEAR_ROUND_TRIP, Route};
+use self::sender::Sender;
+use self::stream_path::{Duty, MAX_RECORD_SEGMENT_LEN, StreamPath};
+pub(crate) use self::timing::KEEPALIVE_INTERVAL;
+use self::timing::{ACK_SLACK, ACK_TIMEOUT, RoundTrips};
+use self::wire::{
+    Ack, Body, Format, MAX_HEADER_LEN, MIN_PACKET_LEN, PacketHeader, RecordHeader, Segment,
+    StreamAck, split_header,
+};
 pub(crate) use self::wire::{CHANNEL_COUNT, create_data_error};
-use self::wire::{append_header, split_header};
 
 pub(crate) const PRIORITIES: [Priority; CHANNEL_COUNT] =
     [Priority::Control, Priority::Log, Priority::Bulk];
-/// An acknowledgement waits this long for a packet to travel in, or for this many packets.
-const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
-const MAX_UNACKNOWLEDGED_COUNT: u32 = 32;
-/// The most that a record of a lower priority delays one of a higher priority.
-const MAX_RECORD_SEGMENT_LEN: usize = 32 << 10;
+const LOG: usize = Priority::Log as usize;
 
 /// No frame can pass the bytes in a TCP connection's buffers, which take seconds to drain on a slow
 /// path. So a link between replicas has a second stream for its control channel.
@@ -45,49 +51,52 @@ pub(crate) enum StreamKind {
     Control,
 }
 
+/// What one end measures about the frames that it sends.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Measurements {
+    /// Smoothed, on the path in use; zero before the first sample.
+    pub round_trip: Duration,
+    /// The share of the recent datagrams that was lost, before recovery.
+    pub loss: f64,
+    /// The log's congestion window in bytes; `None` on TCP, where the kernel has the window.
+    pub window_len: Option<usize>,
+    /// Whether the path in use loses many packets, limits the log's rate or delivers nothing.
+    pub is_impaired: bool,
+}
+
 pub(crate) struct Session {
+    format: Format,
     senders: [Sender; CHANNEL_COUNT],
     receivers: [Receiver; CHANNEL_COUNT],
     route: Route,
-    /// By [`StreamKind`], as are the times of the latest received bytes.
-    record_readers: [FrameReader; 2],
-    stream_receive_times: [Duration; 2],
-    /// When the control stream needs a keepalive; `None` without that stream.
-    control_keepalive_time: Option<Duration>,
-    last_packet_number: u64,
-    highest_acknowledged_number: u64,
-    /// The number and arrival time of the highest packet received.
-    highest_packet: Option<(u64, Duration)>,
-    max_received_len: usize,
-    unacknowledged_count: u32,
-    ack_time: Option<Duration>,
+    datagrams: DatagramPath,
+    /// By [`StreamKind`]; the control stream may be absent.
+    streams: Vec<StreamPath>,
 }
 
 impl Session {
     /// `max_frame_len` limits the peer's frames. Packets grow to `max_packet_len` if such pass.
-    pub fn new(is_client: bool, max_frame_len: usize, max_packet_len: usize) -> Self {
+    pub fn new(
+        wire_version: u32,
+        is_client: bool,
+        max_frame_len: usize,
+        max_packet_len: usize,
+    ) -> Self {
+        let format = if wire_version < 4 { Format::Version3 } else { Format::Version4 };
         Self {
-            senders: PRIORITIES.map(Sender::new),
+            format,
+            senders: PRIORITIES.map(|priority| Sender::new(priority, format)),
             receivers: PRIORITIES
-                .map(|priority| Receiver::new(max_frame_len, priority != Priority::Bulk)),
-            route: Route::new(is_client, max_packet_len),
-            record_readers: [(); 2]
-                .map(|()| FrameReader::new(MAX_HEADER_LEN + MAX_RECORD_SEGMENT_LEN)),
-            stream_receive_times: [Duration::ZERO, Duration::MAX],
-            control_keepalive_time: None,
-            last_packet_number: 0,
-            highest_acknowledged_number: 0,
-            highest_packet: None,
-            max_received_len: 0,
-            unacknowledged_count: 0,
-            ack_time: None,
+                .map(|priority| Receiver::new(format, max_frame_len, priority != Priority::Bulk)),
+            route: Route::new(),
+            datagrams: DatagramPath::new(is_client, max_packet_len),
+            streams: vec![StreamPath::new(Duration::ZERO, format)],
         }
     }
 
     /// From now on, the records of the control channel take [`StreamKind::Control`].
     pub fn add_control_stream(&mut self, now: Duration) {
-        self.stream_receive_times[StreamKind::Control as usize] = now;
-        self.control_keepalive_time = Some(now);
+        self.streams.push(StreamPath::new(now, self.format));
     }
 
     pub fn push_frame(&mut self, frame: Bytes, priority: Priority) {
@@ -103,27 +112,53 @@ impl Session {
         self.route.get_path()
     }
 
-    /// Returns when the peer was last heard in a packet, or on all streams. After a partition, one
-    /// stream can wait for TCP's backoff while the other works.
+    pub fn get_measurements(&self) -> Measurements {
+        let stream_round_trips = self.streams.iter().map(|stream| &stream.round_trips);
+        let stream_round_trip = stream_round_trips.map(RoundTrips::get_smoothed).max();
+        Measurements {
+            round_trip: stream_round_trip
+                .filter(|round_trip| !self.uses_datagrams() && !round_trip.is_zero())
+                .unwrap_or(self.datagrams.round_trips.get_smoothed()),
+            loss: self.datagrams.loss.get_loss(),
+            window_len: self.uses_datagrams().then(|| self.senders[LOG].get_window_len()),
+            is_impaired: self.route.get_health() != Health::Good,
+        }
+    }
+
+    /// Returns when the peer was last heard on any path.
     pub fn get_last_receive_time(&self) -> Duration {
-        let [main_time, control_time] = self.stream_receive_times;
-        let packet_time = self.highest_packet.map_or(Duration::ZERO, |(_, time)| time);
-        packet_time.max(main_time.min(control_time))
+        let stream_times = self.streams.iter().map(StreamPath::get_receive_time);
+        stream_times.fold(self.datagrams.get_receive_time(), Duration::max)
+    }
+
+    /// Returns until when the session is known to have worked both ways: the peer was heard in a
+    /// packet or on all streams, and the path in use delivered this end's data.
+    pub fn get_progress_time(&self) -> Duration {
+        let stream_time = self.streams.iter().map(StreamPath::get_receive_time).min();
+        let receive_time = stream_time.unwrap_or_default().max(self.datagrams.get_receive_time());
+        let delivery_times =
+            self.senders.iter().filter_map(|sender| match sender.uses_datagrams() {
+                true => sender.get_stuck_time().or(Some(self.datagrams.get_progress_time())),
+                false => self.streams[self.get_stream_index(sender.priority)].get_progress_time(),
+            });
+        delivery_times.fold(receive_time, Duration::min)
     }
 
     /// Returns when [`Self::poll_packet`] is due, if nothing arrives and no frame is pushed.
     pub fn get_packet_time(&self) -> Option<Duration> {
-        let sender_times = self.senders.iter().filter(|sender| self.uses_datagrams(sender));
-        let times = [self.ack_time, self.route.get_probe_time(self.has_packets_in_flight())];
-        sender_times.map(Sender::get_next_deadline).chain(times).flatten().min()
+        let times =
+            [self.datagrams.get_ack_time(), self.datagrams.get_probe_time(self.get_probing())];
+        self.senders.iter().map(Sender::get_packet_time).chain(times).flatten().min()
     }
 
     /// Returns when [`Self::poll_record`] is due, if nothing arrives and no frame is pushed.
     pub fn get_record_time(&self, kind: StreamKind) -> Duration {
-        match kind {
-            StreamKind::Main => self.route.get_record_time(),
-            StreamKind::Control => self.control_keepalive_time.unwrap_or(Duration::MAX),
-        }
+        let is_near = self.get_path() == Path::NearStream;
+        let senders = self.senders.iter();
+        senders
+            .filter(|sender| self.get_stream_index(sender.priority) == kind as usize)
+            .filter_map(|sender| sender.get_record_time(is_near))
+            .fold(self.streams[kind as usize].get_signal_time(self.get_duty(kind)), Duration::min)
     }
 
     /// Takes the next bytes of the stream of `kind`.
@@ -134,19 +169,22 @@ impl Session {
         bytes: Bytes,
         on_frame: &mut impl FnMut(Bytes),
     ) -> io::Result<()> {
-        self.stream_receive_times[kind as usize] = now;
-        let mut records = Vec::new();
-        self.record_readers[kind as usize].read_chunk(bytes, |record| records.push(record))?;
-        for record in records {
+        for record in self.streams[kind as usize].read_records(now, bytes)? {
+            let stream = &mut self.streams[kind as usize];
             match split_header(&record)? {
                 (RecordHeader::Keepalive, _) => {}
-                (RecordHeader::Ping, _) => self.route.record_ping(),
+                (RecordHeader::Ack(ack), _) => self.handle_stream_ack(now, kind, &ack)?,
+                (RecordHeader::Ping, _) => stream.record_ping(),
                 (RecordHeader::Pong, _) => {
-                    if self.route.record_pong() {
-                        self.fall_back();
-                    }
+                    let round_trip = stream.record_pong(now);
+                    self.handle_pong(now, round_trip)?;
                 }
                 (RecordHeader::Data { channel, sequence }, payload) => {
+                    stream.record_received_data(
+                        now,
+                        payload.len(),
+                        channel == Priority::Bulk as u8,
+                    );
                     let segment = Segment { sequence, payload };
                     self.get_receiver(channel)?.handle_segment(segment, on_frame)?;
                 }
@@ -164,122 +202,122 @@ impl Session {
         packet: &Bytes,
         on_frame: &mut impl FnMut(Bytes),
     ) -> io::Result<bool> {
-        let (PacketHeader { body, ack }, payload) = split_header(packet)?;
-        self.max_received_len = self.max_received_len.max(packet.len());
-        let is_highest = self.highest_packet.is_none_or(|(highest, _)| number > highest);
-        if is_highest {
-            self.highest_packet = Some((number, now));
-            self.route.record_received_packet();
-            if let Some(ack) = ack {
-                self.check_ack(&ack)?;
-                self.handle_ack(now, &ack);
-            }
+        let (PacketHeader { body, ack }, payload) = PacketHeader::split(packet, self.format)?;
+        let is_highest = self.datagrams.record_received_packet(now, number, packet.len());
+        if let Some(ack) = ack.filter(|_| is_highest) {
+            self.check_ack(&ack)?;
+            self.handle_packet_ack(now, &ack)?;
         }
-        match body {
-            Body::Empty => return Ok(is_highest),
-            Body::Probe if !is_highest => return Ok(false),
-            Body::Probe => self.ack_time = Some(now),
+        let needs_ack = match body {
+            Body::Empty => false,
+            Body::Probe => is_highest,
             Body::Data { channel, transmission, pending_count, sequence } => {
                 let receiver = self.get_receiver(channel)?;
                 receiver.forget_transmissions(transmission.saturating_sub(pending_count.into()));
                 let segment = Segment { sequence, payload };
                 receiver.handle_transmission(transmission, segment, on_frame)?;
+                true
             }
             Body::Repair { channel, block, index } => {
-                if !self.get_receiver(channel)?.handle_repair(block, index, payload, on_frame)? {
-                    return Ok(is_highest);
-                }
+                self.get_receiver(channel)?.handle_repair(block, index, payload, on_frame)?
             }
-        }
-        self.unacknowledged_count += 1;
-        let ack_time = self.ack_time.get_or_insert(now + MAX_ACK_DELAY);
-        if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT {
-            *ack_time = now;
+        };
+        if needs_ack {
+            self.datagrams.schedule_ack(now, matches!(body, Body::Probe));
         }
         Ok(is_highest)
     }
 
     /// Appends the next record that is due on the stream of `kind`, and returns whether there was one.
     pub fn poll_record(&mut self, now: Duration, kind: StreamKind, output: &mut Vec<u8>) -> bool {
-        let uses_stream = self.route.get_path() != Path::Datagrams;
-        let min_lost_len = if uses_stream { 0 } else { self.get_max_segment_len() };
-        let write_data = |sender: &mut Sender| {
-            sender.write_lost_record(output, min_lost_len)
-                || uses_stream && sender.write_new_record(output, MAX_RECORD_SEGMENT_LEN)
-        };
-        let (control_senders, main_senders) =
-            self.senders.split_at_mut(usize::from(self.control_keepalive_time.is_some()));
-        let (header, senders) = match kind {
-            StreamKind::Main => (self.route.poll_record(now), main_senders),
-            StreamKind::Control => {
-                let is_due = self.control_keepalive_time.is_some_and(|time| time <= now);
-                (is_due.then_some(RecordHeader::Keepalive), control_senders)
+        let (duty, is_near) = (self.get_duty(kind), self.get_path() == Path::NearStream);
+        if self.streams[kind as usize].poll_signal(now, duty, output) {
+            return true;
+        }
+        for priority in PRIORITIES {
+            if self.get_stream_index(priority) == kind as usize
+                && let Some(segment) = self.senders[priority as usize].poll_record(
+                    now,
+                    is_near,
+                    MAX_RECORD_SEGMENT_LEN,
+                )
+            {
+                self.streams[kind as usize].write_data(now, priority, segment, output);
+                return true;
             }
-        };
-        if header.is_none() && !senders.iter_mut().any(write_data) {
-            return false;
         }
-        if let Some(header) = header {
-            append_frame(output, |output| append_header(output, &header));
-        }
-        match kind {
-            StreamKind::Main => self.route.record_sent_record(now),
-            StreamKind::Control => self.control_keepalive_time = Some(now + KEEPALIVE_INTERVAL),
-        }
-        true
+        false
     }
 
     /// Appends the next packet that is due to `output`, and returns its number.
     pub fn poll_packet(&mut self, now: Duration, output: &mut Vec<u8>) -> Option<u64> {
-        let number = (now.as_micros() as u64).max(self.last_packet_number + 1);
-        let is_ack_due = self.ack_time.is_some_and(|time| time <= now);
-        let start = output.len();
-        if let Some((body, payload)) = self.poll_data(now, Duration::from_micros(number)) {
-            let header =
-                PacketHeader { body, ack: self.ack_time.and_then(|_| self.create_ack(now)) };
-            append_header(output, &header);
-            if output.len() - start + payload.len() > self.route.get_packet_len() {
+        let (number, start) = (self.datagrams.get_next_number(now), output.len());
+        let (send_time, packet_len) =
+            (Duration::from_micros(number), self.datagrams.get_packet_len());
+        let ack_time = self.datagrams.get_ack_time();
+        let poll_data =
+            |sender: &mut Sender| sender.poll_packet(now, send_time, packet_len - MAX_HEADER_LEN);
+        if let Some((body, payload)) = self.senders.iter_mut().find_map(poll_data) {
+            let header = PacketHeader { body, ack: ack_time.and_then(|_| self.create_ack(now)) };
+            header.append(output, self.format);
+            if output.len() - start + payload.len() > packet_len {
                 output.truncate(start);
-                append_header(output, &PacketHeader { ack: None, ..header });
-            } else {
-                self.record_sent_ack();
+                PacketHeader { ack: None, ..header }.append(output, self.format);
+            } else if header.ack.is_some() {
+                self.datagrams.record_sent_ack();
             }
             output.extend_from_slice(&payload);
-            self.route.record_sent_packet(now);
+            self.datagrams.record_sent_packet(now, true);
         } else {
-            let probe_len = self.route.poll_probe(now, self.has_packets_in_flight());
+            let probe_len = self.datagrams.poll_probe(now, self.get_probing());
+            let is_ack_due = ack_time.is_some_and(|time| time <= now);
             let body = probe_len.map(|_| Body::Probe).or(is_ack_due.then_some(Body::Empty))?;
-            append_header(output, &PacketHeader { body, ack: self.create_ack(now) });
-            self.record_sent_ack();
-            if let Some(len) = probe_len {
-                output.resize(output.len().max(start + len), 0);
-                self.route.record_sent_packet(now);
-            }
+            PacketHeader { body, ack: self.create_ack(now) }.append(output, self.format);
+            output.resize(output.len().max(start + probe_len.unwrap_or(0)), 0);
+            self.datagrams.record_sent_ack();
+            self.datagrams.record_sent_packet(now, probe_len.is_some());
         }
-        self.last_packet_number = number;
         Some(number)
     }
 
-    fn poll_data(&mut self, now: Duration, send_time: Duration) -> Option<(Body, Bytes)> {
-        let max_segment_len = self.get_max_segment_len();
-        (0..CHANNEL_COUNT).find_map(|index| {
-            self.uses_datagrams(&self.senders[index]).then_some(())?;
-            self.senders[index].poll_packet(now, send_time, max_segment_len)
-        })
-    }
-
-    /// A segment that no longer fits into a packet goes on the stream, before its channel continues.
-    fn uses_datagrams(&self, sender: &Sender) -> bool {
+    fn uses_datagrams(&self) -> bool {
         self.route.get_path() == Path::Datagrams
-            && !sender.has_oversized_segment(self.get_max_segment_len())
     }
 
-    fn get_max_segment_len(&self) -> usize {
-        self.route.get_packet_len() - MAX_HEADER_LEN
+    fn get_stream_index(&self, priority: Priority) -> usize {
+        if priority == Priority::Control { self.streams.len() - 1 } else { 0 }
     }
 
-    fn has_packets_in_flight(&self) -> bool {
-        self.senders.iter().any(Sender::has_packets_in_flight)
+    /// Returns when the streams count as stalled, unless they make progress.
+    fn get_stream_stall_time(&self) -> Option<Duration> {
+        Some(self.streams.iter().filter_map(StreamPath::get_progress_time).min()? + ACK_TIMEOUT)
+    }
+
+    fn get_probing(&self) -> Probing {
+        if self.uses_datagrams() {
+            let has_packets_in_flight = self.senders.iter().any(Sender::has_packets_in_flight);
+            return Probing::InUse { has_packets_in_flight };
+        }
+        let failure_time = match self.route.get_health() {
+            Health::Degraded => Some(Duration::ZERO),
+            _ => self.get_stream_stall_time(),
+        };
+        Probing::Standby { is_preferred: self.get_path() == Path::FallbackStream, failure_time }
+    }
+
+    fn get_duty(&self, kind: StreamKind) -> Duty {
+        match self.route.get_health() {
+            _ if kind == StreamKind::Control || !self.uses_datagrams() => Duty::InUse,
+            // A path that drops long datagrams may drop long TCP segments too.
+            Health::Degraded => Duty::Standby {
+                failure_time: Duration::ZERO,
+                padding_len: self.datagrams.get_max_packet_len() + MAX_HEADER_LEN,
+            },
+            _ => Duty::Standby {
+                failure_time: self.datagrams.get_progress_time() + ACK_TIMEOUT,
+                padding_len: 0,
+            },
+        }
     }
 
     fn get_receiver(&mut self, channel: u8) -> io::Result<&mut Receiver> {
@@ -288,56 +326,138 @@ impl Session {
     }
 
     fn create_ack(&self, now: Duration) -> Option<Ack> {
-        let (packet_number, arrival_time) = self.highest_packet?;
-        Some(Ack {
-            packet_number,
-            delay_us: (now - arrival_time).as_micros() as u64,
-            max_packet_len: self.max_received_len,
-            transmissions: self.receivers.each_ref().map(Receiver::get_ranges),
-        })
+        self.datagrams.create_ack(now, self.receivers.each_ref().map(Receiver::get_ranges))
     }
 
     /// The peer acknowledges what this side never sent if this side resumed from a memory snapshot.
     fn check_ack(&self, ack: &Ack) -> io::Result<()> {
         let mut channels = self.senders.iter().zip(&ack.transmissions);
-        let is_sent = ack.packet_number <= self.last_packet_number
+        let is_sent = self.datagrams.is_sent(ack.packet_number)
             && channels.all(|(sender, ranges)| {
                 ranges.iter().all(|range| range.end <= sender.get_next_transmission())
             });
-        is_sent.then_some(()).ok_or_else(|| {
-            wire::create_data_error("the peer acknowledges a packet that was never sent".to_owned())
-        })
+        is_sent
+            .then_some(())
+            .ok_or_else(|| create_data_error("the peer acknowledges a packet that was never sent"))
     }
 
-    fn handle_ack(&mut self, now: Duration, ack: &Ack) {
-        // A peer that no longer hears this side repeats its last acknowledgement.
-        if ack.packet_number <= self.highest_acknowledged_number {
-            return;
-        }
-        self.highest_acknowledged_number = ack.packet_number;
+    fn handle_packet_ack(&mut self, now: Duration, ack: &Ack) -> io::Result<()> {
+        let Some(round_trip) = self.datagrams.handle_ack(now, ack) else { return Ok(()) };
+        let sample = create_sample(now, round_trip, &self.datagrams.round_trips);
         let send_time = Duration::from_micros(ack.packet_number);
-        let round_trip = now.saturating_sub(send_time + Duration::from_micros(ack.delay_us));
-        let base_round_trip = self.route.record_ack(now, round_trip, ack.max_packet_len);
-        let mut summary = AckSummary { send_time, round_trip, base_round_trip, has_loss: false };
-        let mut drops_long_packets = false;
+        let (mut delivered_len, mut has_loss) = (0, false);
         for (sender, ranges) in self.senders.iter_mut().zip(&ack.transmissions) {
-            let change = sender.handle_ack(now, &mut summary, ranges);
-            drops_long_packets |= change.drops_long_packets;
-            if change.is_longer {
-                self.route.reset_base_round_trip(round_trip);
+            let outcome = sender.handle_packet_ack(sample, send_time, ranges, has_loss);
+            delivered_len += outcome.delivered_len;
+            has_loss |= outcome.has_loss;
+            if outcome.max_suspect_len > MIN_PACKET_LEN - MAX_HEADER_LEN {
+                self.datagrams.reduce_packet_len(now);
             }
         }
-        if drops_long_packets {
-            self.fall_back();
+        let used_datagrams = self.uses_datagrams();
+        self.update_health(now, if used_datagrams { delivered_len } else { 0 });
+        if round_trip < NEAR_ROUND_TRIP && !self.streams.iter().any(|path| path.is_stalled(now)) {
+            self.route.record_near_answer(now);
+        } else if !used_datagrams && ack.max_packet_len >= MIN_PACKET_LEN {
+            self.route.record_datagram_answer(now);
         }
+        self.follow_route(now)
     }
 
-    fn fall_back(&mut self) {
-        self.route.fall_back();
-        self.senders.iter_mut().for_each(Sender::abandon_packets);
+    fn handle_stream_ack(
+        &mut self,
+        now: Duration,
+        kind: StreamKind,
+        ack: &StreamAck,
+    ) -> io::Result<()> {
+        let (stream, mut lens) = (&mut self.streams[kind as usize], [0; CHANNEL_COUNT]);
+        let on_delivery = |priority, len| lens[priority as usize] += len;
+        let Some(round_trip) = stream.handle_ack(now, ack, on_delivery)? else { return Ok(()) };
+        let sample = create_sample(now, round_trip, &stream.round_trips);
+        let base_round_trip = stream.round_trips.get_base();
+        for (sender, len) in self.senders.iter_mut().zip(lens).filter(|(_, len)| *len > 0) {
+            sender.handle_stream_ack(sample, len);
+        }
+        if !self.uses_datagrams() {
+            self.update_health(now, lens.iter().sum());
+            // The control stream has no backlog, which would make a near peer seem far.
+            if kind as usize == self.get_stream_index(Priority::Control) {
+                self.route.record_stream_round_trip(base_round_trip);
+            }
+        }
+        Ok(())
     }
 
-    fn record_sent_ack(&mut self) {
-        (self.ack_time, self.unacknowledged_count, self.max_received_len) = (None, 0, 0);
+    fn handle_pong(&mut self, now: Duration, round_trip: Duration) -> io::Result<()> {
+        if self.uses_datagrams() {
+            self.update_health(now, 0);
+            // TCP needs at least a second round trip to repair a loss.
+            let max_round_trip = 2 * self.datagrams.round_trips.get_smoothed() + ACK_SLACK;
+            let is_late = round_trip > max_round_trip.max(self.get_min_pong_timeout());
+            self.route.record_stream_answer(now, is_late);
+        }
+        self.follow_route(now)
     }
+
+    /// While datagrams are stalled, their round trip is outdated, and any steady stream is better.
+    fn get_min_pong_timeout(&self) -> Duration {
+        if self.route.get_health() == Health::Stalled { 2 * ACK_TIMEOUT } else { Duration::ZERO }
+    }
+
+    fn update_health(&mut self, now: Duration, delivered_len: usize) {
+        let log = &self.senders[LOG];
+        let last_loss = self.senders.iter().filter_map(Sender::get_last_loss).max();
+        let (is_stalled, is_degraded) = match self.get_path() {
+            // Losses at a queue come from a bottleneck that TCP would meet too. A policer has none.
+            Path::Datagrams if matches!(last_loss, Some((_, true))) => {
+                (self.datagrams.is_stalled(now), false)
+            }
+            Path::Datagrams => (
+                self.datagrams.is_stalled(now),
+                self.datagrams.loss.is_excessive()
+                    || self.senders.iter().any(|sender| sender.get_stuck_time().is_some())
+                    || log.is_limited_by_loss(),
+            ),
+            path => (
+                self.get_stream_stall_time().is_some_and(|time| time <= now),
+                path == Path::FallbackStream
+                    && log.frames.get_queued_len() > MAX_RECORD_SEGMENT_LEN,
+            ),
+        };
+        let health = match (is_stalled, is_degraded) {
+            (true, _) => Health::Stalled,
+            (_, true) => Health::Degraded,
+            _ => Health::Good,
+        };
+        self.route.record_health(now, health, delivered_len);
+    }
+
+    /// Moves each channel, with its unacknowledged segments, to the path that the route gives it.
+    fn follow_route(&mut self, now: Duration) -> io::Result<()> {
+        let uses_datagrams = self.uses_datagrams();
+        if !uses_datagrams && self.senders[LOG].uses_datagrams() {
+            self.datagrams.reduce_packet_len(now);
+            self.datagrams.loss.clear_excess();
+        }
+        for sender in &mut self.senders {
+            let priority = sender.priority;
+            let takes_datagrams = match priority {
+                Priority::Control => self.route.allows_control_datagrams(now),
+                Priority::Log | Priority::Bulk => uses_datagrams,
+            };
+            if takes_datagrams && !sender.uses_datagrams() {
+                let segments =
+                    self.streams.iter_mut().flat_map(|path| path.take_segments(priority));
+                sender.move_to_datagrams(segments);
+            } else if !takes_datagrams && sender.uses_datagrams() {
+                sender.move_to_stream();
+            }
+            sender.check_segment_len(self.datagrams.get_packet_len() - MAX_HEADER_LEN)?;
+        }
+        Ok(())
+    }
+}
+
+fn create_sample(now: Duration, round_trip: Duration, round_trips: &RoundTrips) -> Sample {
+    Sample { now, round_trip, base_round_trip: round_trips.get_base().max(NEAR_ROUND_TRIP) }
 }

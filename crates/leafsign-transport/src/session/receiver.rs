@@ -4,21 +4,25 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use super::erasure::Decoder;
 use super::frames::FrameReader;
-use super::wire::{Block, Segment, create_data_error};
+use super::wire::{Block, Format, Segment, create_data_error};
 
 /// Ranges in an acknowledgement. Each range appears in many before it is displaced.
 const MAX_RANGE_COUNT: usize = 24;
 /// A packet that would take the reordering buffer past this is dropped, and so sent again.
 const MAX_BUFFERED_LEN: usize = 64 << 20;
+/// Bounds what a buffered segment takes beyond its payload: its share of a half-empty tree node,
+/// and the allocator's header and rounding.
+const ENTRY_OVERHEAD_LEN: usize = 96;
 
 pub struct Receiver {
+    format: Format,
     next_sequence: u64,
     /// Segments after a gap, by sequence number.
-    buffered: BTreeMap<u64, Bytes>,
+    buffered: BTreeMap<u64, Box<[u8]>>,
     buffered_len: usize,
     reader: FrameReader,
     /// Transmissions that arrived, ascending and disjoint.
@@ -27,8 +31,9 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(max_frame_len: usize, has_redundancy: bool) -> Self {
+    pub fn new(format: Format, max_frame_len: usize, has_redundancy: bool) -> Self {
         Self {
+            format,
             next_sequence: 0,
             buffered: BTreeMap::new(),
             buffered_len: 0,
@@ -83,28 +88,51 @@ impl Receiver {
     /// Calls `on_frame` for each frame that is now complete and in order.
     pub fn handle_segment(
         &mut self,
-        Segment { sequence, payload }: Segment,
+        segment: Segment,
         on_frame: &mut impl FnMut(Bytes),
     ) -> io::Result<()> {
-        if sequence > self.next_sequence && !self.buffered.contains_key(&sequence) {
-            self.buffered_len += size_of::<Segment>() + payload.len();
-            self.buffered.insert(sequence, payload);
-            if self.buffered_len > 2 * MAX_BUFFERED_LEN {
-                let (len, missing) = (self.buffered_len, self.next_sequence);
-                return Err(create_data_error(format!("{len} bytes await segment {missing}")));
-            }
-        } else if sequence == self.next_sequence {
-            self.read_payload(payload, on_frame)?;
-            while let Some(payload) = self.buffered.remove(&self.next_sequence) {
-                self.buffered_len -= size_of::<Segment>() + payload.len();
-                self.read_payload(payload, on_frame)?;
-            }
+        if segment.sequence > self.next_sequence {
+            return self.buffer_segment(segment);
+        }
+        self.read_segment(segment.sequence, segment.payload, on_frame)?;
+        while let Some(entry) =
+            self.buffered.first_entry().filter(|entry| *entry.key() <= self.next_sequence)
+        {
+            let (sequence, payload) = entry.remove_entry();
+            self.buffered_len -= ENTRY_OVERHEAD_LEN + payload.len();
+            self.read_segment(sequence, payload.into(), on_frame)?;
         }
         Ok(())
     }
 
-    fn read_payload(&mut self, payload: Bytes, on_frame: &mut impl FnMut(Bytes)) -> io::Result<()> {
-        self.next_sequence += 1;
+    /// Keeps a copy, since the payload shares the allocation of a datagram that may be much longer.
+    fn buffer_segment(&mut self, Segment { sequence, payload }: Segment) -> io::Result<()> {
+        let old_len = self.buffered.get(&sequence).map(|old| ENTRY_OVERHEAD_LEN + old.len());
+        let new_len = ENTRY_OVERHEAD_LEN + payload.len();
+        if old_len < Some(new_len) {
+            self.buffered_len += new_len - old_len.unwrap_or(0);
+            self.buffered.insert(sequence, payload[..].into());
+        }
+        if self.buffered_len > 2 * MAX_BUFFERED_LEN {
+            let (len, missing) = (self.buffered_len, self.next_sequence);
+            return Err(create_data_error(format!("{len} bytes await segment {missing}")));
+        }
+        Ok(())
+    }
+
+    /// Reads the part of a segment from `next_sequence` on, which is not below its `sequence`.
+    fn read_segment(
+        &mut self,
+        sequence: u64,
+        mut payload: Bytes,
+        on_frame: &mut impl FnMut(Bytes),
+    ) -> io::Result<()> {
+        let end_sequence = sequence + self.format.get_sequence_count(&payload);
+        if end_sequence <= self.next_sequence {
+            return Ok(());
+        }
+        payload.advance((self.next_sequence - sequence) as usize);
+        self.next_sequence = end_sequence;
         self.reader.read_chunk(payload, on_frame)
     }
 
@@ -119,5 +147,24 @@ impl Receiver {
         if self.ranges.len() > MAX_RANGE_COUNT {
             self.ranges.remove(0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffered_segment_releases_its_datagram_and_counts_its_overhead() {
+        let (mut receiver, datagram) =
+            (Receiver::new(Format::Version4, 100, false), vec![0; 60_000]);
+        let datagram = Bytes::from(datagram);
+        let mut add_segment = |sequence| {
+            receiver.handle_segment(Segment { sequence, payload: datagram.slice(..1) }, &mut drop)
+        };
+        add_segment(1).unwrap();
+        assert!(datagram.is_unique());
+        let failed_sequence = (2..).find(|sequence| add_segment(*sequence).is_err()).unwrap();
+        assert_eq!(failed_sequence as usize, 2 * MAX_BUFFERED_LEN / (ENTRY_OVERHEAD_LEN + 1) + 1);
     }
 }

@@ -1,34 +1,21 @@
-//! Which path a session's data takes, and the probes and keepalives that decide it.
+//! Which path a session's data takes. See journal/link-paths.md.
 //!
-//! Each direction decides by itself, and may change at any time. Data takes datagrams once one was
-//! acknowledged, unless the peer is near. It returns to the stream when that works and they do not.
+//! Each direction decides by itself, for as long as the session lives. Data prefers datagrams,
+//! unless the peer is near. It leaves a path that fails to deliver it once the other path answers
+//! tests, and returns after a penalty time, or earlier if the other path delivers less.
 
 use std::time::Duration;
 
-use super::wire::RecordHeader;
-
 /// Below this round trip, TCP repairs a loss faster than a block would, and costs less CPU.
-const NEAR_ROUND_TRIP: Duration = Duration::from_millis(5);
-/// On the path in use and on a control stream, when there is nothing else to send.
-pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
-/// On the stream while datagrams are in use, so that no firewall forgets the connection.
-const IDLE_STREAM_INTERVAL: Duration = Duration::from_secs(10);
-/// An acknowledgement is overdue this long after the base round trip. A probe then reveals a loss
-/// that no later packet follows.
-const ACK_SLACK: Duration = Duration::from_millis(20);
-/// While datagrams are unanswered, the interval between probes doubles from the first to the second.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// After this long without an acknowledgement, the stream is tested.
-const ACK_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(2);
-/// After a partition either path may be first, so the stream must answer this often alone.
-const FALLBACK_PONG_COUNT: u32 = 3;
-/// The base round trip is the least of the last one or two such periods.
-const BASE_PERIOD: Duration = Duration::from_millis(1500);
-/// In a datagram of 1,200 bytes, which RFC 9000 assumes that every path carries.
-pub const MIN_PACKET_LEN: usize = 1200 - crate::cipher::OVERHEAD_LEN;
-/// Attempts to get a packet of the stream's segment size acknowledged.
-const LONG_PROBE_COUNT: u32 = 5;
+pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(5);
+/// After a partition either path may be first, so the other path must answer this often alone.
+const MIN_ANSWER_COUNT: u32 = 2;
+/// The first penalty of a path. Each further failure multiplies it by [`PENALTY_GAIN`].
+const MIN_PENALTY: Duration = Duration::from_secs(5);
+const PENALTY_GAIN: u32 = 4;
+const MAX_PENALTY: Duration = MIN_PENALTY.saturating_mul(PENALTY_GAIN.pow(3));
+/// A degraded path's rate is compared with a penalized path's only after this long.
+const COMPARISON_TIME: Duration = MIN_PENALTY.checked_div(4).unwrap();
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Path {
@@ -36,50 +23,55 @@ pub enum Path {
     Datagrams,
     /// TCP, because the round trip is short.
     NearStream,
-    /// TCP, because no datagram is acknowledged.
+    /// TCP, because datagrams are blocked, policed or often lost.
     FallbackStream,
+}
+
+/// How the path in use delivers data.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Health {
+    Good,
+    /// It loses many packets, or limits the log's rate.
+    Degraded,
+    /// It delivers nothing.
+    Stalled,
 }
 
 pub struct Route {
     path: Path,
-    /// A server learns the peer's UDP address from its first packet.
-    has_peer_address: bool,
-    /// The least round trip in the previous and in the current period.
-    min_round_trips: [Duration; 2],
-    period_end_time: Duration,
-    last_ack_time: Duration,
-    /// Of a packet that the peer must acknowledge.
-    last_packet_time: Option<Duration>,
-    fallback_probe_interval: Duration,
-    packet_len: usize,
-    max_packet_len: usize,
-    long_probe_count: u32,
-    next_long_probe_time: Duration,
-    last_record_time: Option<Duration>,
-    awaits_pong: bool,
-    owes_pong: bool,
-    /// Since the latest acknowledgement.
-    pong_count: u32,
+    /// Of the path in use, unless its health is good.
+    failure: Option<Failure>,
+    datagram_penalty: Option<Penalty>,
+    stream_penalty: Option<Penalty>,
+    /// While datagrams are retried after a penalty, the control channel stays on its stream.
+    probation_end_time: Duration,
+}
+
+struct Failure {
+    health: Health,
+    start_time: Duration,
+    delivered_len: usize,
+    /// Consecutive tests that the other path has answered.
+    answer_count: u32,
+}
+
+/// What is remembered of a path that was left.
+#[derive(Clone, Copy)]
+struct Penalty {
+    /// Bytes per second that it delivered while it failed.
+    delivery_rate: f64,
+    duration: Duration,
+    end_time: Duration,
 }
 
 impl Route {
-    pub fn new(has_peer_address: bool, max_packet_len: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             path: Path::FallbackStream,
-            has_peer_address,
-            min_round_trips: [Duration::MAX; 2],
-            period_end_time: Duration::ZERO,
-            last_ack_time: Duration::ZERO,
-            last_packet_time: None,
-            fallback_probe_interval: MIN_PROBE_INTERVAL,
-            packet_len: MIN_PACKET_LEN,
-            max_packet_len: max_packet_len.max(MIN_PACKET_LEN),
-            long_probe_count: 0,
-            next_long_probe_time: Duration::ZERO,
-            last_record_time: None,
-            awaits_pong: false,
-            owes_pong: false,
-            pong_count: 0,
+            failure: None,
+            datagram_penalty: None,
+            stream_penalty: None,
+            probation_end_time: Duration::ZERO,
         }
     }
 
@@ -87,136 +79,107 @@ impl Route {
         self.path
     }
 
-    /// Returns the length of the longest packet that is known to pass.
-    pub fn get_packet_len(&self) -> usize {
-        self.packet_len
+    /// Returns the health of the latest [`Self::record_health`].
+    pub fn get_health(&self) -> Health {
+        self.failure.as_ref().map_or(Health::Good, |failure| failure.health)
     }
 
-    pub fn record_received_packet(&mut self) {
-        self.has_peer_address = true;
+    /// Returns whether the control channel takes datagrams. A late heartbeat causes an election.
+    pub fn allows_control_datagrams(&self, now: Duration) -> bool {
+        self.path == Path::Datagrams && now >= self.probation_end_time
     }
 
-    pub fn record_sent_packet(&mut self, now: Duration) {
-        self.last_packet_time = Some(now);
+    /// Records the `health` of the path in use, which has delivered `delivered_len` more bytes.
+    pub fn record_health(&mut self, now: Duration, health: Health, delivered_len: usize) {
+        match &mut self.failure {
+            _ if health == Health::Good => self.failure = None,
+            Some(failure) => {
+                failure.health = health;
+                failure.delivered_len += delivered_len;
+            }
+            None => {
+                self.failure =
+                    Some(Failure { health, start_time: now, delivered_len: 0, answer_count: 0 });
+            }
+        }
     }
 
-    pub fn record_sent_record(&mut self, now: Duration) {
-        self.last_record_time = Some(now);
-    }
-
-    /// Returns the base round trip.
-    pub fn record_ack(
-        &mut self,
-        now: Duration,
-        round_trip: Duration,
-        max_received_len: usize,
-    ) -> Duration {
-        (self.last_ack_time, self.pong_count) = (now, 0);
-        self.packet_len = max_received_len.clamp(self.packet_len, self.max_packet_len);
-        if round_trip < NEAR_ROUND_TRIP {
+    /// Takes the least recent round trip of the stream, while that is in use.
+    pub fn record_stream_round_trip(&mut self, base_round_trip: Duration) {
+        if base_round_trip < NEAR_ROUND_TRIP {
             self.path = Path::NearStream;
-        } else if self.path == Path::FallbackStream && max_received_len >= MIN_PACKET_LEN {
-            self.path = Path::Datagrams;
-        }
-        if now >= self.period_end_time {
-            self.min_round_trips = [self.min_round_trips[1], round_trip];
-            self.period_end_time = now + BASE_PERIOD;
-        }
-        self.min_round_trips[1] = self.min_round_trips[1].min(round_trip);
-        self.get_base_round_trip()
-    }
-
-    pub fn reset_base_round_trip(&mut self, round_trip: Duration) {
-        self.min_round_trips = [round_trip; 2];
-    }
-
-    /// Uses the stream, until probes show again which packets pass.
-    pub fn fall_back(&mut self) {
-        if self.path == Path::Datagrams {
+        } else if base_round_trip > 2 * NEAR_ROUND_TRIP {
             self.path = Path::FallbackStream;
         }
-        (self.packet_len, self.long_probe_count) = (MIN_PACKET_LEN, 0);
     }
 
-    pub fn record_ping(&mut self) {
-        self.owes_pong = true;
-    }
-
-    /// Returns whether the datagrams have now failed.
-    pub fn record_pong(&mut self) -> bool {
-        self.awaits_pong = false;
-        self.pong_count += 1;
-        self.pong_count >= FALLBACK_PONG_COUNT
-    }
-
-    /// Returns when [`Self::poll_probe`] has a probe.
-    pub fn get_probe_time(&self, has_packets_in_flight: bool) -> Option<Duration> {
-        let times = [self.get_short_probe_time(has_packets_in_flight), self.get_long_probe_time()];
-        times.into_iter().flatten().min()
-    }
-
-    /// Returns the length to which a probe that is due must be padded.
-    pub fn poll_probe(&mut self, now: Duration, has_packets_in_flight: bool) -> Option<usize> {
-        if self.get_long_probe_time().is_some_and(|time| time <= now) {
-            self.long_probe_count += 1;
-            self.next_long_probe_time = now + KEEPALIVE_INTERVAL;
-            return Some(self.max_packet_len);
-        }
-        self.get_short_probe_time(has_packets_in_flight).filter(|time| *time <= now)?;
-        if self.path != Path::FallbackStream {
-            return Some(0);
-        }
-        self.fallback_probe_interval = MAX_PROBE_INTERVAL.min(2 * self.fallback_probe_interval);
-        Some(MIN_PACKET_LEN)
-    }
-
-    /// Returns when [`Self::poll_record`] has a record.
-    pub fn get_record_time(&self) -> Duration {
-        let Some(last_time) = self.last_record_time.filter(|_| !self.owes_pong) else {
-            return Duration::ZERO;
-        };
-        match self.path {
-            Path::Datagrams if self.awaits_pong => last_time + IDLE_STREAM_INTERVAL,
-            Path::Datagrams => (self.last_ack_time + ACK_TIMEOUT)
-                .clamp(last_time + KEEPALIVE_INTERVAL, last_time + IDLE_STREAM_INTERVAL),
-            _ => last_time + KEEPALIVE_INTERVAL,
+    /// Records that the peer answered a datagram in less than [`NEAR_ROUND_TRIP`], while the stream
+    /// was not stalled.
+    pub fn record_near_answer(&mut self, now: Duration) {
+        if self.path != Path::NearStream && get_active(self.stream_penalty, now).is_none() {
+            self.set_path(Path::NearStream);
         }
     }
 
-    pub fn poll_record(&mut self, now: Duration) -> Option<RecordHeader> {
-        if now < self.get_record_time() {
-            return None;
-        }
-        Some(if std::mem::take(&mut self.owes_pong) {
-            RecordHeader::Pong
-        } else if self.path == Path::Datagrams && !self.awaits_pong {
-            self.awaits_pong = true;
-            RecordHeader::Ping
-        } else {
-            RecordHeader::Keepalive
-        })
-    }
-
-    fn get_base_round_trip(&self) -> Duration {
-        self.min_round_trips[0].min(self.min_round_trips[1]).max(NEAR_ROUND_TRIP)
-    }
-
-    fn get_short_probe_time(&self, has_packets_in_flight: bool) -> Option<Duration> {
-        let Some(last_time) = self.last_packet_time else {
-            return self.has_peer_address.then_some(Duration::ZERO);
-        };
-        match self.path {
-            _ if has_packets_in_flight => {
-                Some(last_time + KEEPALIVE_INTERVAL.min(self.get_base_round_trip() + ACK_SLACK))
+    /// Records that a datagram of full length was answered while the stream is in use.
+    pub fn record_datagram_answer(&mut self, now: Duration) {
+        let penalty = get_active(self.datagram_penalty, now);
+        if self.path == Path::FallbackStream && penalty.is_none() {
+            if self.datagram_penalty.is_some() && self.get_health() != Health::Stalled {
+                self.probation_end_time = now + MIN_PENALTY;
             }
-            Path::Datagrams => Some(last_time + KEEPALIVE_INTERVAL),
-            Path::FallbackStream => Some(last_time + self.fallback_probe_interval),
-            Path::NearStream => None,
+            self.set_path(Path::Datagrams);
+        } else if let Some(delivery_rate) = self.count_answer(now, penalty) {
+            self.stream_penalty = Some(Penalty::create(now, delivery_rate, self.stream_penalty));
+            self.probation_end_time = now;
+            self.set_path(Path::Datagrams);
         }
     }
 
-    fn get_long_probe_time(&self) -> Option<Duration> {
-        let is_useful = self.path == Path::Datagrams && self.packet_len < self.max_packet_len;
-        (is_useful && self.long_probe_count < LONG_PROBE_COUNT).then_some(self.next_long_probe_time)
+    /// Records that a ping was answered while datagrams are in use. A ping that `is_late` needed
+    /// a retransmission, so the stream may be no better.
+    pub fn record_stream_answer(&mut self, now: Duration, is_late: bool) {
+        if is_late {
+            self.failure.iter_mut().for_each(|failure| failure.answer_count = 0);
+        } else if let Some(rate) = self.count_answer(now, get_active(self.stream_penalty, now)) {
+            // Probes show when a blocked path opens again, but pass a policer.
+            if self.get_health() == Health::Degraded {
+                self.datagram_penalty = Some(Penalty::create(now, rate, self.datagram_penalty));
+            }
+            self.set_path(Path::FallbackStream);
+        }
     }
+
+    /// Returns the delivery rate of the path in use, if the path with `penalty` should replace it.
+    fn count_answer(&mut self, now: Duration, penalty: Option<Penalty>) -> Option<f64> {
+        let failure = self.failure.as_mut()?;
+        failure.answer_count += 1;
+        let duration = now - failure.start_time;
+        let rate = failure.delivered_len as f64 / duration.max(NEAR_ROUND_TRIP).as_secs_f64();
+        let is_other_better = penalty.is_none_or(|penalty| {
+            failure.health == Health::Stalled
+                || duration >= COMPARISON_TIME && penalty.delivery_rate > rate
+        });
+        (failure.answer_count >= MIN_ANSWER_COUNT && is_other_better).then_some(rate)
+    }
+
+    fn set_path(&mut self, path: Path) {
+        (self.path, self.failure) = (path, None);
+    }
+}
+
+impl Penalty {
+    fn create(now: Duration, delivery_rate: f64, previous: Option<Self>) -> Self {
+        let duration = match previous {
+            Some(previous) if now < previous.end_time + MAX_PENALTY => {
+                MAX_PENALTY.min(PENALTY_GAIN * previous.duration)
+            }
+            _ => MIN_PENALTY,
+        };
+        Self { delivery_rate, duration, end_time: now + duration }
+    }
+}
+
+fn get_active(penalty: Option<Penalty>, now: Duration) -> Option<Penalty> {
+    penalty.filter(|penalty| now < penalty.end_time)
 }

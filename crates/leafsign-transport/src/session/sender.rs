@@ -1,25 +1,34 @@
 //! The sending half of one channel: segments, their retransmission and their recovery shards.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_protocol::Priority;
 
-use super::congestion::{Controller, Feedback};
+use super::congestion::{Controller, Feedback, Sample};
 use super::erasure::{MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_TIME, encode_block};
-use super::frames::{FrameWriter, append_frame};
-use super::wire::{Block, Body, RecordHeader, Segment, append_header};
+use super::frames::FrameWriter;
+use super::wire::{Block, Body, Format, Segment};
 
 /// A packet is lost if one sent this much later arrives first: its recovery shards have failed.
 const REORDERING_TIME: Duration = MAX_BLOCK_TIME.saturating_mul(2);
-/// A segment that is lost this often, while later packets arrive, is too long for the path.
-const MAX_LOSS_COUNT: u32 = 8;
+/// A segment that is lost this often, while later packets arrive, may be too long for the path.
+const SUSPECT_LOSS_COUNT: u32 = 2;
+/// A segment that is lost this often shows that the path does not deliver data.
+const STUCK_LOSS_COUNT: u32 = 2 * SUSPECT_LOSS_COUNT;
+/// Bulk bytes that a near stream may have in flight whatever its window. On a busy host, scheduling
+/// delays exceed such a path's round trip, and look like a queue.
+const MIN_NEAR_WINDOW_LEN: usize = 512 << 10;
 
 pub struct Sender {
-    priority: Priority,
+    pub priority: Priority,
     pub frames: FrameWriter,
+    format: Format,
+    /// All unacknowledged segments are on this path.
+    uses_datagrams: bool,
     next_sequence: u64,
     /// Consecutive transmissions from `first_transmission` on; `None` once delivered or lost.
     in_flight: VecDeque<Option<Transmission>>,
@@ -27,6 +36,8 @@ pub struct Sender {
     in_flight_len: usize,
     /// Segments to send again, by sequence number, with their loss counts.
     lost: BTreeMap<u64, (Bytes, u32)>,
+    /// The sequence number of a segment that has reached [`STUCK_LOSS_COUNT`], and since when.
+    stuck: Option<(u64, Duration)>,
     /// The segments of the latest transmissions, which have no recovery shards yet.
     block: Vec<Segment>,
     block_end_time: Duration,
@@ -40,32 +51,27 @@ struct Transmission {
     send_time: Duration,
 }
 
-/// What an acknowledgement says about all channels.
-pub struct AckSummary {
-    /// Of the latest packet that the peer received.
-    pub send_time: Duration,
-    pub round_trip: Duration,
-    pub base_round_trip: Duration,
-    /// Whether a channel that has already handled it lost a packet.
+/// What an acknowledgement of datagrams showed about one channel.
+pub struct AckOutcome {
+    pub delivered_len: usize,
     pub has_loss: bool,
-}
-
-/// What an acknowledgement suggests about the path.
-pub struct PathChange {
-    pub drops_long_packets: bool,
-    pub is_longer: bool,
+    /// The length of the longest segment that was lost again and again, or 0.
+    pub max_suspect_len: usize,
 }
 
 impl Sender {
-    pub fn new(priority: Priority) -> Self {
+    pub fn new(priority: Priority, format: Format) -> Self {
         Self {
             priority,
             frames: FrameWriter::default(),
+            format,
+            uses_datagrams: false,
             next_sequence: 0,
             in_flight: VecDeque::new(),
             first_transmission: 0,
             in_flight_len: 0,
             lost: BTreeMap::new(),
+            stuck: None,
             block: Vec::new(),
             block_end_time: Duration::ZERO,
             repairs: VecDeque::new(),
@@ -73,15 +79,47 @@ impl Sender {
         }
     }
 
+    pub fn uses_datagrams(&self) -> bool {
+        self.uses_datagrams
+    }
+
     pub fn has_packets_in_flight(&self) -> bool {
         !self.in_flight.is_empty()
     }
 
+    fn has_backlog(&self) -> bool {
+        !self.lost.is_empty() || self.frames.get_queued_len() > 0
+    }
+
+    /// Returns whether frames wait for a window that losses have reduced.
+    pub fn is_limited_by_loss(&self) -> bool {
+        self.controller.was_lossy_recently() && self.has_backlog()
+    }
+
+    /// Returns when packets were last lost, and whether most packets were queued then.
+    pub fn get_last_loss(&self) -> Option<(Duration, bool)> {
+        self.controller.get_last_loss()
+    }
+
+    /// Returns since when one segment is lost in every attempt.
+    pub fn get_stuck_time(&self) -> Option<Duration> {
+        self.stuck.map(|(_, time)| time)
+    }
+
+    pub fn get_window_len(&self) -> usize {
+        self.controller.get_window_len()
+    }
+
+    pub fn get_next_transmission(&self) -> u64 {
+        self.first_transmission + self.in_flight.len() as u64
+    }
+
     /// Returns when [`Self::poll_packet`] has a packet, unless an acknowledgement must come first.
-    pub fn get_next_deadline(&self) -> Option<Duration> {
+    pub fn get_packet_time(&self) -> Option<Duration> {
         let block_end_time = (!self.block.is_empty()).then_some(self.block_end_time);
         let repair_time = (!self.repairs.is_empty()).then_some(Duration::ZERO);
-        [block_end_time, repair_time, self.get_send_time()].into_iter().flatten().min()
+        let send_time = self.get_send_time().filter(|_| self.uses_datagrams);
+        [block_end_time, repair_time, send_time].into_iter().flatten().min()
     }
 
     /// Returns the next packet that is due. `send_time` is `now` as the packet's number gives it.
@@ -99,129 +137,171 @@ impl Sender {
         if let Some(repair) = self.repairs.pop_front() {
             return Some(repair);
         }
-        self.get_send_time().filter(|time| *time <= now)?;
-        let (sequence, (payload, loss_count)) = self.lost.pop_first().unwrap_or_else(|| {
-            let mut payload = Vec::with_capacity(max_segment_len.min(self.frames.get_queued_len()));
-            self.frames.write_chunk(&mut payload, max_segment_len);
-            (self.take_sequence(), (payload.into(), 0))
-        });
+        self.get_send_time().filter(|time| self.uses_datagrams && *time <= now)?;
+        let (segment, loss_count) = self.take_segment(now, max_segment_len);
         let body = Body::Data {
             channel: self.priority as u8,
             transmission: self.get_next_transmission(),
             pending_count: self.in_flight.len() as u32,
-            sequence,
+            sequence: segment.sequence,
         };
-        self.controller.record_send(now, payload.len());
-        self.in_flight_len += payload.len();
-        let segment = Segment { sequence, payload: payload.clone() };
         if self.priority != Priority::Bulk {
             if self.block.is_empty() {
                 self.block_end_time = now + MAX_BLOCK_TIME;
             }
             self.block.push(segment.clone());
         }
-        let transmission = Transmission { segment, loss_count, send_time };
-        self.in_flight.push_back(Some(transmission));
+        let payload = segment.payload.clone();
+        self.in_flight.push_back(Some(Transmission { segment, loss_count, send_time }));
         Some((body, payload))
     }
 
-    /// Appends a record with the first lost segment, if that is longer than `min_len` bytes.
-    pub fn write_lost_record(&mut self, output: &mut Vec<u8>, min_len: usize) -> bool {
-        let is_long = |(payload, _): &(Bytes, u32)| payload.len() > min_len;
-        let Some(entry) = self.lost.first_entry().filter(|entry| is_long(entry.get())) else {
-            return false;
-        };
-        let (sequence, (payload, _)) = entry.remove_entry();
-        append_frame(output, |output| {
-            append_header(output, &RecordHeader::Data { channel: self.priority as u8, sequence });
-            output.extend_from_slice(&payload);
-        });
-        true
-    }
-
-    /// Appends a record with a new segment, if frames are queued. The stream needs no retransmission.
-    pub fn write_new_record(&mut self, output: &mut Vec<u8>, max_segment_len: usize) -> bool {
-        if self.frames.get_queued_len() == 0 {
-            return false;
+    /// Returns when [`Self::poll_record`] has a segment, unless an acknowledgement must come first.
+    /// TCP limits the other priorities; only bulk must yield more than TCP does.
+    pub fn get_record_time(&self, is_near: bool) -> Option<Duration> {
+        let is_windowed = self.priority == Priority::Bulk
+            && self.format != Format::Version3
+            && !(is_near && self.in_flight_len < MIN_NEAR_WINDOW_LEN);
+        match is_windowed {
+            _ if self.uses_datagrams => None,
+            true => self.get_send_time(),
+            false => self.has_backlog().then_some(Duration::ZERO),
         }
-        let sequence = self.take_sequence();
-        append_frame(output, |output| {
-            append_header(output, &RecordHeader::Data { channel: self.priority as u8, sequence });
-            self.frames.write_chunk(output, max_segment_len);
-        });
-        true
     }
 
-    /// Returns whether the next segment to send again is longer than `max_segment_len`.
-    pub fn has_oversized_segment(&self, max_segment_len: usize) -> bool {
-        self.lost.first_key_value().is_some_and(|(_, (payload, _))| payload.len() > max_segment_len)
-    }
-
-    /// Applies an acknowledgement of `ranges`.
-    pub fn handle_ack(
+    /// Returns the next segment that is due on the stream.
+    pub fn poll_record(
         &mut self,
         now: Duration,
-        ack: &mut AckSummary,
+        is_near: bool,
+        max_segment_len: usize,
+    ) -> Option<Segment> {
+        self.get_record_time(is_near).filter(|time| *time <= now)?;
+        Some(self.take_segment(now, max_segment_len).0)
+    }
+
+    /// Applies an acknowledgement of `ranges`. The latest packet that the peer had received was sent
+    /// at `send_time`.
+    pub fn handle_packet_ack(
+        &mut self,
+        sample: Sample,
+        send_time: Duration,
         ranges: &[Range<u64>],
-    ) -> PathChange {
-        let mut feedback = Feedback { has_foreground_loss: ack.has_loss, ..Feedback::default() };
-        let mut drops_long_packets = false;
+        has_foreground_loss: bool,
+    ) -> AckOutcome {
+        self.controller.record_wait(sample.now, self.in_flight_len);
+        let mut feedback = Feedback { has_foreground_loss, ..Feedback::default() };
+        let mut max_suspect_len = 0;
         let mut ranges = ranges.iter().peekable();
         for (number, slot) in (self.first_transmission..).zip(&mut self.in_flight) {
-            let Some(send_time) = slot.as_ref().map(|sent| sent.send_time) else { continue };
-            if send_time > ack.send_time {
+            let Some(sent) = slot else { continue };
+            if sent.send_time > send_time {
                 break;
             }
             while ranges.next_if(|range| range.end <= number).is_some() {}
             let is_delivered = ranges.peek().is_some_and(|range| range.contains(&number));
-            let is_lost = send_time + REORDERING_TIME <= ack.send_time;
+            let is_lost = sent.send_time + REORDERING_TIME <= send_time;
             let Some(sent) = slot.take_if(|_| is_delivered || is_lost) else { continue };
-            let Segment { sequence, payload } = sent.segment;
+            let (Segment { sequence, payload }, loss_count) = (sent.segment, sent.loss_count + 1);
             self.in_flight_len -= payload.len();
             if is_delivered {
                 feedback.delivered_count += 1;
                 feedback.delivered_len += payload.len();
-            } else {
-                feedback.lost_count += 1;
-                ack.has_loss = true;
-                drops_long_packets |= sent.loss_count + 1 >= MAX_LOSS_COUNT;
-                self.lost.insert(sequence, (payload, sent.loss_count + 1));
+                self.stuck.take_if(|(stuck_sequence, _)| *stuck_sequence == sequence);
+                continue;
             }
+            feedback.lost_count += 1;
+            if loss_count >= STUCK_LOSS_COUNT {
+                self.stuck.get_or_insert((sequence, sample.now));
+            }
+            // A session that cannot split a segment needs more evidence, since it must then end.
+            let suspect_count = match self.format {
+                Format::Version3 => 2 * STUCK_LOSS_COUNT,
+                Format::Version4 => SUSPECT_LOSS_COUNT,
+            };
+            if loss_count >= suspect_count {
+                max_suspect_len = max_suspect_len.max(payload.len());
+            }
+            self.lost.insert(sequence, (payload, loss_count));
         }
         while self.in_flight.pop_front_if(|slot| slot.is_none()).is_some() {
             self.first_transmission += 1;
         }
-        let is_longer =
-            self.controller.record_ack(now, ack.round_trip, ack.base_round_trip, &feedback);
-        PathChange { drops_long_packets, is_longer }
+        if self.uses_datagrams || !self.controller.has_sample() {
+            feedback.has_backlog = self.has_backlog();
+            self.controller.record_ack(sample, &feedback);
+        }
+        let Feedback { delivered_len, lost_count, .. } = feedback;
+        AckOutcome { delivered_len, has_loss: lost_count > 0, max_suspect_len }
+    }
+
+    /// Records that the stream has delivered `delivered_len` bytes.
+    pub fn handle_stream_ack(&mut self, sample: Sample, delivered_len: usize) {
+        self.controller.record_wait(sample.now, self.in_flight_len);
+        self.in_flight_len -= delivered_len;
+        let feedback = Feedback { delivered_count: 1, delivered_len, ..Feedback::default() };
+        self.controller.record_ack(sample, &feedback);
+    }
+
+    /// Sends `unacknowledged`, the segments that the stream may never deliver, again as datagrams.
+    pub fn move_to_datagrams(&mut self, unacknowledged: impl Iterator<Item = Segment>) {
+        self.lost.extend(unacknowledged.map(|segment| (segment.sequence, (segment.payload, 0))));
+        self.controller.forget_losses();
+        (self.uses_datagrams, self.in_flight_len) = (true, 0);
     }
 
     /// Treats every packet in flight as lost, for the stream to carry.
-    pub fn abandon_packets(&mut self) {
+    pub fn move_to_stream(&mut self) {
         self.first_transmission = self.get_next_transmission();
         for Transmission { segment, .. } in self.in_flight.drain(..).flatten() {
             self.lost.insert(segment.sequence, (segment.payload, 0));
         }
-        self.in_flight_len = 0;
+        (self.uses_datagrams, self.in_flight_len, self.stuck) = (false, 0, None);
         self.block.clear();
         self.repairs.clear();
     }
 
-    fn has_backlog(&self) -> bool {
-        !self.lost.is_empty() || self.frames.get_queued_len() > 0
+    /// Fails if a segment no longer fits into a packet, and the peer cannot join its parts.
+    pub fn check_segment_len(&self, max_segment_len: usize) -> io::Result<()> {
+        let is_oversized = |(payload, _): &(Bytes, u32)| payload.len() > max_segment_len;
+        if self.format == Format::Version3
+            && self.uses_datagrams
+            && self.lost.values().any(is_oversized)
+        {
+            let message =
+                format!("the path drops segments above max_segment_len {max_segment_len}");
+            return Err(io::Error::other(message));
+        }
+        Ok(())
     }
 
     fn get_send_time(&self) -> Option<Duration> {
         self.controller.get_send_time(self.in_flight_len).filter(|_| self.has_backlog())
     }
 
-    pub fn get_next_transmission(&self) -> u64 {
-        self.first_transmission + self.in_flight.len() as u64
-    }
-
-    fn take_sequence(&mut self) -> u64 {
-        self.next_sequence += 1;
-        self.next_sequence - 1
+    /// Returns the first lost segment with its loss count, or else a new segment.
+    fn take_segment(&mut self, now: Duration, max_len: usize) -> (Segment, u32) {
+        let (segment, loss_count) = match self.lost.pop_first() {
+            Some((sequence, (mut payload, loss_count))) => {
+                if payload.len() > max_len && self.format != Format::Version3 {
+                    let rest = payload.split_off(max_len);
+                    self.lost.insert(sequence + max_len as u64, (rest, loss_count));
+                }
+                (Segment { sequence, payload }, loss_count)
+            }
+            None => {
+                let payload = self.frames.take_chunk(max_len);
+                let sequence = self.next_sequence;
+                self.next_sequence += self.format.get_sequence_count(&payload);
+                (Segment { sequence, payload }, 0)
+            }
+        };
+        // A peer of version 3 does not acknowledge records.
+        if self.uses_datagrams || self.format != Format::Version3 {
+            self.in_flight_len += segment.payload.len();
+        }
+        self.controller.record_send(now, segment.payload.len());
+        (segment, loss_count)
     }
 
     fn end_block(&mut self) {

@@ -14,6 +14,19 @@ pub const CHANNEL_COUNT: usize = 3;
 /// Bounds the header of a packet without an [`Ack`], and that of a shard, together.
 pub const MAX_HEADER_LEN: usize = 40;
 
+/// In a datagram of 1,200 bytes, which RFC 9000 assumes that every path carries.
+pub const MIN_PACKET_LEN: usize = 1200 - crate::cipher::OVERHEAD_LEN;
+
+/// The format of a session, by its wire version.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Format {
+    /// Sequence numbers count segments, and only packets are acknowledged. Delete it once
+    /// `MIN_WIRE_VERSION` is 4.
+    Version3,
+    /// Sequence numbers count bytes, so a segment can be split for any path.
+    Version4,
+}
+
 /// A piece of a channel's byte stream. It may arrive on either path, and more than once.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Segment {
@@ -27,7 +40,7 @@ pub struct PacketHeader {
     pub ack: Option<Ack>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Body {
     /// Carries only the `ack`.
     Empty,
@@ -63,13 +76,16 @@ pub struct Ack {
     pub max_packet_len: usize,
     /// For each channel, the latest transmissions that arrived or were recovered, ascending.
     pub transmissions: [Vec<Range<u64>>; CHANNEL_COUNT],
+    /// Of all packets so far. It follows the [`PacketHeader`], from version 4 on.
+    #[serde(skip)]
+    pub received_count: Option<u64>,
 }
 
-/// In the stream, a record follows its big-endian `u32` length.
+/// In the stream, a record is a frame.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RecordHeader {
     Keepalive,
-    /// Asks for a [`Self::Pong`].
+    /// Asks for a [`Self::Pong`]. The payload is padding.
     Ping,
     Pong,
     /// The payload is the segment `sequence`.
@@ -77,6 +93,46 @@ pub enum RecordHeader {
         channel: u8,
         sequence: u64,
     },
+    /// Replaces [`Self::Keepalive`] from version 4 on.
+    Ack(StreamAck),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StreamAck {
+    /// Of the data records received on this stream.
+    pub record_count: u64,
+    /// How long ago the last of them arrived.
+    pub delay_us: u64,
+    /// How long ago any bytes arrived on this stream.
+    pub idle_us: u64,
+}
+
+impl Format {
+    /// Returns how many sequence numbers a segment with `payload` takes.
+    pub fn get_sequence_count(self, payload: &[u8]) -> u64 {
+        match self {
+            Self::Version3 => 1,
+            Self::Version4 => payload.len() as u64,
+        }
+    }
+}
+
+impl PacketHeader {
+    pub fn append(&self, output: &mut Vec<u8>, format: Format) {
+        append_header(output, self);
+        if let (Some(ack), Format::Version4) = (&self.ack, format) {
+            append_header(output, &ack.received_count);
+        }
+    }
+
+    /// Returns the header of `packet`, and its payload.
+    pub fn split(packet: &Bytes, format: Format) -> io::Result<(Self, Bytes)> {
+        let (mut header, mut payload) = split_header::<Self>(packet)?;
+        if let (Some(ack), Format::Version4) = (&mut header.ack, format) {
+            (ack.received_count, payload) = split_header(&payload)?;
+        }
+        Ok((header, payload))
+    }
 }
 
 pub fn append_header(output: &mut Vec<u8>, header: &impl Serialize) {

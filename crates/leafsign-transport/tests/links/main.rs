@@ -179,6 +179,17 @@ async fn disconnects_a_revoked_peer() {
 }
 
 #[tokio::test]
+async fn disconnects_a_peer_whose_certificate_expires() {
+    let authority = TestAuthority::new();
+    let (server, _) = start_server(authority.load_credentials(REPLICA_0));
+    let files = authority.issue_files(Role::Signer, Duration::from_secs(4));
+    let (link, _) = start_link(server.get_local_address(), Credentials::load(&files).unwrap());
+    wait_until(|| link.is_connected()).await;
+    wait_for_error(&link, "CertificateExpired").await;
+    assert_eq!(server.get_connection_count(), 0);
+}
+
+#[tokio::test]
 async fn reloads_a_renewed_certificate() {
     let authority = TestAuthority::new();
     let credentials = authority.load_credentials(Role::Signer);

@@ -1,40 +1,25 @@
-//! Two sessions on a simulated path, in simulated time. The stream has the path's delay and no loss.
+//! Two sessions on a simulated path, in simulated time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use leafsign_protocol::Priority;
+use leafsign_protocol::{Priority, WIRE_VERSION};
 
+use super::network::{Bottleneck, Conditions, MS, TcpFlow};
 use crate::session::{CHANNEL_COUNT, Session, StreamKind};
 
-pub const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(250);
-/// Bytes of IP, UDP and encryption around each packet.
-const PACKET_OVERHEAD_LEN: usize = 60;
-
-/// Both directions have the same conditions, and a queue each.
-#[derive(Clone)]
-pub struct Conditions {
-    pub delay: Duration,
-    pub loss: f64,
-    pub burst_count: u32,
-    /// The share of packets that arrives 10 ms late, and the share that does so as a second copy.
-    pub reordering: f64,
-    pub bandwidth: f64,
-    pub max_queue_time: Duration,
-    /// Longer packets are dropped.
-    pub max_packet_len: usize,
-    /// Drops packets, and holds the stream.
-    pub is_cut: bool,
-}
+const STREAM_KINDS: [StreamKind; 2] = [StreamKind::Main, StreamKind::Control];
 
 pub struct Harness {
     pub now: Duration,
     pub conditions: Conditions,
     /// The client, then the server.
     pub ends: [End; 2],
-    rng: fastrand::Rng,
+    /// A download from the client's side, which shares the bottleneck.
+    pub other_flow: Option<TcpFlow>,
+    pub other_flow_byte_count: usize,
 }
 
 pub struct End {
@@ -46,38 +31,28 @@ pub struct End {
     /// What this end sent.
     pub packet_count: usize,
     pub packet_byte_count: usize,
+    /// On the main stream.
     pub stream_byte_count: usize,
     /// What travels to this end, by arrival time.
     packets: VecDeque<(Duration, u64, Bytes)>,
-    stream: VecDeque<(Duration, Bytes)>,
-    queue_end: Duration,
-    burst_count: u32,
+    /// What this end sends, by [`StreamKind`].
+    streams: [TcpFlow; 2],
+    bottleneck: Bottleneck,
 }
 
 /// Bytes per second of each priority.
 #[derive(Clone, Copy)]
 pub struct Load(pub [usize; CHANNEL_COUNT]);
 
-impl Conditions {
-    pub fn new(round_trip_ms: u32) -> Self {
-        Self {
-            delay: MS * round_trip_ms / 2,
-            loss: 0.0,
-            burst_count: 1,
-            reordering: 0.0,
-            bandwidth: 125e6,
-            max_queue_time: 250 * MS,
-            max_packet_len: 1440,
-            is_cut: false,
-        }
-    }
-}
-
 impl Harness {
     /// Returns sessions that have been idle for 2 s.
     pub fn start(conditions: Conditions, seed: u64) -> Self {
-        let ends = [true, false].map(|is_client| End {
-            session: Session::new(is_client, 1 << 20, 1416),
+        Self::start_with_version(WIRE_VERSION, conditions, seed)
+    }
+
+    pub fn start_with_version(wire_version: u32, conditions: Conditions, seed: u64) -> Self {
+        let mut ends = [true, false].map(|is_client| End {
+            session: Session::new(wire_version, is_client, 1 << 20, 1416),
             delays: Default::default(),
             sent_counts: Default::default(),
             received_counts: Default::default(),
@@ -85,12 +60,17 @@ impl Harness {
             packet_byte_count: 0,
             stream_byte_count: 0,
             packets: VecDeque::new(),
-            stream: VecDeque::new(),
-            queue_end: Duration::ZERO,
-            burst_count: 0,
+            streams: Default::default(),
+            bottleneck: Bottleneck::new(2 * seed + u64::from(is_client)),
         });
-        let rng = fastrand::Rng::with_seed(seed);
-        let mut harness = Self { now: Duration::ZERO, conditions, ends, rng };
+        ends.iter_mut().for_each(|end| end.session.add_control_stream(Duration::ZERO));
+        let mut harness = Self {
+            now: Duration::ZERO,
+            conditions,
+            ends,
+            other_flow: None,
+            other_flow_byte_count: 0,
+        };
         harness.run_load(2000, Load([0; 3]));
         harness
     }
@@ -119,6 +99,7 @@ impl Harness {
                 self.now += STEP;
                 self.run_end(0);
                 self.run_end(1);
+                self.run_other_flow();
             }
         }
     }
@@ -154,46 +135,48 @@ impl Harness {
         while let Some((_, number, packet)) = end.packets.pop_front_if(|(time, ..)| *time <= now) {
             end.session.handle_packet(now, number, &packet, &mut on_frame).unwrap();
         }
-        while let Some((_, bytes)) =
-            end.stream.pop_front_if(|(time, _)| *time <= now && !conditions.is_cut)
-        {
-            end.session.handle_stream_bytes(now, StreamKind::Main, bytes, &mut on_frame).unwrap();
+        for (kind, stream) in STREAM_KINDS.into_iter().zip(&mut peer.streams) {
+            while let Some(bytes) = stream.read_segment(now) {
+                end.session.handle_stream_bytes(now, kind, bytes, &mut on_frame).unwrap();
+            }
         }
-        let mut records = Vec::new();
-        while end.session.poll_record(now, StreamKind::Main, &mut records) {}
         let is_due = end.session.get_packet_time().is_some_and(|deadline| deadline <= now);
         let mut output = Vec::new();
         while let Some(number) = end.session.poll_packet(now, &mut output) {
             assert!(is_due, "a packet was due before the deadline");
             let packet = Bytes::from(std::mem::take(&mut output));
-            let len = packet.len() + PACKET_OVERHEAD_LEN;
             end.packet_count += 1;
-            end.packet_byte_count += len;
-            if end.burst_count == 0
-                && self.rng.f64() * f64::from(conditions.burst_count) < conditions.loss
-            {
-                end.burst_count = conditions.burst_count;
-            }
-            let is_lost = end.burst_count > 0 || end.queue_end > now + conditions.max_queue_time;
-            end.burst_count = end.burst_count.saturating_sub(1);
-            if is_lost || conditions.is_cut || packet.len() > conditions.max_packet_len {
-                continue;
-            }
-            end.queue_end =
-                end.queue_end.max(now) + Duration::from_secs_f64(len as f64 / conditions.bandwidth);
-            let [is_late, has_copy] = [(); 2].map(|()| self.rng.f64() < conditions.reordering);
-            for is_late in [is_late].into_iter().chain(has_copy.then_some(true)) {
-                let time = end.queue_end + conditions.delay + 10 * MS * u32::from(is_late);
+            end.packet_byte_count += Bottleneck::count_wire_bytes(packet.len());
+            for time in end.bottleneck.send_datagram(now, conditions, packet.len()) {
                 let position = peer.packets.partition_point(|(other, ..)| *other <= time);
                 peer.packets.insert(position, (time, number, packet.clone()));
             }
         }
-        let times =
-            [end.session.get_packet_time(), Some(end.session.get_record_time(StreamKind::Main))];
-        assert!(times.into_iter().flatten().all(|time| time > now), "the driver would spin");
-        if !records.is_empty() {
-            end.stream_byte_count += records.len();
-            peer.stream.push_back((now + conditions.delay, records.into()));
+        for (kind, stream) in STREAM_KINDS.into_iter().zip(&mut end.streams) {
+            let is_due = end.session.get_record_time(kind) <= now;
+            while stream.is_writable() && end.session.poll_record(now, kind, &mut output) {
+                assert!(is_due, "a record was due before the deadline");
+                end.stream_byte_count += if kind == StreamKind::Main { output.len() } else { 0 };
+                stream.write_bytes(&std::mem::take(&mut output));
+            }
+            let is_waiting = !stream.is_writable() || end.session.get_record_time(kind) > now;
+            assert!(is_waiting, "the driver would spin on a stream");
+            stream.send_segments(now, conditions, &mut end.bottleneck);
+        }
+        assert!(
+            end.session.get_packet_time().is_none_or(|time| time > now),
+            "the driver would spin"
+        );
+    }
+
+    fn run_other_flow(&mut self) {
+        let Some(flow) = &mut self.other_flow else { return };
+        if flow.is_writable() {
+            flow.write_bytes(&[0; 16 << 10]);
+        }
+        flow.send_segments(self.now, &self.conditions, &mut self.ends[0].bottleneck);
+        while let Some(bytes) = flow.read_segment(self.now) {
+            self.other_flow_byte_count += bytes.len();
         }
     }
 }

@@ -1,10 +1,14 @@
 //! All times are simulated, so no result depends on the machine.
 
 mod harness;
+mod network;
+mod paths;
 
 use leafsign_protocol::Priority::{Bulk, Control, Log};
+use leafsign_protocol::{MIN_WIRE_VERSION, WIRE_VERSION};
 
-use self::harness::{Conditions, Harness, Load, MS};
+use self::harness::{Harness, Load};
+use self::network::{Conditions, MS};
 use super::*;
 
 const RELEASE_DAY: Load = Load([20_000, 3_000_000, 0]);
@@ -193,6 +197,8 @@ fn delivers_every_frame_in_order_under_random_conditions() {
                 reordering: rng.choice([0.0, 0.2]).unwrap(),
                 bandwidth: rng.choice([1e5, 1e6, 1e8]).unwrap(),
                 max_packet_len: rng.choice([0, 1200, 1440, 1440, 1440]).unwrap(),
+                policed_packet_rate: rng.choice([100.0, f64::INFINITY, f64::INFINITY]).unwrap(),
+                max_tcp_segment_len: rng.choice([500, 1440, 1440]).unwrap(),
                 is_cut: rng.u8(..6) == 0,
                 ..Conditions::new(rng.u32(4..200))
             };
@@ -214,7 +220,7 @@ fn delivers_every_frame_in_order_under_random_conditions() {
 #[test]
 fn never_panics_on_malformed_input() {
     let mut rng = fastrand::Rng::with_seed(11);
-    let mut session = Session::new(true, 1000, 1416);
+    let mut session = Session::new(WIRE_VERSION, true, 1000, 1416);
     let mut error_count = 0;
     for number in 1..100_000 {
         // Small values make valid enum tags and channels likely.
@@ -223,7 +229,7 @@ fn never_panics_on_malformed_input() {
         let now = MS * number;
         if session.handle_packet(now, number.into(), &packet, &mut drop).is_err() {
             error_count += 1;
-            session = Session::new(true, 1000, 1416);
+            session = Session::new(WIRE_VERSION, true, 1000, 1416);
         }
         while session.poll_packet(now, &mut Vec::new()).is_some() {}
     }
