@@ -10,13 +10,14 @@ use leafsign_testkit::cluster::kill_children_on_panic;
 use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
     FaultKind, Step, count_cold_start_skips, create_standard_schedule, draw_schedule,
+    list_liveness_violations,
 };
 use leafsign_testkit::faults::{FaultRun, RunConfig, scenarios};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-/// Exits with status 1 after a violation, a failed request, a leaf skipped without a cold start or,
-/// under churn, a tree wait.
+/// Exits with status 1 after a violation, a failed request, a leaf skipped without a cold start, a
+/// pause above 3 s beside a healthy majority or, under churn, a tree wait.
 #[derive(Parser)]
 struct Args {
     #[command(flatten)]
@@ -66,6 +67,7 @@ enum Scenario {
 fn main() -> ExitCode {
     let Args { config, scenario } = Args::parse();
     kill_children_on_panic();
+    let has_healthy_majority = !matches!(scenario, Scenario::SlowLinks(_));
     let mut tree_wait_count = 0;
     let report = match scenario {
         Scenario::Steady { seconds } => run_schedule(config, &[], Duration::from_secs(seconds)),
@@ -95,10 +97,18 @@ fn main() -> ExitCode {
     };
     println!("{report}");
     print_slowest_requests(&report);
+    let pauses: Vec<_> =
+        list_liveness_violations(&report).filter(|_| has_healthy_majority).collect();
+    for window in &pauses {
+        println!(
+            "liveness violation, {}: no signature for {} ms",
+            window.name, window.longest_gap_ms
+        );
+    }
     let defect_count =
         report.violations.count() + report.total.failed_count + report.total.skipped_leaves
             - count_cold_start_skips(&report);
-    ExitCode::from(u8::from(defect_count + tree_wait_count > 0))
+    ExitCode::from(u8::from(defect_count + tree_wait_count > 0 || !pauses.is_empty()))
 }
 
 fn run_schedule(config: RunConfig, steps: &[Step], recovery_time: Duration) -> Report {

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use clap::{Parser, Subcommand};
 use hdrhistogram::Histogram;
 use leafsign_protocol::{Priority, Slot};
-use leafsign_testkit::faults::network::{Loss, Network};
+use leafsign_testkit::faults::network::{Loss, Network, SharedQueue};
 use leafsign_testkit::link_credentials::{issue_certificates, load_credentials};
 use leafsign_transport::{Link, Server};
 use rustix::time::{ClockId, clock_gettime};
@@ -46,6 +46,9 @@ enum Command {
         /// The depth of the queue at that bandwidth
         #[arg(long, default_value_t = 250)]
         queue_ms: u64,
+        /// A CUBIC flow shares that bandwidth
+        #[arg(long, requires = "bandwidth_megabytes")]
+        download: bool,
         #[command(flatten)]
         loss: Loss,
         #[command(flatten)]
@@ -86,20 +89,29 @@ struct Load {
 
 fn main() -> Result<()> {
     match Args::parse().command {
-        Command::Emulate { round_trip_ms, bandwidth_megabytes, queue_ms, loss, load } => {
+        Command::Emulate { round_trip_ms, bandwidth_megabytes, queue_ms, download, loss, load } => {
             let network = Network::enter_namespace();
             let directory = tempfile::tempdir()?;
             issue_certificates(directory.path())?;
             // The namespace is private, so the port is free.
             let (listen, path) = (([127, 0, 0, 1], 7000).into(), directory.path().to_owned());
             std::thread::spawn(move || serve_frames(&path, listen, Duration::MAX));
-            let address = network.add_link("a", "b", listen, Duration::from_millis(round_trip_ms));
-            network.update_conditions(|_, _, conditions| {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            let address = network.add_link("a", "b", listen, round_trip);
+            let download = download.then(|| network.start_download("c", "d", round_trip));
+            let queue = SharedQueue::default();
+            network.update_conditions(|sender, _, conditions| {
+                conditions.shared_queue = ["a", "c"].contains(&sender).then(|| queue.clone());
                 conditions.loss = loss.clone();
                 conditions.bandwidth = bandwidth_megabytes.map(|rate| (rate * 1e6) as u64);
                 conditions.max_queue_time = Duration::from_millis(queue_ms);
             });
+            let start_time = Instant::now();
             send_load(directory.path(), address.to_string(), &load)?;
+            if let Some(download) = download {
+                let rate = download.get_received_len() as f64 / start_time.elapsed().as_secs_f64();
+                println!("CUBIC flow: {:.2} MB/s", rate / 1e6);
+            }
             for name in ["a", "b"] {
                 let (packet_count, byte_count) = network.count_traffic(|sender, _| sender == name);
                 let (packet_rate, byte_rate) =
@@ -207,12 +219,15 @@ async fn send_load(directory: &Path, address: String, load: &Load) -> Result<()>
             "{priority:?}: p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms; {missing_count} unanswered"
         );
     }
+    if let Some(status) = link.get_status() {
+        println!("connection {}: {:?}, {:?}", status.number, status.path, status.measurements);
+    }
     ensure!(!server_cpu_times_us.is_empty(), "no control frame was answered");
     let get_rate = |total: f64| total / load.seconds as f64;
     let bulk_len = histograms[Priority::Bulk as usize].len() as usize * BULK_FRAME_LEN;
     let server_cpu_us = server_cpu_times_us[server_cpu_times_us.len() - 1] - server_cpu_times_us[0];
     println!(
-        "Bulk: {:.1} MB/s; cores: sender {:.3}, receiver {:.3}",
+        "Bulk: {:.2} MB/s; cores: sender {:.3}, receiver {:.3}",
         get_rate(bulk_len as f64 / 1e6),
         get_rate((get_thread_cpu_time() - start_cpu_time).as_secs_f64()),
         get_rate(server_cpu_us as f64 / 1e6),

@@ -5,6 +5,7 @@
 //! cut, because ordinary clients avoid exactly the signers whose answers matter most.
 //! Every call blocks, and panics on failure.
 
+mod link_faults;
 mod memory_copy;
 pub mod network;
 pub mod overload;

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
-use leafsign_bench::report::Report;
+use leafsign_bench::report::{Figures, Report};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -13,6 +13,8 @@ use crate::cluster::Node;
 
 /// The label of every node's disk copy from before the load.
 pub const OLD_DISK: &str = "old";
+/// While a fault leaves a connected majority with working stores.
+pub const MAX_SIGNING_PAUSE: Duration = Duration::from_secs(3);
 /// Of 60 signers, 10 restart together.
 const SIGNER_KILL_DIVISOR: usize = 6;
 const STARVED_RUN_TIME: Duration = Duration::from_millis(10);
@@ -44,6 +46,18 @@ pub enum FaultKind {
     SignerCannotReceive,
     /// Every replica is killed and restarted, and the ledger starts cold
     AllReplicasRestart,
+    /// The leader's region drops packets above 1,400 bytes; only new TCP connections learn of it
+    ClampedMtu,
+    /// The same, and no connection learns of it
+    MtuBlackHole,
+    /// The leader's region shares a bottleneck and its queue of 250 ms with a CUBIC flow
+    SharedBottleneck,
+    /// UDP between regions is policed to 2 Mbit/s per link
+    PolicedUdpBytes,
+    /// UDP between regions is policed to 1,000 packets/s per link
+    PolicedUdpPackets,
+    /// UDP between regions loses 40% of its packets
+    LossyUdp,
 }
 
 /// One fault of a schedule. It starts at `time`, or once every node is ready if that is later.
@@ -93,6 +107,16 @@ pub fn count_cold_start_skips(report: &Report) -> u64 {
     let windows = report.fault_windows.iter().skip_while(|window| !window.name.starts_with(&name));
     // The keys' counters may be read only in the next fault's window.
     windows.take(2).map(|window| window.skipped_leaves).sum()
+}
+
+/// Returns the windows of `report` in which a region's clients received no signature for longer than
+/// [`MAX_SIGNING_PAUSE`], although a healthy majority existed.
+pub fn list_liveness_violations(report: &Report) -> impl Iterator<Item = &Figures> {
+    let cold_start_name = FaultKind::AllReplicasRestart.get_name();
+    report.fault_windows.iter().filter(move |window| {
+        !window.name.starts_with(&cold_start_name)
+            && Duration::from_millis(window.longest_gap_ms) > MAX_SIGNING_PAUSE
+    })
 }
 
 impl FaultKind {
@@ -216,6 +240,22 @@ impl FaultRun {
                 cluster.ledgers.iter().for_each(Node::kill);
                 cluster.ledgers.iter().for_each(Node::start);
             }),
+            FaultKind::ClampedMtu | FaultKind::MtuBlackHole => {
+                let clamps_mss = kind == FaultKind::ClampedMtu;
+                self.reduce_mtu(&name, get_region(&leader.name), clamps_mss, duration);
+            }
+            FaultKind::SharedBottleneck => {
+                self.share_bottleneck(&name, get_region(&leader.name), duration);
+            }
+            FaultKind::PolicedUdpBytes => {
+                self.impair_udp(&name, duration, |loss| loss.udp_byte_rate = Some(250e3));
+            }
+            FaultKind::PolicedUdpPackets => {
+                self.impair_udp(&name, duration, |loss| loss.udp_packet_rate = Some(1000.0));
+            }
+            FaultKind::LossyUdp => {
+                self.impair_udp(&name, duration, |loss| loss.udp_loss_percent = 40.0);
+            }
             FaultKind::RollingRestart => self.record_fault(&name, &[], || {
                 std::thread::scope(|scope| {
                     scope.spawn(|| {

@@ -14,14 +14,14 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-use super::path::Path;
+use super::path::{MTU, Path};
 use super::run_ip;
 
-const MTU: usize = 1500;
 /// How soon an idle thread notices that its forwarder was dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Packets to read before those that are due are delivered.
 const MAX_READ_COUNT: usize = 64;
+const TCP_PROTOCOL: u8 = 6;
 const UDP_PROTOCOL: u8 = 17;
 
 /// The two directions of each link.
@@ -109,5 +109,21 @@ fn route_packet(links: &mut [[Path; 2]], packet: &mut [u8]) -> Option<Instant> {
     packet.copy_within(12..16, 16);
     packet[12..16].copy_from_slice(&source.to_be_bytes());
     let path = &mut links.get_mut(link_index)?[direction];
+    if path.conditions.clamps_mss && packet[9] == TCP_PROTOCOL {
+        clamp_mss(&mut packet[20..], path.conditions.mtu as u16 - 40);
+    }
     path.schedule_packet(Instant::now(), packet.len(), packet[9] == UDP_PROTOCOL)
+}
+
+/// Lowers the MSS option of a SYN, which Linux sends first, and updates the checksum (RFC 1624).
+fn clamp_mss(segment: &mut [u8], max_mss: u16) {
+    let is_syn = segment[13] & 0x02 != 0;
+    if !is_syn || segment.get(20..22) != Some(&[2, 4]) {
+        return;
+    }
+    let read_word = |index: usize| u16::from_be_bytes([segment[index], segment[index + 1]]);
+    let (checksum, mss) = (read_word(16), read_word(22));
+    let (sum, has_carry) = checksum.overflowing_add(mss.saturating_sub(max_mss));
+    segment[16..18].copy_from_slice(&(sum + u16::from(has_carry)).to_be_bytes());
+    segment[22..24].copy_from_slice(&mss.min(max_mss).to_be_bytes());
 }

@@ -4,6 +4,7 @@
 //! in a private network namespace. Each link has a pair of addresses that are routed to a TUN
 //! device, whose [`forwarder`] returns each packet from the other address of the pair.
 
+mod download;
 mod forwarder;
 mod path;
 #[cfg(test)]
@@ -15,9 +16,10 @@ use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
 
+pub use self::download::Download;
 use self::forwarder::Forwarder;
 use self::path::Path;
-pub use self::path::{Conditions, Loss};
+pub use self::path::{Conditions, Loss, SharedQueue};
 use crate::cluster::expect_success;
 
 /// Links are spread over this many devices, each with its own thread.
@@ -56,6 +58,11 @@ impl Network {
             .map(|(sender, receiver)| Path::new(sender, receiver, conditions.clone()));
         let forwarder = self.forwarders.iter().min_by_key(|forwarder| forwarder.count_links());
         (forwarder.expect("FORWARDER_COUNT is positive").add_link(paths), target.port()).into()
+    }
+
+    /// Starts a CUBIC flow from `from` to `to`, on a link of its own. It ends when it is dropped.
+    pub fn start_download(&self, from: &str, to: &str, round_trip: Duration) -> Download {
+        Download::start(|target| self.add_link(from, to, target, round_trip))
     }
 
     /// Calls `update(sender, receiver, conditions)` for each direction of each link.

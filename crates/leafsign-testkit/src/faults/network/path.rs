@@ -1,11 +1,21 @@
 //! What one direction of a link does to each packet.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
+pub(super) const MTU: usize = 1500;
 /// A burst of losses ends after this long, so that it cannot take all of TCP's retransmissions.
 const MAX_BURST_TIME: Duration = Duration::from_millis(100);
 /// The extra delay of a reordered packet.
 const REORDER_DELAY: Duration = Duration::from_millis(10);
+/// A policer passes this much time's share at once.
+const POLICER_BURST_TIME: Duration = Duration::from_millis(50);
+
+/// The queue of a bottleneck that several links share. It holds when its packets will have been sent.
+#[derive(Clone, Debug)]
+pub struct SharedQueue(Arc<Mutex<Instant>>);
 
 /// The state of one direction of a link.
 #[derive(Clone, Debug)]
@@ -18,6 +28,12 @@ pub struct Conditions {
     pub bandwidth: Option<u64>,
     /// A packet that would wait longer for its share of `bandwidth` is dropped.
     pub max_queue_time: Duration,
+    /// Without it, this direction has `bandwidth` to itself.
+    pub shared_queue: Option<SharedQueue>,
+    /// Longer packets are dropped, without ICMP.
+    pub mtu: usize,
+    /// Whether new TCP connections learn `mtu`, as from a router that rewrites their MSS option.
+    pub clamps_mss: bool,
     /// Drops every packet, and tells neither end.
     pub is_cut: bool,
 }
@@ -37,6 +53,15 @@ pub struct Loss {
     /// Drop all UDP between regions, as a firewall that allows only TCP does
     #[arg(long)]
     pub block_udp: bool,
+    /// Share of the UDP packets between regions that is lost in addition
+    #[arg(long, default_value_t = 0.0)]
+    pub udp_loss_percent: f64,
+    /// Drop the UDP of each link between regions above this many bytes per second
+    #[arg(long)]
+    pub udp_byte_rate: Option<f64>,
+    /// Drop the UDP of each link between regions above this many packets per second
+    #[arg(long)]
+    pub udp_packet_rate: Option<f64>,
 }
 
 pub(super) struct Path {
@@ -48,9 +73,16 @@ pub(super) struct Path {
     /// Packets that the current burst still takes, until `burst_end`.
     burst_packet_count: u32,
     burst_end: Instant,
-    /// When the bottleneck has sent all queued packets.
-    queue_end: Instant,
+    own_queue: SharedQueue,
+    /// When the policer has earned the tokens of all packets that it passed.
+    policer_end: Instant,
     last_arrival_time: Instant,
+}
+
+impl Default for SharedQueue {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
 }
 
 impl Default for Conditions {
@@ -61,6 +93,9 @@ impl Default for Conditions {
             loss: Loss::default(),
             bandwidth: None,
             max_queue_time: Duration::from_millis(250),
+            shared_queue: None,
+            mtu: MTU,
+            clamps_mss: false,
             is_cut: false,
         }
     }
@@ -77,7 +112,8 @@ impl Path {
             byte_count: 0,
             burst_packet_count: 0,
             burst_end: now,
-            queue_end: now,
+            own_queue: SharedQueue(Arc::new(Mutex::new(now))),
+            policer_end: now,
             last_arrival_time: now,
         }
     }
@@ -86,23 +122,40 @@ impl Path {
     pub fn schedule_packet(&mut self, now: Instant, len: usize, is_udp: bool) -> Option<Instant> {
         self.packet_count += 1;
         self.byte_count += len as u64;
-        let is_blocked = self.conditions.is_cut || is_udp && self.conditions.loss.block_udp;
-        if is_blocked || self.draw_loss(now) {
+        let is_blocked = self.conditions.is_cut || len > self.conditions.mtu;
+        if is_blocked || self.draw_loss(now) || is_udp && self.filter_udp(now, len) {
             return None;
         }
         let Conditions { delay, max_jitter, loss, bandwidth, max_queue_time, .. } =
             &self.conditions;
-        self.queue_end = self.queue_end.max(now);
+        let queue_end =
+            &mut *self.conditions.shared_queue.as_ref().unwrap_or(&self.own_queue).0.lock();
+        *queue_end = now.max(*queue_end);
         if let Some(bandwidth) = bandwidth {
-            if self.queue_end > now + *max_queue_time {
+            if *queue_end > now + *max_queue_time {
                 return None;
             }
-            self.queue_end += Duration::from_nanos(len as u64 * 1_000_000_000 / bandwidth);
+            *queue_end += Duration::from_nanos(len as u64 * 1_000_000_000 / bandwidth);
         }
-        let arrival_time = self.queue_end + *delay + max_jitter.mul_f64(fastrand::f64());
+        let arrival_time = *queue_end + *delay + max_jitter.mul_f64(fastrand::f64());
         self.last_arrival_time = self.last_arrival_time.max(arrival_time);
         let is_reordered = fastrand::f64() * 100.0 < loss.reorder_percent;
         Some(self.last_arrival_time + REORDER_DELAY * u32::from(is_reordered))
+    }
+
+    /// Returns whether a UDP packet of `len` bytes is dropped.
+    fn filter_udp(&mut self, now: Instant, len: usize) -> bool {
+        let loss = &self.conditions.loss;
+        if loss.block_udp
+            || fastrand::f64() * 100.0 < loss.udp_loss_percent
+            || self.policer_end > now + POLICER_BURST_TIME
+        {
+            return true;
+        }
+        let byte_cost = loss.udp_byte_rate.map_or(0.0, |rate| len as f64 / rate);
+        let cost = byte_cost.max(loss.udp_packet_rate.map_or(0.0, f64::recip));
+        self.policer_end = self.policer_end.max(now) + Duration::from_secs_f64(cost);
+        false
     }
 
     fn draw_loss(&mut self, now: Instant) -> bool {

@@ -76,3 +76,27 @@ fn reorders_only_on_request() {
     let loss = Loss { reorder_percent: 5.0, ..Loss::default() };
     assert!(!schedule_packets(Conditions { loss, ..conditions }, 1000).is_sorted());
 }
+
+#[test]
+fn polices_only_udp() {
+    let loss = Loss { udp_byte_rate: Some(100_000.0), ..Loss::default() };
+    let conditions = Conditions { loss, ..Conditions::default() };
+    assert_eq!(schedule_packets(conditions.clone(), 100).into_iter().flatten().count(), 6);
+    let (mut path, now) = (Path::new("a", "b", conditions), Instant::now());
+    assert!((0..100).all(|_| path.schedule_packet(now, 1000, false).is_some()));
+}
+
+#[test]
+fn lower_mtu_stalls_an_old_connection_but_no_clamped_one() {
+    let network = Network::enter_namespace();
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = network.add_link("a", "b", listener.local_addr().unwrap(), Duration::ZERO);
+    let connect = || (TcpStream::connect(address).unwrap(), listener.accept().unwrap().0);
+    let old_pair = connect();
+    network.update_conditions(|_, _, path| (path.mtu, path.clamps_mss) = (1400, true));
+    for ((mut client, mut server), passes) in [(old_pair, false), (connect(), true)] {
+        client.write_all(&[7; 3000]).unwrap();
+        server.set_read_timeout(Some(if passes { TIMEOUT } else { TIMEOUT / 100 })).unwrap();
+        assert_eq!(server.read_exact(&mut [0; 3000]).is_ok(), passes);
+    }
+}
