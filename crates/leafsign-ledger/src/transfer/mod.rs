@@ -3,7 +3,6 @@
 mod download;
 #[cfg(test)]
 mod tests;
-mod window;
 
 use std::ops::Range;
 
@@ -25,10 +24,6 @@ pub trait Source: Sync {
         &self,
         request: ChunkRequest,
     ) -> impl Future<Output = Result<Bytes, String>> + Send;
-
-    /// Returns whether the link's own congestion control makes the chunks yield to other traffic,
-    /// as it does on UDP.
-    fn is_link_yielding(&self) -> bool;
 
     /// Sends `ReadArchive`, which makes the replica check the records and stop if they are damaged.
     fn verify_archive(

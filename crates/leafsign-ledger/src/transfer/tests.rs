@@ -30,7 +30,6 @@ struct Conditions {
     other_traffic_share: f64,
     last_read_at: Instant,
     loss_percent: u8,
-    is_yielding: bool,
     rng: fastrand::Rng,
     idle_at: Instant,
     /// How long each chunk waited for the earlier ones.
@@ -49,7 +48,6 @@ impl Link {
             other_traffic_share: 0.0,
             last_read_at: Instant::now(),
             loss_percent: 0,
-            is_yielding: false,
             rng: fastrand::Rng::with_seed(1),
             idle_at: Instant::now(),
             queue_delays: Vec::new(),
@@ -104,10 +102,6 @@ impl Source for Link {
         })
     }
 
-    fn is_link_yielding(&self) -> bool {
-        self.conditions.lock().is_yielding
-    }
-
     async fn verify_archive(&self, _: Mark, offset: u64, _: u64) {
         self.conditions.lock().verified_offset = Some(offset);
     }
@@ -147,47 +141,18 @@ async fn copy_records(link: &Link) -> Result<Vec<u8>, TransferError> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fills_slow_and_fast_links_without_a_long_queue() {
-    for megabytes_per_second in [5.0, 20.0, 150.0] {
-        for (round_trip_ms, max_jitter_ms) in [(1, 0), (20, 0), (70, 0), (140, 0), (140, 10)] {
-            let link = Link::new(megabytes_per_second, round_trip_ms);
-            link.conditions.lock().max_jitter_ms = max_jitter_ms;
+async fn fills_slow_and_fast_links_despite_their_retransmissions() {
+    for megabytes_per_second in [0.5, 5.0, 50.0, 150.0] {
+        for (round_trip_ms, max_stall_ms) in [(1, 0), (1, 13), (70, 0), (140, 0), (140, 70)] {
+            let mut link = Link::new(megabytes_per_second, round_trip_ms);
+            link.conditions.get_mut().max_stall_ms = max_stall_ms;
             let utilization = link.measure_utilization().await;
-            let mut delays = link.conditions.into_inner().queue_delays;
-            delays.sort();
-            let (median, max) = (delays[delays.len() / 2], delays[delays.len() - 1]);
+            let max_delay = link.conditions.into_inner().queue_delays.into_iter().max().unwrap();
             let case = format!(
-                "{megabytes_per_second} MB/s, {round_trip_ms} ms + {max_jitter_ms} ms: \
-                 utilization {utilization:.2}, queue delay median {median:?}, maximum {max:?}"
+                "{megabytes_per_second} MB/s, {round_trip_ms} ms: {utilization:.2}, {max_delay:?}"
             );
-            println!("{case}");
-            assert!(utilization > 0.8 && median.as_millis() < 20 && max.as_millis() < 80, "{case}");
+            assert!(utilization > 0.9 && max_delay.as_secs() < 2, "{case}");
         }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn fills_a_yielding_link_despite_its_retransmissions() {
-    for megabytes_per_second in [0.5, 5.0, 50.0] {
-        let mut link = Link::new(megabytes_per_second, 140);
-        link.conditions.get_mut().is_yielding = true;
-        link.conditions.get_mut().max_stall_ms = 140;
-        let utilization = link.measure_utilization().await;
-        let max_delay = link.conditions.into_inner().queue_delays.into_iter().max().unwrap();
-        let case = format!("{megabytes_per_second} MB/s: {utilization:.2}, {max_delay:?}");
-        assert!(utilization > 0.9 && max_delay.as_secs() < 2, "{case}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn fills_a_short_link_between_busy_hosts() {
-    for round_trip_ms in [1, 5, 10] {
-        let link = Link::new(150.0, round_trip_ms);
-        link.conditions.lock().max_stall_ms = 13;
-        let utilization = link.measure_utilization().await;
-        let max_delay = link.conditions.into_inner().queue_delays.into_iter().max().unwrap();
-        let case = format!("{round_trip_ms} ms: utilization {utilization:.2}, {max_delay:?}");
-        assert!(utilization > 0.9 && max_delay.as_millis() < 40, "{case}");
     }
 }
 

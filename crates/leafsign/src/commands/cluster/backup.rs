@@ -368,10 +368,6 @@ impl ReplicaSource<'_> {
 }
 
 impl Source for ReplicaSource<'_> {
-    fn is_link_yielding(&self) -> bool {
-        self.operator.get_link_path(self.slot) == Some(leafsign_transport::Path::Datagrams)
-    }
-
     async fn read_chunk(&self, request: ChunkRequest) -> Result<Bytes, String> {
         let result =
             self.operator.call_replica(self.slot, OperatorRequest::ReadChunk(request)).await;
