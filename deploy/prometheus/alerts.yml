@@ -69,6 +69,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A decision of the leader failed its checks.
+      - alert: LeafsignLinkDegraded
+        expr: count by (job, cluster, peer) (avg_over_time(leafsign_link_degraded[5m]) > 0.5)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} links to {{ $labels.peer }} are slow, lossy or on TCP; `leafsign cluster status` gives the cause."
+      - alert: LeafsignLinkDown
+        expr: count by (job, cluster, peer) (leafsign_link_path{path="down"} == 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes cannot connect to {{ $labels.peer }}."
       - alert: LeafsignClockSkew
         expr: max by (job, cluster) (leafsign_ledger_skewed_nodes) > 0
         for: 2m

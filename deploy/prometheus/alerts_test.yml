@@ -314,3 +314,28 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
               summary: The disk of a has less than min_free_bytes free.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_link_degraded{instance="a", peer="ledger-1"}', values: 0x10 1x4 0 1x30 }
+      - { series: 'leafsign_link_degraded{instance="b", peer="ledger-1"}', values: 0x10 1x35 }
+      - { series: 'leafsign_link_degraded{instance="b", peer="ledger-2"}', values: 0x18 1 0x25 }
+    alert_rule_test:
+      - { alertname: LeafsignLinkDegraded, eval_time: 15m }
+      - alertname: LeafsignLinkDegraded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: ledger-1 }
+            exp_annotations:
+              summary: 2 links to ledger-1 are slow, lossy or on TCP; `leafsign cluster status` gives the cause.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_link_path{instance="a", peer="ledger-1", path="down"}', values: 0x10 1x30 }
+      - { series: 'leafsign_link_path{instance="b", peer="ledger-1", path="udp"}', values: 1x40 }
+    alert_rule_test:
+      - { alertname: LeafsignLinkDown, eval_time: 14m }
+      - alertname: LeafsignLinkDown
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: ledger-1 }
+            exp_annotations:
+              summary: 1 nodes cannot connect to ledger-1.

@@ -13,6 +13,7 @@ pub mod formats;
 pub mod http;
 mod ids;
 pub mod limits;
+pub mod links;
 pub mod login;
 #[cfg(feature = "mutants")]
 pub mod mutants;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::TokenRole;
 use crate::audit::AuditHead;
+use crate::links::LinkStatus;
 use crate::signer::Readiness;
 use crate::{Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
 
@@ -65,6 +66,8 @@ pub enum OperatorRequest {
     /// Answered with `Done` once the stores have accepted the change. Copies with the same random
     /// `operation_id` take effect once.
     ChangeAdminTokens { operation_id: u128, change: AdminTokenChange },
+    /// Answered with `Links` by the node itself, from wire version 4 on.
+    GetLinks,
 }
 
 impl OperatorRequest {
@@ -129,6 +132,7 @@ pub enum OperatorReply {
     Archive(Bytes),
     PartialCheckpoint(PartialCheckpoint),
     Chunk(Bytes),
+    Links(Vec<LinkStatus>),
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]

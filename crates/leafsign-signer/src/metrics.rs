@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::{RELEASE, WIRE_VERSION};
-use leafsign_transport::Credentials;
+use leafsign_transport::{Credentials, LinkCollector};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
@@ -138,6 +138,7 @@ impl Collector for StateCollector {
             let encoder = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(encoder)?;
         }
+        LinkCollector::new(&self.engine.links).encode_metrics(&mut encoder)?;
         StageCollector(core.stages).encode(encoder)
     }
 }

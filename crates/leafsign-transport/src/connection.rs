@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_protocol::links::Path;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
@@ -18,7 +19,7 @@ use crate::cipher::{OVERHEAD_LEN, Sealer, export_ciphers};
 use crate::endpoint::{Addresses, Endpoint, Packet, Port};
 use crate::liveness::Liveness;
 use crate::queue::{SendQueue, get_max_frame_len};
-use crate::session::{Path, Session, StreamKind, create_data_error};
+use crate::session::{Session, StreamKind, create_data_error};
 use crate::socket::{BBR_RESTART_INTERVAL, restart_bbr};
 use crate::stream::{BATCH_LEN, PairingToken, Stream};
 use crate::{Credentials, Role, versions};

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_protocol::links::LinkStatus;
 use leafsign_protocol::{Priority, Slot};
 use parking_lot::Mutex;
 use rustls::ClientConfig;
@@ -93,6 +94,11 @@ impl Link {
     /// Returns the status of the current connection, or `None` while the link is down.
     pub fn get_status(&self) -> Option<ConnectionStatus> {
         self.shared.queue.lock().as_ref().map(|queue| queue.get_status())
+    }
+
+    /// Returns the path and the measurements of the sent frames, or `None` while the link is down.
+    pub fn get_link_status(&self) -> Option<LinkStatus> {
+        Some(self.get_status()?.to_link_status(self.shared.slot.to_string()))
     }
 
     /// Returns whether a connection is established.

@@ -5,10 +5,11 @@ use std::task::Waker;
 
 use bytes::Bytes;
 use leafsign_protocol::Priority;
+use leafsign_protocol::links::{LinkStatus, Measurements, Path};
 use parking_lot::Mutex;
 
 use crate::Role;
-use crate::session::{CHANNEL_COUNT, Measurements, PRIORITIES, Path, Session};
+use crate::session::{CHANNEL_COUNT, PRIORITIES, Session};
 
 /// Most bytes in a frame from a replica.
 pub const MAX_REPLICA_FRAME_LEN: usize = 64 << 20;
@@ -43,6 +44,10 @@ struct State {
 }
 
 impl ConnectionStatus {
+    pub(crate) fn to_link_status(self, peer: String) -> LinkStatus {
+        LinkStatus { peer, path: self.path, measurements: self.measurements }
+    }
+
     /// Returns the bytes of `priority` that wait for their first transmission.
     pub fn get_queued_len(&self, priority: Priority) -> usize {
         self.queued_lens[priority as usize]

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use leafsign_process::get_descriptor_limit;
 use leafsign_process::listener::{accept_connections, listen_on};
+use leafsign_protocol::links::LinkStatus;
 use leafsign_protocol::{Address, ConnectionId, Priority};
 use parking_lot::{Mutex, RwLock};
 use tokio::io::AsyncReadExt;
@@ -52,6 +53,7 @@ struct Shared {
     /// The last queue of a peer is its current one. A replica can have several connections, while it
     /// replaces a silent one or when two of its attempts succeed.
     queues: RwLock<HashMap<Address, Vec<Arc<SendQueue>>>>,
+    signer_names: Mutex<HashMap<Address, String>>,
     /// The connections of replicas that have no control stream yet.
     control_senders: Mutex<HashMap<PairingToken, oneshot::Sender<TlsStream<TcpStream>>>>,
     /// `None` once the server is dropped.
@@ -94,6 +96,7 @@ impl Server {
             on_reset: Box::new(on_reset),
             endpoint,
             queues: RwLock::default(),
+            signer_names: Mutex::default(),
             control_senders: Mutex::default(),
             connections: Mutex::new(Some(JoinSet::new())),
             next_connection_id: AtomicU64::default(),
@@ -129,6 +132,13 @@ impl Server {
     /// Returns the wire version negotiated with `peer`, or `None` if it has no connection.
     pub fn get_wire_version(&self, peer: Address) -> Option<u32> {
         Some(self.get_status(peer)?.wire_version)
+    }
+
+    /// Returns the path and the measurements of the frames to each signer.
+    pub fn list_signer_links(&self) -> Vec<LinkStatus> {
+        let names = self.shared.signer_names.lock().clone();
+        let get_link = |(peer, name)| Some(self.get_status(peer)?.to_link_status(name));
+        names.into_iter().filter_map(get_link).collect()
     }
 
     /// Returns the address of the listening socket.
@@ -220,11 +230,15 @@ impl Shared {
         }
         let queue = connection.create_queue(&self.credentials, connection_id.0);
         self.queues.write().entry(address).or_default().push(queue.clone());
+        if peer.role == Role::Signer {
+            self.signer_names.lock().insert(address, peer.name.clone());
+        }
         (self.on_reset)(address);
         let on_frame = |frame| (self.on_frame)(address, &peer, frame);
         let error = connection.run(&self.credentials, &queue, on_frame, drop).await;
         tracing::debug!(peer = peer.name, %error, "connection ended");
         self.control_senders.lock().remove(&token);
+        self.signer_names.lock().remove(&address);
         if self.remove_queue(address, &queue) {
             (self.on_reset)(address);
         }

@@ -118,9 +118,9 @@ impl Operator {
         Ok(Self { config_path, addresses, timeout, links, pending, next_sequence: 0.into() })
     }
 
-    /// Returns the path of the link to `slot`, or `None` while it is down.
-    pub fn get_link_path(&self, slot: Slot) -> Option<leafsign_transport::Path> {
-        Some(self.links[usize::from(slot.0)].get_status()?.path)
+    /// Returns the wire version of the link to `slot`, or `None` while it is down.
+    pub fn get_wire_version(&self, slot: Slot) -> Option<u32> {
+        self.links[usize::from(slot.0)].get_wire_version()
     }
 
     /// Sends `request` once to `slot`, and waits while that connection lasts.
@@ -135,7 +135,7 @@ impl Operator {
             return Err(CallError::Unreachable(cause));
         };
         // Planning a restore replays the log, so only a status request has a short timeout.
-        let is_status = matches!(request, OperatorRequest::GetStatus);
+        let is_status = matches!(request, OperatorRequest::GetStatus | OperatorRequest::GetLinks);
         let reply_timeout =
             if is_status { STATUS_TIMEOUT } else { self.timeout.max(STATUS_TIMEOUT) };
         let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);

@@ -40,9 +40,6 @@ pub trait Host: Send + Sync + 'static {
 
     /// Sends a frame without blocking.
     fn send_frame(&self, to: Address, priority: Priority, frame: Bytes);
-
-    /// Returns a number that differs for each connection to `peer`, or `None` while there is none.
-    fn get_connection_number(&self, peer: Slot) -> Option<u64>;
 }
 
 /// The handle of a running replica.
@@ -59,7 +56,6 @@ struct EventLoop {
     inputs: Receiver<Input>,
     workers: Workers,
     stores: StoreClients,
-    connections: Vec<(Slot, Option<u64>)>,
     metrics_requests: Arc<Mutex<Vec<oneshot::Sender<Metrics>>>>,
 }
 
@@ -83,7 +79,6 @@ impl Driver {
             Applier::new(&config, file_system.clone(), (state, archive, 0), move |output| {
                 random_source.fill_random(output)
             })?;
-        let connections = config.list_peer_slots().map(|slot| (slot, None)).collect();
         let replica = Replica::new(config, read_now(&*host), metadata, applier.get_summary(), log);
         let workers =
             Workers::start(LogWriter::new(file_system.clone(), log_files), applier, &sender);
@@ -95,7 +90,6 @@ impl Driver {
             inputs,
             workers,
             stores,
-            connections,
             metrics_requests: metrics_requests.clone(),
         };
         workers::spawn_thread("replica".into(), move || {
@@ -119,6 +113,11 @@ impl Driver {
             Ok(input) => _ = self.inputs.send(input),
             Err(error) => tracing::warn!(?from, %error, "ignoring a frame"),
         }
+    }
+
+    /// Reports that a connection to `peer` has begun or ended, so frames to it may have been lost.
+    pub fn handle_link_reset(&self, peer: Slot) {
+        let _ = self.inputs.send(Input::LinkReset(peer));
     }
 
     /// Makes this replica, whenever it leads, revoke the admin tokens of these certificates.
@@ -155,12 +154,6 @@ impl EventLoop {
                 self.replica.get_deadline().saturating_sub(self.host.get_monotonic_time());
             let first_input = self.inputs.recv_timeout(timeout).ok();
             let mut now = read_now(&*self.host);
-            for (slot, known_number) in &mut self.connections {
-                let number = self.host.get_connection_number(*slot);
-                if std::mem::replace(known_number, number) != number {
-                    self.replica.handle_input(now, Input::LinkReset(*slot), &mut actions);
-                }
-            }
             let inputs = self.inputs.clone();
             for input in first_input
                 .into_iter()

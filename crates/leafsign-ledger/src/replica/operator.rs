@@ -65,6 +65,7 @@ impl Replica {
             OperatorRequest::GetStatus => {
                 return self.describe_status(StatusRecipient::Operator(caller), actions);
             }
+            OperatorRequest::GetLinks => false,
             OperatorRequest::GetReceipt => self.start_read(Read::Receipt(caller), actions),
             OperatorRequest::RecordBackup { checkpoint, wall_time_ms } => {
                 let request =

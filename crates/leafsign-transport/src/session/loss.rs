@@ -54,9 +54,10 @@ impl LossMeter {
         self.excess_count = (self.excess_count + step).clamp(0.0, 2.0 * TOLERATED_BURST_COUNT);
     }
 
-    /// Returns the lost share of the packets of about the last [`IDLE_INTERVAL`].
+    /// Returns the lost share of the packets of about the last [`IDLE_INTERVAL`]. A few packets
+    /// count as more, so that one loss is no large share.
     pub fn get_loss(&self) -> f64 {
-        self.recent_lost_count / self.recent_sent_count.max(1.0)
+        self.recent_lost_count / self.recent_sent_count.max(2.0 * TOLERATED_BURST_COUNT)
     }
 
     /// Returns whether more packets are lost than recovery shards can replace.

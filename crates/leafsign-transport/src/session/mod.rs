@@ -23,11 +23,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_protocol::Priority;
+use leafsign_protocol::links::{Measurements, Path};
 
 use self::congestion::Sample;
 use self::datagram_path::{DatagramPath, Probing};
 use self::receiver::Receiver;
-pub use self::route::Path;
 use self::route::{Health, NEAR_ROUND_TRIP, Route};
 use self::sender::Sender;
 use self::stream_path::{Duty, MAX_RECORD_SEGMENT_LEN, StreamPath};
@@ -49,19 +49,6 @@ const LOG: usize = Priority::Log as usize;
 pub(crate) enum StreamKind {
     Main,
     Control,
-}
-
-/// What one end measures about the frames that it sends.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Measurements {
-    /// Smoothed, on the path in use; zero before the first sample.
-    pub round_trip: Duration,
-    /// The share of the recent datagrams that was lost, before recovery.
-    pub loss: f64,
-    /// The log's congestion window in bytes; `None` on TCP, where the kernel has the window.
-    pub window_len: Option<usize>,
-    /// Whether the path in use loses many packets, limits the log's rate or delivers nothing.
-    pub is_impaired: bool,
 }
 
 pub(crate) struct Session {

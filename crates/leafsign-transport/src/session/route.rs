@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use leafsign_protocol::links::Path;
+
 /// Below this round trip, TCP repairs a loss faster than a block would, and costs less CPU.
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// After a partition either path may be first, so the other path must answer this often alone.
@@ -16,16 +18,6 @@ const PENALTY_GAIN: u32 = 4;
 const MAX_PENALTY: Duration = MIN_PENALTY.saturating_mul(PENALTY_GAIN.pow(3));
 /// A degraded path's rate is compared with a penalized path's only after this long.
 const COMPARISON_TIME: Duration = MIN_PENALTY.checked_div(4).unwrap();
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Path {
-    /// UDP, with recovery shards and a congestion window per priority.
-    Datagrams,
-    /// TCP, because the round trip is short.
-    NearStream,
-    /// TCP, because datagrams are blocked, policed or often lost.
-    FallbackStream,
-}
 
 /// How the path in use delivers data.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

@@ -1,14 +1,16 @@
 //! The production [`Host`]: system clocks, kernel randomness and TLS links.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_ledger::{Driver, Host};
 use leafsign_process::SystemClock;
-use leafsign_protocol::operator::OperatorCertificate;
-use leafsign_protocol::{Address, Priority, Slot};
+use leafsign_protocol::operator::{
+    OperatorCertificate, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
+};
+use leafsign_protocol::{Address, Priority, Slot, decode, encode};
 use leafsign_transport::{CertificateInfo, Credentials, Link, Role, Server};
 
 use super::LedgerConfig;
@@ -18,33 +20,44 @@ pub struct SystemHost {
     server: Server,
     /// The links to the other replicas.
     pub links: Vec<Link>,
-    replica: Arc<OnceLock<Driver>>,
+    recipients: Arc<OnceLock<(Driver, Weak<SystemHost>)>>,
 }
 
 impl SystemHost {
     /// Opens the port and dials the peers. Frames are dropped until [`Self::attach_replica`].
     pub fn start(config: &LedgerConfig, credentials: &Arc<Credentials>) -> std::io::Result<Self> {
-        let replica = Arc::new(OnceLock::<Driver>::new());
-        let receiver = replica.clone();
+        let recipients = Arc::new(OnceLock::<(Driver, Weak<Self>)>::new());
+        let receiver = recipients.clone();
         let on_frame = move |from, peer: &CertificateInfo, frame: Bytes| {
             let get_certificate = || OperatorCertificate {
                 id: peer.get_id(),
                 is_backup_only: peer.role != Role::Operator,
             };
-            if let Some(replica) = receiver.get() {
+            if let Some((replica, host)) = receiver.get()
+                && !host.upgrade().is_some_and(|host| host.answer_links_request(from, &frame))
+            {
                 replica.handle_frame(from, get_certificate, &frame);
             }
         };
         let server = Server::bind_with_resets(config.listen, credentials.clone(), on_frame, drop)?;
         let peers = (0..).map(Slot).zip(&config.ledgers).filter(|(slot, _)| *slot != config.slot);
         let connect = |(slot, address): (Slot, &String)| {
-            Link::connect(address.clone(), slot, credentials.clone(), drop)
+            let receiver = recipients.clone();
+            let on_reset = move || {
+                if let Some((replica, _)) = receiver.get() {
+                    replica.handle_link_reset(slot);
+                }
+            };
+            Link::connect_with_resets(address.clone(), slot, credentials.clone(), drop, on_reset)
         };
-        Ok(Self { server, links: peers.map(connect).collect(), replica })
+        Ok(Self { server, links: peers.map(connect).collect(), recipients })
     }
 
-    pub fn attach_replica(&self, replica: Driver) {
-        assert!(self.replica.set(replica).is_ok(), "a host runs one replica");
+    pub fn attach_replica(self: &Arc<Self>, replica: Driver) {
+        let result = self.recipients.set((replica.clone(), Arc::downgrade(self)));
+        assert!(result.is_ok(), "a host runs one replica");
+        // A link may have come up between the replica's start and now.
+        self.links.iter().for_each(|link| replica.handle_link_reset(link.get_slot()));
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -53,6 +66,20 @@ impl SystemHost {
 
     pub fn get_connection_count(&self) -> usize {
         self.server.get_connection_count()
+    }
+
+    /// Answers `frame` if it is an operator's `GetLinks`, and returns whether it was.
+    fn answer_links_request(&self, from: Address, frame: &[u8]) -> bool {
+        let Address::Operator(_) = from else { return false };
+        let Ok(OperatorFrame { sequence, request: OperatorRequest::GetLinks }) = decode(frame)
+        else {
+            return false;
+        };
+        let replica_links = self.links.iter().filter_map(Link::get_link_status);
+        let links = replica_links.chain(self.server.list_signer_links()).collect();
+        let reply = OperatorReplyFrame { sequence, result: Ok(OperatorReply::Links(links)) };
+        self.server.send(from, encode(&reply), Priority::Log);
+        true
     }
 }
 
@@ -74,9 +101,5 @@ impl Host for SystemHost {
             Some(link) => link.send(frame, priority),
             None => self.server.send(to, frame, priority),
         }
-    }
-
-    fn get_connection_number(&self, peer: Slot) -> Option<u64> {
-        self.links.iter().find(|link| link.get_slot() == peer)?.get_connection_number()
     }
 }

@@ -8,7 +8,7 @@ use leafsign_protocol::admin::{KeyState, KeyStatus};
 use leafsign_protocol::operator::{Role, SignerStatus, StoreState, StoreStatus};
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{RELEASE, WIRE_VERSION};
-use leafsign_transport::Credentials;
+use leafsign_transport::{Credentials, LinkCollector};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
@@ -125,6 +125,7 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     let build = [("release", RELEASE.to_owned()), ("wire_version", WIRE_VERSION.to_string())];
     registry.register("build", "The node's release", Info::new(build));
     registry.register_collector(Box::new(leafsign_signer::StageCollector(metrics.stages.clone())));
+    registry.register_collector(Box::new(LinkCollector::new(&host.links)));
     register_stores(&mut registry, &status.stores);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)

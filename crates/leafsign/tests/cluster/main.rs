@@ -17,6 +17,7 @@ mod deploy_files;
 mod examples;
 mod faults;
 mod key_limits;
+mod links;
 mod login;
 mod networks;
 mod operations;

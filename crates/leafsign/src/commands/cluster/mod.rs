@@ -5,6 +5,7 @@ mod backup;
 mod backup_location;
 mod bootstrap;
 mod init;
+mod links;
 mod receipt;
 mod restore;
 pub mod status;

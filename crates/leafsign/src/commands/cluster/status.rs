@@ -73,7 +73,9 @@ pub struct ReplicaRow {
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let operator = args.operator.connect().await?;
     let is_expected = |status: &ClusterStatus| !args.wait || status.state == State::Ready;
-    let status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
+    let mut status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
+    let slots = status.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.id.slot));
+    status.warnings.extend(super::links::list_link_warnings(&operator, slots).await);
     if !is_expected(&status) {
         bail!("the cluster is not ready after {:?}\n{status}", operator.timeout);
     }
