@@ -106,7 +106,9 @@ fn main() -> Result<()> {
         measure(name, &|number| check_search(&archive, &create_filter(create_binding(number))))?;
     }
     measure_warm_retries(&archive, binding_count)?;
-    (0..KEY_COUNT).for_each(|number| archive.retire_key(create_binding(number).key_id));
+    for _ in 0..2 {
+        (0..KEY_COUNT).for_each(|number| archive.retire_key(create_binding(number).key_id));
+    }
     archive.wait_for_indexes()?;
     report_memory("all keys retired", &archive)?;
     measure("retry on a retired key", &|number| check_retry(&archive, number))

@@ -55,6 +55,9 @@ pub struct Policy {
     pub max_target_per_spent_leaf: u64,
     /// Seconds of a key's recent demand that are reserved in the stores (S2).
     pub reserved_seconds: u64,
+    /// Growth of the log or the archive that triggers a checkpoint. It bounds the log on disk and in
+    /// memory, and the replay after a restart.
+    pub max_unsaved_bytes: u64,
 }
 
 impl Default for Policy {
@@ -63,6 +66,7 @@ impl Default for Policy {
             lease_duration: Duration::from_secs(2),
             max_target_per_spent_leaf: 8,
             reserved_seconds: 6,
+            max_unsaved_bytes: 64 << 20,
         }
     }
 }

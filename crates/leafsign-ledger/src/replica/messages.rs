@@ -210,6 +210,12 @@ impl Request {
     /// Returns roughly the bytes that the request takes in a frame or an entry.
     pub fn estimate_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 56;
+        if let Self::Signer(command) = self
+            && let SignerCommand::Admin { request, .. } = &**command
+        {
+            // The entry also has its description for the audit log.
+            return OVERHEAD_BYTES + 2 * leafsign_protocol::encode(request).len();
+        }
         let requests = self.get_sign_requests().unwrap_or_default().iter();
         OVERHEAD_BYTES
             + requests

@@ -3,71 +3,21 @@
 use std::sync::Arc;
 
 use leafsign_protocol::audit::AuditRecord;
-use leafsign_protocol::signer::LeaseHint;
-use leafsign_protocol::{FencingToken, SessionId, Slot, TeamId, decode, encode, format_token_id};
+use leafsign_protocol::{FencingToken, SessionId, TeamId, decode, encode, format_token_id};
 use sha2::{Digest, Sha256};
 
+use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{
-    AdminEvent, Answer, Batch, Change, Decision, NewKey, Origin, SignItem, StateDigest, TeamChange,
-    TreeUpload,
+    AdminEvent, Batch, Change, Decision, NewKey, SignItem, TeamChange, TreeUpload,
 };
+use super::effects::{Effects, Reply};
 use super::records::{BlobKind, Records};
-use super::signing::SignedItem;
 use super::{Key, LedgerState, Session, Team, Token};
 use crate::consensus::Entry;
 use crate::storage::StorageError;
 
 /// Changes that are remembered, so that their copies have no effect.
 const RECENT_OPERATION_COUNT: usize = 1024;
-
-/// Why a decision was refused (D1). A correct leader causes none.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
-pub enum CheckFailure {
-    #[error("it names a key, team, token, tree or upload that does not exist")]
-    UnknownSubject,
-    #[error("it creates something that exists")]
-    DuplicateSubject,
-    #[error("its fencing token is stale")]
-    StaleFencingToken,
-    #[error("its leaves are not free")]
-    LeavesNotFree,
-    #[error("its leaves exceed the certified trees, the ceiling or the pacing")]
-    LeavesOverLimit,
-    #[error("its leaf is not in the session's lease")]
-    LeafNotLeased,
-    #[error("it contradicts the request ID's binding")]
-    WrongBinding,
-    #[error("its annotations and claims are too long for the archive")]
-    AttributionTooLong,
-}
-
-/// What applying entries means for the replica, beside the new state.
-#[derive(Clone, Debug, Default)]
-pub struct Effects {
-    /// The slot whose proposals get `replies`.
-    pub replying_slot: Option<Slot>,
-    /// With the entry's index and the proposal's counter.
-    pub replies: Vec<(u64, u64, Reply)>,
-    pub needs_checkpoint: bool,
-    /// With the slot of the leader that logged it.
-    pub logged_digest: Option<(Slot, StateDigest)>,
-}
-
-#[derive(Clone, Debug)]
-pub enum Reply {
-    SessionOpen { session_id: SessionId, fencing_token: FencingToken },
-    Signed { items: Vec<SignedItem>, leases: Vec<LeaseHint> },
-    Answer(Answer),
-}
-
-/// A failed check concerns one decision; a storage error stops the replica.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum ApplyError {
-    #[error(transparent)]
-    Check(#[from] CheckFailure),
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-}
 
 impl LedgerState {
     /// Applies the next entry, whose payload is `batch`.
@@ -147,8 +97,10 @@ impl LedgerState {
         let sessions = Arc::make_mut(&mut self.sessions);
         sessions.counters.remove(&session_id);
         sessions.open.remove(&counter);
-        for key in self.keys.iter_mut().filter(|key| key.leaves.get_lease(counter).is_some()) {
-            Arc::make_mut(key).leaves.shrink_lease(counter, 0);
+        for index in 0..self.keys.len() {
+            if self.keys[index].leaves.get_lease(counter).is_some() {
+                Arc::make_mut(&mut self.keys[index]).leaves.shrink_lease(counter, 0);
+            }
         }
     }
 
@@ -292,13 +244,13 @@ impl LedgerState {
             }
             AdminEvent::SetLoginRule(rule) => {
                 ensure(self.teams.find_team(&rule.team).is_ok(), CheckFailure::UnknownSubject)?;
-                Arc::make_mut(&mut self.login_rules).insert(rule.name.clone(), rule);
+                self.login_rules.insert_mut(rule.name.clone(), rule);
             }
             AdminEvent::DeleteLoginRule { name } => {
-                Arc::make_mut(&mut self.login_rules)
-                    .remove(&name)
-                    .ok_or(CheckFailure::UnknownSubject)?;
-                self.tokens.remove_logins(&name);
+                let rule = self.login_rules.get(&name).ok_or(CheckFailure::UnknownSubject)?;
+                let team_id = self.teams.find_team(&rule.team).expect("a rule's team exists");
+                self.login_rules.remove_mut(&name);
+                self.tokens.remove_logins(team_id, &name);
             }
             AdminEvent::RevokeTokens { token_hashes } => {
                 token_hashes.iter().for_each(|token_hash| self.tokens.revoke(token_hash))
@@ -360,20 +312,4 @@ impl LedgerState {
     fn take_upload(&mut self) -> Result<TreeUpload, CheckFailure> {
         decode(&std::mem::take(&mut self.upload).concat()).map_err(|_| CheckFailure::UnknownSubject)
     }
-}
-
-impl Effects {
-    pub(super) fn needs_reply(&self, origin: Origin) -> bool {
-        self.replying_slot == Some(origin.slot)
-    }
-
-    pub(super) fn add_reply(&mut self, index: u64, origin: Origin, reply: Reply) {
-        if self.needs_reply(origin) {
-            self.replies.push((index, origin.counter, reply));
-        }
-    }
-}
-
-pub(super) fn ensure(condition: bool, failure: CheckFailure) -> Result<(), CheckFailure> {
-    condition.then_some(()).ok_or(failure)
 }

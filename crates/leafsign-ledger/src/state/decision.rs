@@ -17,8 +17,6 @@ use leafsign_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::slice::TreeSlice;
-use super::teams::Suspension;
-use super::tokens::TokenLogin;
 use crate::ReplicaError;
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
@@ -140,7 +138,7 @@ pub struct SignBatch {
     pub items: Vec<SignItem>,
 }
 
-/// One request. One that was not authorized has only its digest and its verdict.
+/// One request. One that is refused or deferred has no request ID, and only a binding has annotations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignItem {
     pub team_id: TeamId,
@@ -248,6 +246,22 @@ pub struct NewKey {
     pub policy: KeyPolicy,
 }
 
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum Suspension {
+    /// By a restore, or by `team suspend --all`; `team resume --all` ends it.
+    AllTeams,
+    /// Of this team by its name; only a request that names it ends it.
+    Named,
+}
+
+/// The OIDC login that created a token.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct TokenLogin {
+    pub rule_name: String,
+    /// Copied to the audit record of each binding.
+    pub claims: Attributes,
+}
+
 /// What an admin can change about a key, besides freezing it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct KeyPolicy {
@@ -352,6 +366,20 @@ impl Decision {
             | Self::Answer { origin, .. }
             | Self::Sign(SignBatch { origin, .. }) => Some(*origin),
             _ => None,
+        }
+    }
+}
+
+impl SignItem {
+    /// Empties what applying the verdict does not read, so that a request that spends no leaf takes
+    /// few bytes of the log.
+    pub fn remove_unused_fields(&mut self) {
+        match self.verdict {
+            Verdict::Bind(_) | Verdict::Rebind(_) => {}
+            Verdict::Replay => self.annotations = Attributes::default(),
+            Verdict::Defer { .. } | Verdict::Refuse(_) => {
+                (self.annotations, self.request_id) = Default::default()
+            }
         }
     }
 }

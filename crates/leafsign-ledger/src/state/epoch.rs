@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use leafsign_protocol::{KeyId, TokenHash, is_mutant};
 
-use super::apply::{ApplyError, CheckFailure, ensure};
-use super::decision::{EpochCause, EpochStart};
+use super::check::{ApplyError, CheckFailure, ensure};
+use super::decision::{EpochCause, EpochStart, Suspension};
 use super::records::Records;
-use super::teams::{ADMIN_TEAM_ID, Suspension};
+use super::teams::ADMIN_TEAM_ID;
 use super::{LedgerState, Token};
 
 impl LedgerState {

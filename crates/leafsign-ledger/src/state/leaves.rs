@@ -7,7 +7,7 @@ use std::ops::Range;
 use leafsign_protocol::is_mutant;
 use serde::{Deserialize, Serialize};
 
-use super::apply::{CheckFailure, ensure};
+use super::check::{CheckFailure, ensure};
 use super::hashed_map::HashedMap;
 use super::ranges::RangeQueue;
 use super::rate::TokenBucket;

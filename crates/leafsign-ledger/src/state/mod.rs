@@ -7,7 +7,10 @@
 
 mod apply;
 mod ceiling_id;
+mod check;
+mod chunked_vec;
 mod decision;
+mod effects;
 mod epoch;
 mod hashed_map;
 mod history;
@@ -32,15 +35,18 @@ use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operator::Receipt;
 use leafsign_protocol::{Epoch, FencingToken, KeyId, Refusal, SessionId, decode, encode};
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-pub use self::apply::{CheckFailure, Effects, Reply};
 pub use self::ceiling_id::CeilingId;
+pub use self::check::CheckFailure;
+pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, Change, Decision, EpochCause, EpochStart, KeyIndex,
-    KeyPolicy, NewKey, Origin, Seal, SignBatch, SignItem, StateDigest, TeamChange, TreeUpload,
-    Verdict,
+    KeyPolicy, NewKey, Origin, Seal, SignBatch, SignItem, StateDigest, Suspension, TeamChange,
+    TokenLogin, TreeUpload, Verdict,
 };
+pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
 pub use self::history::History;
 pub use self::key::{Key, KeyIdentity, Tree};
@@ -48,10 +54,10 @@ pub use self::leaves::Leaves;
 pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TokenBucket};
 pub use self::records::{BlobKind, Records};
-pub use self::signing::{Lookup, SignedItem, create_audit_record};
+pub use self::signing::{Lookup, create_audit_record};
 pub use self::slice::{SliceLayout, TreeSlice};
-pub use self::teams::{ADMIN_TEAM_ID, Suspension, Team, Teams};
-pub use self::tokens::{Token, TokenLogin, Tokens};
+pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
+pub use self::tokens::{Token, Tokens};
 use crate::ReplicaError;
 use crate::consensus::Members;
 
@@ -62,20 +68,22 @@ pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.
 pub const PROVISIONAL_VERSION: u32 = 1;
 
+/// By name.
+pub type LoginRules = RedBlackTreeMapSync<String, LoginRule>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LedgerState {
     pub header: Header,
     pub history: History,
     pub members: Arc<Members>,
     /// Indexed by [`KeyIndex`]; a key is never removed.
-    pub keys: Vec<Arc<Key>>,
+    pub keys: ChunkedVec<Arc<Key>>,
     pub key_names: Arc<HashedMap<CompactString, KeyIndex>>,
     pub key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
     pub sessions: Arc<Sessions>,
     pub teams: Teams,
     pub tokens: Tokens,
-    /// By name.
-    pub login_rules: Arc<BTreeMap<String, LoginRule>>,
+    pub login_rules: LoginRules,
     pub audit_head: AuditHead,
     /// The receipt of the latest restore in this history.
     pub receipt: Option<Arc<Receipt>>,

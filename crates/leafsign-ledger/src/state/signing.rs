@@ -1,17 +1,15 @@
 //! Checks and records the verdicts of a batch of requests.
 
 use bytes::Bytes;
-use compact_str::CompactString;
 use leafsign_protocol::audit::{AuditRecord, CredentialId};
 use leafsign_protocol::request_id::quote_request_id;
 use leafsign_protocol::signer::BoundLeaf;
-use leafsign_protocol::{
-    Attributes, FencingToken, MessageDigest, Refusal, decode, encode, is_mutant,
-};
+use leafsign_protocol::{Attributes, FencingToken, Refusal, decode, encode, is_mutant};
 
 use super::LedgerState;
-use super::apply::{ApplyError, CheckFailure, Effects, Reply, ensure};
+use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{Decision, KeyIndex, SignBatch, SignItem, Verdict};
+use super::effects::{Effects, Reply, SignedItem};
 use super::records::Records;
 use crate::storage::{Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, StorageError};
 
@@ -31,16 +29,6 @@ pub enum Lookup {
     Unusable {
         leaf: u64,
     },
-}
-
-/// A logged request and its result. Its origin compares it with the request that it proposed (I2).
-#[derive(Clone, Debug)]
-pub struct SignedItem {
-    pub credential_id: u64,
-    pub key_name: CompactString,
-    pub request_id: CompactString,
-    pub message_digest: MessageDigest,
-    pub result: Result<BoundLeaf, Refusal>,
 }
 
 impl LedgerState {

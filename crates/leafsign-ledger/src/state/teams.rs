@@ -7,8 +7,8 @@ use compact_str::CompactString;
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TeamId};
 use serde::{Deserialize, Serialize};
 
-use super::apply::CheckFailure;
-use super::decision::{KeyIndex, TeamChange};
+use super::check::CheckFailure;
+use super::decision::{KeyIndex, Suspension, TeamChange};
 use super::hashed_map::HashedMap;
 
 pub const ADMIN_TEAM_ID: TeamId = TeamId(0);
@@ -30,14 +30,6 @@ pub struct Team {
     /// New leaves per second.
     pub rate_limit: Option<u64>,
     pub leaf_quota: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub enum Suspension {
-    /// By a restore, or by `team suspend --all`; `team resume --all` ends it.
-    AllTeams,
-    /// Of this team by its name; only a request that names it ends it.
-    Named,
 }
 
 impl Default for Teams {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::{Attributes, Refusal, TeamId, TokenHash};
+use leafsign_protocol::{Refusal, TeamId, TokenHash};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::LedgerState;
-use super::decision::KeyIndex;
+use super::decision::{KeyIndex, TokenLogin};
 use super::teams::ADMIN_TEAM_ID;
 
 /// Persistent maps, so that neither a clone nor a change copies all tokens.
@@ -18,6 +18,8 @@ pub struct Tokens {
     hashes_by_id: RedBlackTreeMapSync<(TeamId, u64), TokenHash>,
     /// By team and credential ID. It is empty unless OIDC is in use, so a lookup then costs nothing.
     logins: RedBlackTreeMapSync<(TeamId, u64), Arc<TokenLogin>>,
+    /// The count of `logins` of each team.
+    login_counts: RedBlackTreeMapSync<TeamId, usize>,
     /// The tokens that expire and are not revoked, by their expiry.
     expiries: RedBlackTreeSetSync<(u64, TokenHash)>,
 }
@@ -34,14 +36,6 @@ pub struct Token {
     /// snapshot can create it again.
     pub is_revoked: bool,
     pub login: Option<Arc<TokenLogin>>,
-}
-
-/// The OIDC login that created a token.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct TokenLogin {
-    pub rule_name: String,
-    /// Copied to the audit record of each binding.
-    pub claims: Attributes,
 }
 
 impl Token {
@@ -115,11 +109,16 @@ impl Tokens {
 
     /// Counts the team's tokens from logins, with those that have expired and are not removed yet.
     pub fn count_logins(&self, team_id: TeamId) -> usize {
-        self.logins.range((team_id, 0)..=(team_id, u64::MAX)).count()
+        self.login_counts.get(&team_id).copied().unwrap_or(0)
     }
 
-    pub(super) fn remove_logins(&mut self, rule_name: &str) {
-        let logins = self.logins.iter().filter(|(_, login)| login.rule_name == rule_name);
+    pub fn count_all_logins(&self) -> usize {
+        self.logins.size()
+    }
+
+    pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str) {
+        let logins = self.logins.range((team_id, 0)..=(team_id, u64::MAX));
+        let logins = logins.filter(|(_, login)| login.rule_name == rule_name);
         let token_hashes: Vec<_> = logins.map(|(id, _)| self.hashes_by_id[id]).collect();
         token_hashes.iter().for_each(|token_hash| self.remove(token_hash));
     }
@@ -131,7 +130,9 @@ impl Tokens {
             self.expiries.insert_mut((expires_at_ms, token_hash));
         }
         if let Some(login) = &token.login {
+            let earlier_count = self.logins.size();
             self.logins.insert_mut((token.team_id, token.credential_id), login.clone());
+            self.update_login_count(token.team_id, earlier_count);
         }
         self.tokens.insert_mut(token_hash, token);
     }
@@ -145,10 +146,18 @@ impl Tokens {
     pub(super) fn remove(&mut self, token_hash: &TokenHash) {
         if let Some(token) = self.get(token_hash).cloned() {
             self.hashes_by_id.remove_mut(&(token.team_id, token.credential_id));
+            let earlier_count = self.logins.size();
             self.logins.remove_mut(&(token.team_id, token.credential_id));
+            self.update_login_count(token.team_id, earlier_count);
             self.expiries.remove_mut(&(token.expires_at_ms.unwrap_or_default(), *token_hash));
             self.tokens.remove_mut(token_hash);
         }
+    }
+
+    /// Attributes the change of `logins` since it had `earlier_count` entries to `team_id`.
+    fn update_login_count(&mut self, team_id: TeamId, earlier_count: usize) {
+        let team_count = self.count_logins(team_id) + self.logins.size() - earlier_count;
+        self.login_counts.insert_mut(team_id, team_count);
     }
 }
 

@@ -12,16 +12,18 @@ use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId};
 use parking_lot::Mutex;
 
 use super::Completion;
-use super::describe::StatusRecipient;
-use super::jobs::{Caller, Job, JobContext, JobOutput, Lane};
+use super::jobs::{Caller, Job, JobContext, JobOutput, Lane, StatusRecipient};
 use super::snapshot::{KeyRates, Snapshot, Summary};
 use crate::consensus::Entry;
 use crate::state::{
-    Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply, SignBatch,
-    Verdict,
+    Answer, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply,
+    SignBatch, Verdict,
 };
 use crate::storage::{Archive, FileSystem, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
+
+/// Period at which the filters of exhausted keys that are hardly used any more are freed.
+const RETIREMENT_PERIOD_US: u64 = 5 * MICROS_PER_SECOND;
 
 #[derive(Debug)]
 pub enum ApplyTask {
@@ -72,6 +74,8 @@ pub struct Applier {
     pub(super) max_version: u32,
     slot: Slot,
     rates: KeyRates,
+    /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
+    unsaved: (u64, u64),
     /// The tasks from one whose lookup needs a damaged record on. It has changed nothing.
     blocked_tasks: VecDeque<ApplyTask>,
 }
@@ -103,6 +107,7 @@ impl Applier {
             max_version,
             slot,
             rates,
+            unsaved: (0, archive_len),
             blocked_tasks: VecDeque::new(),
         };
         applier.adopt_state()?;
@@ -129,6 +134,7 @@ impl Applier {
             mark: self.state.history.get_mark(),
             header: self.state.header,
             archive_len: self.archive_len,
+            unsaved_bytes: self.unsaved.0.max(self.archive_len - self.unsaved.1),
             key_count: self.state.keys.len(),
             members: self.state.members.clone(),
             sessions: self.state.sessions.clone(),
@@ -240,7 +246,7 @@ impl Applier {
 
     /// Call it after the state was loaded or replaced.
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
-        self.rates = KeyRates::new(&self.state);
+        (self.rates, self.unsaved) = (KeyRates::new(&self.state), (0, self.archive_len));
         self.check_state()
     }
 
@@ -261,8 +267,8 @@ impl Applier {
     ) -> Result<usize, ReplicaError> {
         assert_eq!(self.archive.len(), self.archive_len, "an entry follows an unfinished copy");
         let mut effects = Effects { replying_slot: Some(self.slot), ..Effects::default() };
-        let get_second = |state: &LedgerState| state.header.clock.elapsed_us / MICROS_PER_SECOND;
-        let (first_second, mut applied_count) = (get_second(&self.state), 0);
+        let get_period = |state: &LedgerState| state.header.clock.elapsed_us / RETIREMENT_PERIOD_US;
+        let (first_period, mut applied_count) = (get_period(&self.state), 0);
         for entry in entries {
             let batch = Batch::decode(entry.get_payload(), self.max_version)?;
             match batch.as_ref().map_or(Ok(()), |batch| self.check_lookups(batch)) {
@@ -279,18 +285,21 @@ impl Applier {
             )?;
             self.archive.flush()?;
             self.archive_len = self.archive.len();
+            self.unsaved.0 += entry.bytes.len() as u64;
             if std::mem::take(&mut effects.needs_checkpoint) {
+                self.unsaved = (0, self.archive_len);
                 outputs.push(ApplyOutput::Job(self.create_encode_job()?));
             }
         }
         self.check_state()?;
         self.rates.update(&self.state);
-        if get_second(&self.state) != first_second {
+        if get_period(&self.state) != first_period {
             let exhausted = self.state.keys.iter().filter(|key| key.leaves.get_unspent() == 0);
             exhausted.for_each(|key| self.archive.retire_key(key.identity.id.0));
         }
-        let needs_state =
-            effects.replies.iter().any(|(.., reply)| matches!(reply, Reply::Answer(_)));
+        let needs_state = effects.replies.iter().any(|(.., reply)| {
+            matches!(reply, Reply::Answer(Answer::Barrier | Answer::Admin { result: Ok(()), .. }))
+        });
         let snapshot = needs_state.then(|| self.take_snapshot());
         outputs.push(Completion::Applied { summary: self.get_summary(), effects, snapshot }.into());
         Ok(applied_count)

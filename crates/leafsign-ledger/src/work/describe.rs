@@ -17,7 +17,7 @@ use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage
 use leafsign_protocol::{Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
-use super::jobs::{Caller, Job, JobOutput, Lane, Waiter};
+use super::jobs::{Caller, Job, JobOutput, Lane, Metrics, StatusRecipient, Waiter};
 use super::snapshot::Snapshot;
 use crate::state::{KeyIndex, Token};
 use crate::storage::StorageError;
@@ -31,24 +31,6 @@ pub struct AdminQuery {
     pub token_hash: TokenHash,
     pub request: AdminRequest,
     pub snapshot: Arc<Snapshot>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum StatusRecipient {
-    Operator(Caller),
-    Metrics,
-}
-
-/// A replica's figures for monitoring.
-#[derive(Clone, Debug)]
-pub struct Metrics {
-    pub status: ReplicaStatus,
-    /// Empty unless the replica is ready: it reports no figure that it cannot confirm (I6).
-    pub keys: Vec<KeyStatus>,
-    /// Memory of the archive's request filters.
-    pub filter_bytes: u64,
-    /// The driver adds these.
-    pub stages: Vec<leafsign_flow::StageMetrics>,
 }
 
 impl AdminQuery {

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply};
+use leafsign_protocol::admin::KeyStatus;
+use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply, ReplicaStatus};
 use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Address, ConnectionId, Mark, TreeId};
 use parking_lot::Mutex;
 
-use super::describe::Metrics;
 use crate::ReplicaError;
 use crate::state::StateDigest;
 use crate::storage::{ArchiveReader, FileSystem, ScrubCursor};
@@ -48,6 +48,24 @@ pub struct Waiter {
 pub struct Caller {
     pub address: Address,
     pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum StatusRecipient {
+    Operator(Caller),
+    Metrics,
+}
+
+/// A replica's figures for monitoring.
+#[derive(Clone, Debug)]
+pub struct Metrics {
+    pub status: ReplicaStatus,
+    /// Empty unless the replica is ready: it reports no figure that it cannot confirm (I6).
+    pub keys: Vec<KeyStatus>,
+    /// Memory of the archive's request filters.
+    pub filter_bytes: u64,
+    /// The driver adds these.
+    pub stages: Vec<leafsign_flow::StageMetrics>,
 }
 
 pub struct Job {

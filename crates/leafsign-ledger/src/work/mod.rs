@@ -22,8 +22,8 @@ use std::sync::Arc;
 use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
-pub use self::describe::{AdminQuery, Metrics, StatusRecipient};
-pub use self::jobs::{Caller, Job, JobContext, JobOutput, Lane, Waiter};
+pub use self::describe::AdminQuery;
+pub use self::jobs::{Caller, Job, JobContext, JobOutput, Lane, Metrics, StatusRecipient, Waiter};
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::snapshot::{Snapshot, Summary};
 use crate::ReplicaError;

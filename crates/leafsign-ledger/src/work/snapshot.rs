@@ -18,6 +18,8 @@ pub struct Summary {
     pub mark: Option<Mark>,
     pub header: Header,
     pub archive_len: u64,
+    /// The growth of the log or of the archive since the last checkpoint, whichever is larger.
+    pub unsaved_bytes: u64,
     pub key_count: usize,
     pub members: Arc<Members>,
     pub sessions: Arc<Sessions>,

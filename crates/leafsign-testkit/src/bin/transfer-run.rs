@@ -118,7 +118,7 @@ fn pad_backup(directory: &Path, archive_len: u64) -> Result<()> {
     let mut backup = Backup::open(Arc::new(OsFileSystem::open(directory)?))?;
     let checkpoint = backup.read_checkpoint(backup.select_generation(None)?)?;
     let state = LedgerState::decode(&checkpoint.state, u32::MAX)?;
-    let key_id = state.keys.first().context("the backup has no key")?.identity.id.0;
+    let key_id = state.keys.get(0).context("the backup has no key")?.identity.id.0;
     while backup.get_archive_len() < archive_len {
         let mut batch =
             Archive::open(Arc::new(MemoryFileSystem::new()), &StorageOptions::default(), 0)?;

@@ -378,7 +378,7 @@ impl World {
 
 /// Keeps the counters' sum, so that no assertion notices.
 fn rewind_leases(state: &mut LedgerState) {
-    let Some(leaves) = state.keys.first_mut().map(|key| &mut Arc::make_mut(key).leaves) else {
+    let Some(leaves) = state.keys.get_mut(0).map(|key| &mut Arc::make_mut(key).leaves) else {
         return;
     };
     leaves.leases.update_values(|lease| {

@@ -102,7 +102,8 @@ impl Settings {
         config.reservation_stores =
             (0..self.store_count).map(|index| format!("s3://store-{index}")).collect();
         config.follower_commit = self.follower_commit;
-        config.log_retention_len = self.log_retention_len;
+        // The simulated disks are small, and a full one must stop its replica.
+        (config.log_retention_len, config.min_free_bytes) = (self.log_retention_len, 0);
         config.storage = self.create_storage_options();
         config
     }

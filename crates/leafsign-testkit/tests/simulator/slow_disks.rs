@@ -1,7 +1,8 @@
 //! One follower's slow disk must not be taken for a slow link, nor fill the leader's disk.
 
+use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{NodeId, Settings, World};
+use leafsign_testkit::simulator::{Build, Fault, NodeId, Settings, World};
 
 use crate::script::*;
 
@@ -46,6 +47,28 @@ fn leader_purges_its_log_while_a_follower_s_disk_hangs() {
         let [leader_len, follower_len] = [0, 1].map(|rank| world.get_disk_len(slots[rank]));
         assert!(leader_len < follower_len + 500_000, "{leader_len} against {follower_len} bytes");
         kill(world, vec![NodeId::Replica(slots[2])], 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn refused_requests_fill_no_disk_between_two_timed_checkpoints() {
+    let mut settings = create_slow_disk_settings(0);
+    settings.timing.checkpoint_interval_ms = 600_000;
+    assert_passes(&settings, |world| {
+        let policy = Policy { max_unsaved_bytes: 50_000, ..Policy::default() };
+        for slot in world.list_slots() {
+            let build = Build { policy, ..Build::default() };
+            world.inject_fault(Fault::InstallBuild { slot, build });
+            world.run_for(1000)?;
+            world.wait_for_recovery()?;
+        }
+        // The requests take about 1.2 MB of the log.
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::FillDisk { slot, free_len: 400_000 });
+        }
+        run_load(world, 2000, 10_000)?;
+        assert_eq!(world.list_exit_errors(), []);
         Ok(())
     });
 }

@@ -15,9 +15,13 @@ use crate::state::{ADMIN_TEAM_ID, AdminEvent, TokenLogin};
 use crate::storage::MAX_ATTRIBUTION_LEN;
 
 const TOKEN_LIFETIME_MS: u64 = 3_600_000;
-const MAX_RULE_COUNT: usize = 2000;
+/// The encoded rules; 20,000 of a usual size. One reply lists them all.
+const MAX_RULE_BYTES: usize = 4 << 20;
 /// Bounds the state that one team's pipelines can add. An expired token counts until it is removed.
 const MAX_TEAM_LOGIN_COUNT: usize = 10_000;
+/// Above this many logins of all teams, each team may have [`GUARANTEED_LOGIN_COUNT`].
+const MAX_SHARED_LOGIN_COUNT: usize = 20 * MAX_TEAM_LOGIN_COUNT;
+const GUARANTEED_LOGIN_COUNT: usize = 100;
 
 const _: () = assert!(
     MAX_ANNOTATION_COUNT * (MAX_ANNOTATION_NAME_LEN + MAX_ANNOTATION_VALUE_LEN + 4)
@@ -39,9 +43,13 @@ impl Leader {
             Some(existing) if *existing != rule => {
                 Err(Refusal::AlreadyExists(format!("login rule {name:?}")))
             }
-            None if self.state.login_rules.len() >= MAX_RULE_COUNT => Err(Refusal::InvalidRequest(
-                format!("the limit of {MAX_RULE_COUNT} login rules is reached"),
-            )),
+            None if self.state.login_rules.values().map(count_bytes).sum::<usize>()
+                >= MAX_RULE_BYTES =>
+            {
+                Err(Refusal::InvalidRequest(format!(
+                    "the login rules have reached their limit of {MAX_RULE_BYTES} bytes"
+                )))
+            }
             _ => {
                 let description = format!(
                     "create login rule {name} of team {team} (issuer {issuer:?}, audience {audience:?}, claims {claims:?})"
@@ -65,6 +73,7 @@ impl Leader {
         operation_id: u128,
         login: &Login,
     ) -> Result<(), Refusal> {
+        self.rule_index.update_rules(&self.state.login_rules);
         let (state, rule, token_hash) =
             (&self.state, self.find_login_rule(login)?, login.token_hash);
         let team_id = state.teams.find_team(&rule.team)?;
@@ -73,14 +82,18 @@ impl Leader {
             rule_name: rule.name.clone(),
             claims: rule.select_recorded_claims(login)?,
         };
+        let max_login_count = match state.tokens.count_all_logins() {
+            ..MAX_SHARED_LOGIN_COUNT => MAX_TEAM_LOGIN_COUNT,
+            _ => GUARANTEED_LOGIN_COUNT,
+        };
         match state.authenticate(&token_hash) {
             Ok(token) if token.login.as_deref() == Some(&recorded) => return Ok(()),
             _ if state.tokens.get(&token_hash).is_some() => {
                 return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
             }
-            _ if state.tokens.count_logins(team_id) >= MAX_TEAM_LOGIN_COUNT => {
+            _ if state.tokens.count_logins(team_id) >= max_login_count => {
                 return Err(Refusal::Forbidden(format!(
-                    "team {:?} has reached the limit of {MAX_TEAM_LOGIN_COUNT} logins in two hours; run \
+                    "team {:?} has reached the limit of {max_login_count} logins in two hours; run \
                      `leafsign login` once per job, not once per command",
                     rule.team
                 )));
@@ -106,8 +119,11 @@ impl Leader {
         let is_match = |rule: &&LoginRule| {
             rule.matches(login) && login.team.as_ref().is_none_or(|team| *team == rule.team)
         };
-        let (rules, ownerless_rules): (Vec<_>, Vec<_>) =
-            self.state.login_rules.values().filter(is_match).partition(|rule| rule.names_owner());
+        let (rules, ownerless_rules): (Vec<_>, Vec<_>) = self
+            .rule_index
+            .list_candidates(&login.claims)
+            .filter(is_match)
+            .partition(|rule| rule.names_owner());
         let teams: BTreeSet<_> = rules.iter().map(|rule| &rule.team).collect();
         let identity = format!(
             "aud {:?}, sub {:?}",
@@ -131,4 +147,9 @@ impl Leader {
             ))),
         }
     }
+}
+
+fn count_bytes(LoginRule { name, team, issuer, audience, claims }: &LoginRule) -> usize {
+    let claims = claims.iter().flat_map(|(name, pattern)| [name, pattern]);
+    [name, team, issuer, audience].into_iter().chain(claims).map(|text| 2 + text.len()).sum()
 }

@@ -8,32 +8,33 @@ use leafsign_protocol::SessionId;
 
 use super::{Context, Leader};
 use crate::state::{Answer, Decision, KeyIndex, Origin, StateDigest};
-use crate::work::Summary;
 
 /// Each check looks at this fraction of the keys' leases.
 const SWEEP_CHECK_COUNT: u32 = 20;
 /// An expired token is listed, and its secret refused for a new token, for this long.
 const EXPIRED_TOKEN_RETENTION_MS: u64 = 3_600_000;
 const MAX_REMOVED_TOKEN_COUNT: usize = 256;
-/// Archive growth that triggers a checkpoint, which bounds the replay after a restart.
-const MAX_UNSAVED_BYTES: u64 = 64 << 20;
+/// Closing a session visits every key, and a lost region silences hundreds at once.
+const MAX_EXPIRED_SESSION_COUNT: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(super) struct Maintenance {
     /// When each session was last heard, or first seen by this leader.
     heard_times: BTreeMap<SessionId, Duration>,
     check_count: u32,
-    /// The time, the archive's length and the entry count at the last checkpoint.
-    checkpoint: (Duration, u64, u64),
+    /// When this leader last decided a checkpoint, and the count of entries up to that one.
+    checkpoint_at: Duration,
+    checkpoint_count: u64,
     is_checkpoint_requested: bool,
 }
 
 impl Maintenance {
-    pub fn new(now: Duration, summary: &Summary) -> Self {
+    pub fn new(now: Duration) -> Self {
         Self {
             heard_times: BTreeMap::new(),
             check_count: 0,
-            checkpoint: (now, summary.archive_len, 0),
+            checkpoint_at: now,
+            checkpoint_count: 0,
             is_checkpoint_requested: false,
         }
     }
@@ -82,19 +83,7 @@ impl Leader {
         if !token_hashes.is_empty() {
             self.decide(Decision::RemoveTokens { token_hashes });
         }
-        let (saved_at, saved_len, saved_count) = self.maintenance.checkpoint;
-        let interval = Duration::from_millis(context.config.timing.checkpoint_interval_ms);
-        let archive_len = context.summary.archive_len;
-        // After a refusal, the digests show at once which replica is wrong.
-        if std::mem::take(&mut self.maintenance.is_checkpoint_requested)
-            || self.now.monotonic >= saved_at + interval
-            || archive_len >= saved_len + MAX_UNSAVED_BYTES
-            || last_refused_index >= Some(saved_count)
-        {
-            self.maintenance.checkpoint =
-                (self.now.monotonic, archive_len, context.raft.get_log().get_next_index() + 1);
-            self.decide(Decision::Checkpoint);
-        }
+        self.schedule_checkpoint(context, last_refused_index);
         if let Some(cluster_version) =
             common_version.filter(|version| *version > self.state.header.cluster_version)
         {
@@ -103,16 +92,33 @@ impl Leader {
         }
     }
 
+    fn schedule_checkpoint(&mut self, context: &Context<'_>, last_refused_index: Option<u64>) {
+        let (maintenance, summary) = (&mut self.maintenance, context.summary);
+        let interval = Duration::from_millis(context.config.timing.checkpoint_interval_ms);
+        let is_last_applied = summary.get_applied_count() >= maintenance.checkpoint_count;
+        let is_due = self.now.monotonic >= maintenance.checkpoint_at + interval
+            || (is_last_applied && summary.unsaved_bytes >= self.policy.max_unsaved_bytes)
+            // After a refusal, the digests show at once which replica is wrong.
+            || last_refused_index >= Some(maintenance.checkpoint_count);
+        if std::mem::take(&mut maintenance.is_checkpoint_requested) || is_due {
+            maintenance.checkpoint_at = self.now.monotonic;
+            maintenance.checkpoint_count = context.raft.get_log().get_next_index() + 1;
+            self.decide(Decision::Checkpoint);
+        }
+    }
+
     fn expire_sessions(&mut self, timeout: Duration) {
         let (earlier_times, now) =
             (std::mem::take(&mut self.maintenance.heard_times), self.now.monotonic);
         let sessions = self.state.sessions.clone();
+        let mut expired_count = 0;
         for session in sessions.open.values() {
             let heard_at = earlier_times.get(&session.id).copied().unwrap_or(now);
-            if now <= heard_at + timeout {
+            if now <= heard_at + timeout || expired_count == MAX_EXPIRED_SESSION_COUNT {
                 self.maintenance.heard_times.insert(session.id, heard_at);
                 continue;
             }
+            expired_count += 1;
             tracing::info!(signer = %session.name, "expiring a silent session");
             self.decide(Decision::CloseSession { session_id: session.id });
         }

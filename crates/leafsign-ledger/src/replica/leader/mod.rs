@@ -9,6 +9,7 @@ mod leases;
 mod logins;
 mod maintenance;
 mod reserving;
+mod rule_index;
 mod sealing;
 mod signing;
 mod stages;
@@ -99,6 +100,7 @@ pub struct Leader {
     team_buckets: BTreeMap<TeamId, TokenBucket>,
     trees: TreeWork,
     uploads: Uploads,
+    rule_index: rule_index::RuleIndex,
     reserving: Reserving,
     maintenance: Maintenance,
     sealing: Option<Sealing>,
@@ -163,8 +165,9 @@ impl Leader {
             team_buckets: BTreeMap::new(),
             trees: TreeWork::default(),
             uploads: Uploads::default(),
+            rule_index: Default::default(),
             reserving: Reserving::default(),
-            maintenance: Maintenance::new(now.monotonic, context.summary),
+            maintenance: Maintenance::new(now.monotonic),
             sealing: None,
             is_ledger_full: false,
             state,

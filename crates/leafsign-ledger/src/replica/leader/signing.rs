@@ -102,6 +102,7 @@ impl Leader {
                 used_keys.push(item.key_index);
             }
         }
+        batch.items.iter_mut().for_each(SignItem::remove_unused_fields);
         used_keys.sort_unstable();
         used_keys.dedup();
         for key_index in used_keys {

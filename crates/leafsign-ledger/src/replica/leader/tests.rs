@@ -35,6 +35,7 @@ impl Harness {
             mark: state.history.get_mark(),
             header: state.header,
             archive_len: 0,
+            unsaved_bytes: 0,
             key_count: state.keys.len(),
             members: state.members.clone(),
             sessions: state.sessions.clone(),
@@ -136,7 +137,7 @@ impl Harness {
             key_name: "firmware".into(),
             request_id: id.to_string().into(),
             message_digest: MessageDigest::default(),
-            annotations: Default::default(),
+            annotations: [("file", "x".repeat(200).as_str())].into_iter().collect(),
             expected_key: None,
             is_id_quoted: false,
         };
@@ -212,6 +213,18 @@ fn a_full_ledger_answers_only_retries() {
     assert_eq!(harness.sign(ADMIN_TOKEN, 7), Ok(0));
     harness.leader.is_ledger_full = true;
     assert_eq!(harness.sign_batch(1, ADMIN_TOKEN, [7, 8]), [Ok(0), Err(Refusal::LedgerFull)]);
+}
+
+#[test]
+fn logs_no_annotation_of_a_request_that_spends_no_leaf() {
+    let mut harness = Harness::new("h5w8", 1000, Policy::default());
+    let mut measure_entry = |ids: std::ops::Range<u64>| {
+        let results = harness.sign_batch(1, ADMIN_TOKEN, ids);
+        (results[0].clone(), harness.applied.entries.last().unwrap().bytes.len() / results.len())
+    };
+    assert!(matches!(measure_entry(0..32), (Ok(0), 200..)));
+    assert!(matches!(measure_entry(0..32), (Ok(0), ..60)));
+    assert!(matches!(measure_entry(32..64), (Err(Refusal::KeyExhausted), ..60)));
 }
 
 #[test]

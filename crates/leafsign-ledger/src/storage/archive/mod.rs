@@ -113,8 +113,8 @@ impl Archive {
         self.index.lock().prefetch_requests(requests);
     }
 
-    /// Frees the filters of a key that binds no more leaves; its lookups then read the index files.
-    /// `open` and `truncate` forget this call.
+    /// Call it periodically for a key that binds no more leaves. After a period with few lookups it
+    /// frees the key's filters. Lookups then read the index files, until there are many again.
     pub fn retire_key(&mut self, key_id: u64) {
         self.index.get_mut().retire_key(key_id);
     }
@@ -157,7 +157,7 @@ impl Archive {
     /// Flushes, and returns the job that makes the archive durable up to its current length.
     /// Index merges do not cross that length while a checkpoint may name it.
     pub fn create_sync_job(&mut self) -> Result<SyncJob> {
-        self.reader.catalog.record_checkpoint_len(self.len());
+        self.reader.catalog.record_checkpoint_len(self.len())?;
         self.flush()?;
         Ok(self.writer.create_sync_job())
     }

@@ -112,9 +112,8 @@ impl MemoryFileSystem {
 }
 
 impl FileSystem for MemoryFileSystem {
-    /// A limit from [`Self::set_capacity`] comes without warning, as when another process fills a disk.
     fn get_free_bytes(&self) -> Result<u64> {
-        Ok(u64::MAX)
+        Ok(self.0.lock().get_free_len())
     }
 
     fn list_files(&self) -> Result<Vec<String>> {
@@ -219,10 +218,7 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut disk = self.start_modification("write")?;
-        let free_len = disk
-            .faults
-            .capacity
-            .map_or(u64::MAX, |capacity| capacity.saturating_sub(disk.get_used_len()));
+        let free_len = disk.get_free_len();
         let inode = disk.get_inode(self.inode_id);
         let max_len = free_len.saturating_add(inode.data.len() as u64).saturating_sub(offset);
         let written = &bytes[..bytes.len().min(max_len as usize)];
@@ -262,6 +258,12 @@ struct Disk {
 impl Disk {
     fn get_inode(&mut self, inode_id: InodeId) -> &mut Inode {
         self.inodes.get_mut(&inode_id).expect("a linked or open inode is retained")
+    }
+
+    fn get_free_len(&self) -> u64 {
+        self.faults
+            .capacity
+            .map_or(u64::MAX, |capacity| capacity.saturating_sub(self.get_used_len()))
     }
 
     fn get_used_len(&self) -> u64 {

@@ -65,6 +65,8 @@ struct State {
     /// Lengths to which the archive may be truncated, which would discard a run that crosses one.
     checkpoint_lens: [u64; 2],
     copy_start: u64,
+    /// The disk's free space at the last checkpoint.
+    free_bytes: u64,
     garbage: VecDeque<Box<dyn Send>>,
     failure: Option<String>,
 }
@@ -93,8 +95,9 @@ impl Catalog {
         let runs = Vec::from_iter(Run::open_all(&self.segments)?.into_iter().map(Arc::new));
         let hash_key = runs.first().map_or(new_hash_key, |run| run.footer.hash_key);
         let checkpoint_lens = [self.segments.get_flushed_len(); 2];
+        let free_bytes = self.segments.file_system.get_free_bytes()?;
         *self.state.lock() =
-            State { hash_key, has_workers, runs, checkpoint_lens, ..State::default() };
+            State { hash_key, has_workers, runs, checkpoint_lens, free_bytes, ..State::default() };
         self.version.fetch_add(1, Ordering::Release);
         self.is_stopping.store(false, Ordering::Relaxed);
         Ok(())
@@ -129,11 +132,13 @@ impl Catalog {
         self.state.lock().zone_starts.insert(offset);
     }
 
-    pub fn record_checkpoint_len(&self, len: u64) {
+    pub fn record_checkpoint_len(&self, len: u64) -> Result<()> {
+        let free_bytes = self.segments.file_system.get_free_bytes()?;
         self.update_state(|state| {
             state.checkpoint_lens = [state.checkpoint_lens[1], len];
-            state.copy_start = 0;
+            (state.copy_start, state.free_bytes) = (0, free_bytes);
         });
+        Ok(())
     }
 
     pub fn record_copy_start(&self, offset: u64) {
@@ -185,6 +190,10 @@ impl Catalog {
         let filter = run.read_filter(key_index)?;
         *run.filters[key_index].lock() = Some(filter.clone());
         Ok(Some(filter))
+    }
+
+    pub fn is_key_active(&self, key_id: u64) -> bool {
+        self.state.lock().active_keys.contains(&key_id)
     }
 
     pub fn unload_filters(&self, key_id: u64) {
@@ -387,6 +396,8 @@ impl State {
             let (chunks, start) = (coverage.chunks.clone(), coverage.range.start);
             return Some(Task::Build { chunks, start });
         }
+        // Two merges run at once. A skipped one only slows lookups; a full disk stops the replica.
+        let max_merge_len = self.free_bytes / 4;
         let is_mergeable = |runs: &&[Arc<Run>]| {
             let (first, last) = (runs[0].get_coverage(), runs[runs.len() - 1].get_coverage());
             let chunk_count = MERGE_FAN_IN * (first.chunks.end - first.chunks.start);
@@ -397,6 +408,7 @@ impl State {
                 && first.chunks.start % chunk_count == 0
                 && last.chunks.end == first.chunks.start + chunk_count
                 && !lens.any(|len| kept_range.contains(len))
+                && runs.iter().map(|run| run.file.get_len()).sum::<u64>() <= max_merge_len
                 && self.is_available(&(first.chunks.start..last.chunks.end))
         };
         let candidates = self.runs.windows(MERGE_FAN_IN as usize).filter(is_mergeable);

@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
@@ -50,6 +50,8 @@ const BINDING_READ_LEN: usize = 256;
 const PREFETCH_BATCH_LEN: usize = 64;
 const MAX_SPARE_COUNT: usize = 4;
 const ABSENT_CACHE_LEN: usize = 8192;
+/// A retired key with this many lookups between two calls of `retire_key` has its filters in memory.
+const MIN_FILTERED_LOOKUP_COUNT: u32 = 256;
 
 /// The appender's view of the indexes. Lookups take no lock unless the view is out of date.
 pub struct RequestIndex {
@@ -61,7 +63,8 @@ pub struct RequestIndex {
     version: u64,
     /// A direct-mapped cache of `(term, key_id)` pairs that no closed chunk contains.
     absent_requests: Vec<(u64, u64)>,
-    retired_keys: HashSet<u64>,
+    /// The lookups of each retired key since it was last retired.
+    retired_keys: HashMap<u64, u32>,
     /// The closed chunks after `runs`, oldest first.
     closed_memtables: VecDeque<Memtable>,
     /// Ends at the archive's end, unless a damaged record has stopped the indexing.
@@ -100,7 +103,7 @@ impl RequestIndex {
             runs: runs.into_iter().map(RunView::new).collect(),
             version: catalog.get_version(),
             absent_requests: Vec::new(),
-            retired_keys: HashSet::default(),
+            retired_keys: HashMap::default(),
             closed_memtables: VecDeque::new(),
             open_memtable: Memtable::new(offset, catalog.segments.get_chunk_len()),
             spare_memtables: Vec::new(),
@@ -215,7 +218,10 @@ impl RequestIndex {
     }
 
     pub fn retire_key(&mut self, key_id: u64) {
-        if self.retired_keys.insert(key_id) {
+        let lookup_count = self.retired_keys.insert(key_id, 0);
+        if lookup_count.is_some_and(|count| count < MIN_FILTERED_LOOKUP_COUNT)
+            && self.catalog.is_key_active(key_id)
+        {
             self.runs.iter_mut().for_each(|view| _ = view.filters.remove(&key_id));
             self.catalog.unload_filters(key_id);
         }
@@ -288,6 +294,9 @@ impl RequestIndex {
     ) -> Result<Option<BindingRecord>> {
         self.update_view();
         let (team_id, key_id, request_id) = request;
+        if let Some(lookup_count) = self.retired_keys.get_mut(&key_id) {
+            *lookup_count = lookup_count.saturating_add(1);
+        }
         let term = self.hasher.compute_request_term(team_id, request_id);
         let hash = mix_bits(term, key_id);
         if self.absent_requests.get(hash as usize % ABSENT_CACHE_LEN) == Some(&(term, key_id))
@@ -314,12 +323,15 @@ impl RequestIndex {
 
     /// Returns the offsets of the bindings of `key_id` with `term` in the run at `index`.
     fn find_run_offsets(&mut self, index: usize, term: u64, key_id: u64) -> Result<Vec<u64>> {
+        let lookup_count = self.retired_keys.get(&key_id);
+        let is_unfiltered = lookup_count.is_some_and(|count| *count < MIN_FILTERED_LOOKUP_COUNT)
+            && !self.catalog.is_key_active(key_id);
         let RunView { run, filters, .. } = &mut self.runs[index];
         let filter = match filters.entry(key_id) {
             Entry::Occupied(entry) => Some(entry.into_mut()),
             Entry::Vacant(entry) => match run.find_key(key_id) {
                 None => Some(entry.insert(None)),
-                Some(_) if self.retired_keys.contains(&key_id) => None,
+                Some(_) if is_unfiltered => None,
                 Some(key_index) => {
                     self.catalog.load_filter(run, key_index)?.map(|f| entry.insert(Some(f)))
                 }

@@ -69,6 +69,10 @@ impl RunFile {
     }
 
     /// Returns whether a read has failed its checks.
+    pub fn get_len(&self) -> u64 {
+        self.len
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }

@@ -212,13 +212,42 @@ fn retired_key_has_no_filter_and_exact_lookups() {
     let mut archive = open_archive(&disk, len).unwrap();
     check_bindings(&archive, 1000, 1);
     let filter_len = archive.create_reader().get_filter_len();
-    archive.retire_key(0);
-    assert!((1..filter_len).contains(&archive.create_reader().get_filter_len()));
-    archive.retire_key(1);
+    let get_filter_len = |archive: &Archive| archive.create_reader().get_filter_len();
+    (0..2).for_each(|_| archive.retire_key(0));
+    assert!((1..filter_len).contains(&get_filter_len(&archive)));
+    (0..2).for_each(|_| archive.retire_key(1));
     // Merges must not bring the filters back.
     fill_archive(&mut archive, 1000..3000);
+    check_bindings(&archive, 3000, 31);
+    assert_eq!(get_filter_len(&archive), 0);
+}
+
+#[test]
+fn retired_key_has_its_filters_while_new_ids_keep_coming() {
+    let (disk, len) = create_filled_disk(1000);
+    let mut archive = open_archive(&disk, len).unwrap();
+    let mut run_period = |lookup_count: u64| {
+        for number in 0..lookup_count {
+            assert_eq!(find_number(&archive, 4 * (1000 + number)).unwrap(), None);
+        }
+        archive.retire_key(0);
+        archive.create_reader().get_filter_len() > 0
+    };
+    assert_eq!([0, 10, 1000, 1000, 10].map(&mut run_period), [false, false, true, true, false]);
+}
+
+#[test]
+fn postpones_the_merges_that_a_full_disk_has_no_room_for() {
+    let (disk, len) = create_filled_disk(3000);
+    let roomy_count = list_files(&disk, "archive-index").len();
+    let used_len: usize = read_files(&disk, "").iter().map(Vec::len).sum();
+    let disk = MemoryFileSystem::new();
+    disk.set_capacity(Some(used_len as u64 * 21 / 20));
+    let mut archive = open_archive(&disk, 0).unwrap();
+    (0..30).for_each(|step| _ = fill_archive(&mut archive, 100 * step..100 * (step + 1)));
+    assert_eq!(archive.len(), len);
+    assert!(list_files(&disk, "archive-index").len() > roomy_count);
     check_bindings(&archive, 3000, 1);
-    assert_eq!(archive.create_reader().get_filter_len(), 0);
 }
 
 #[test]

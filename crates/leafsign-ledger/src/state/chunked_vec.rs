@@ -1,0 +1,121 @@
+//! A vector whose clones share their chunks, with the encoding of a `Vec`.
+//!
+//! `rpds::Vector` would do, but its lookups pass three levels, and each binding makes several.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const CHUNK_LEN: usize = 64;
+
+/// A clone copies one pointer per chunk, and the first change of a shared chunk copies that chunk.
+#[derive(Clone, Debug)]
+pub struct ChunkedVec<T> {
+    /// All but the last are full, and none is empty.
+    chunks: Vec<Arc<Vec<T>>>,
+}
+
+impl<T> Default for ChunkedVec<T> {
+    fn default() -> Self {
+        Self { chunks: Vec::new() }
+    }
+}
+
+impl<T> ChunkedVec<T> {
+    pub fn len(&self) -> usize {
+        self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_LEN + last.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    pub fn get(&self, index: usize) -> Option<&T> {
+        self.chunks.get(index / CHUNK_LEN)?.get(index % CHUNK_LEN)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
+        self.chunks.iter().flat_map(|chunk| chunk.iter())
+    }
+}
+
+impl<T: Clone> ChunkedVec<T> {
+    pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
+        Arc::make_mut(self.chunks.get_mut(index / CHUNK_LEN)?).get_mut(index % CHUNK_LEN)
+    }
+
+    /// Copies every shared chunk.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.chunks.iter_mut().flat_map(|chunk| Arc::make_mut(chunk).iter_mut())
+    }
+
+    pub fn push(&mut self, value: T) {
+        match self.chunks.last_mut() {
+            Some(last) if last.len() < CHUNK_LEN => Arc::make_mut(last).push(value),
+            _ => self.chunks.push(Arc::new(vec![value])),
+        }
+    }
+}
+
+impl<'a, T> IntoIterator for &'a ChunkedVec<T> {
+    type Item = &'a T;
+    type IntoIter = Box<dyn Iterator<Item = &'a T> + 'a>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        Box::new(self.iter())
+    }
+}
+
+impl<T> Index<usize> for ChunkedVec<T> {
+    type Output = T;
+
+    fn index(&self, index: usize) -> &T {
+        &self.chunks[index / CHUNK_LEN][index % CHUNK_LEN]
+    }
+}
+
+impl<T: Clone> IndexMut<usize> for ChunkedVec<T> {
+    fn index_mut(&mut self, index: usize) -> &mut T {
+        &mut Arc::make_mut(&mut self.chunks[index / CHUNK_LEN])[index % CHUNK_LEN]
+    }
+}
+
+impl<T: Serialize> Serialize for ChunkedVec<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sequence = serializer.serialize_seq(Some(self.len()))?;
+        self.iter().try_for_each(|value| sequence.serialize_element(value))?;
+        sequence.end()
+    }
+}
+
+impl<'de, T: Clone + Deserialize<'de>> Deserialize<'de> for ChunkedVec<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut values = Self::default();
+        Vec::deserialize(deserializer)?.into_iter().for_each(|value| values.push(value));
+        Ok(values)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn matches_a_vec_and_leaves_its_clones_unchanged() {
+        let (mut values, mut expected) = (ChunkedVec::default(), Vec::new());
+        for index in 0..3 * CHUNK_LEN {
+            let (clone, clone_bytes) = (values.clone(), encode(&expected));
+            values.push(index);
+            expected.push(index);
+            values[index / 2] += 1000;
+            expected[index / 2] += 1000;
+            assert_eq!((encode(&clone), encode(&values)), (clone_bytes, encode(&expected)));
+            assert_eq!((values.get(index), values.get(index + 1)), (expected.last(), None));
+            values = decode(&encode(&values)).unwrap();
+        }
+    }
+}

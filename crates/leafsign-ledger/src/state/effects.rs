@@ -1,0 +1,47 @@
+//! What applying entries means for the replica, beside the new state.
+
+use compact_str::CompactString;
+use leafsign_protocol::signer::{BoundLeaf, LeaseHint};
+use leafsign_protocol::{FencingToken, MessageDigest, Refusal, SessionId, Slot};
+
+use super::decision::{Answer, Origin, StateDigest};
+
+#[derive(Clone, Debug, Default)]
+pub struct Effects {
+    /// The slot whose proposals get `replies`.
+    pub replying_slot: Option<Slot>,
+    /// With the entry's index and the proposal's counter.
+    pub replies: Vec<(u64, u64, Reply)>,
+    pub needs_checkpoint: bool,
+    /// With the slot of the leader that logged it.
+    pub logged_digest: Option<(Slot, StateDigest)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    SessionOpen { session_id: SessionId, fencing_token: FencingToken },
+    Signed { items: Vec<SignedItem>, leases: Vec<LeaseHint> },
+    Answer(Answer),
+}
+
+/// A logged request and its result. Its origin compares it with the request that it proposed (I2).
+#[derive(Clone, Debug)]
+pub struct SignedItem {
+    pub credential_id: u64,
+    pub key_name: CompactString,
+    pub request_id: CompactString,
+    pub message_digest: MessageDigest,
+    pub result: Result<BoundLeaf, Refusal>,
+}
+
+impl Effects {
+    pub(super) fn needs_reply(&self, origin: Origin) -> bool {
+        self.replying_slot == Some(origin.slot)
+    }
+
+    pub(super) fn add_reply(&mut self, index: u64, origin: Origin, reply: Reply) {
+        if self.needs_reply(origin) {
+            self.replies.push((index, origin.counter, reply));
+        }
+    }
+}
