@@ -10,6 +10,7 @@ use leafsign_protocol::admin::{
     KeyPage, KeyStatus, KeyUpdate, TeamSpec, TeamStatus, TeamUpdate, TokenRole, TokenStatus,
 };
 use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
+use leafsign_protocol::limits::MAX_PAGE_LEN;
 use leafsign_protocol::{ErrorCode, Refusal, TokenHash, format_token};
 use serde::de::DeserializeOwned;
 
@@ -50,16 +51,7 @@ impl Client {
 
     /// Returns every key that the token may use, in name order.
     pub async fn list_keys(&self) -> Result<Vec<KeyStatus>, Error> {
-        let (mut keys, mut after) = (Vec::new(), None::<String>);
-        loop {
-            let page: KeyPage =
-                self.get_json(append_query("/v1/keys", &[("after", after)]), ADMIN_TIME).await?;
-            keys.extend(page.keys);
-            after = page.next;
-            if after.is_none() {
-                return Ok(keys);
-            }
-        }
+        self.fetch_pages("/v1/keys", None, |page: KeyPage| (page.keys, page.next)).await
     }
 
     /// Stops or resumes new signatures with `key` on every signer.
@@ -94,7 +86,7 @@ impl Client {
     }
 
     pub async fn list_teams(&self) -> Result<Vec<TeamStatus>, Error> {
-        Ok(self.get_json::<TeamList>("/v1/teams".into(), ADMIN_TIME).await?.teams)
+        self.list_teams_after(None).await
     }
 
     pub async fn update_team(&self, team: &str, update: &TeamUpdate) -> Result<TeamStatus, Error> {
@@ -113,7 +105,12 @@ impl Client {
             Some(team) => format_path("team", team, action)?,
             None => format!("/v1{action}-teams"),
         };
-        Ok(self.send_change::<TeamList>(Request::new(Method::POST, path)).await?.teams)
+        let TeamList { mut teams, next } =
+            self.send_change(Request::new(Method::POST, path)).await?;
+        if next.is_some() {
+            teams.extend(self.list_teams_after(next).await?);
+        }
+        Ok(teams)
     }
 
     /// Creates a token with its team's default role.
@@ -160,10 +157,8 @@ impl Client {
     }
 
     pub async fn list_tokens(&self, team: &str) -> Result<Vec<TokenStatus>, Error> {
-        Ok(self
-            .get_json::<TokenList>(format_path("team", team, "/tokens")?, ADMIN_TIME)
-            .await?
-            .tokens)
+        let path = format_path("team", team, "/tokens")?;
+        self.fetch_pages(&path, None, |page: TokenList| (page.tokens, page.next)).await
     }
 
     pub async fn revoke_token(&self, team: &str, id: &str) -> Result<(), Error> {
@@ -185,6 +180,29 @@ impl Client {
             return Ok(());
         }
         exchange.result.map(drop)
+    }
+
+    async fn list_teams_after(&self, after: Option<String>) -> Result<Vec<TeamStatus>, Error> {
+        self.fetch_pages("/v1/teams", after, |page: TeamList| (page.teams, page.next)).await
+    }
+
+    /// `split_page` returns a page's items and its `next`.
+    async fn fetch_pages<P: serde::de::DeserializeOwned, T>(
+        &self,
+        path: &str,
+        mut after: Option<String>,
+        split_page: fn(P) -> (Vec<T>, Option<String>),
+    ) -> Result<Vec<T>, Error> {
+        let (mut items, limit) = (Vec::new(), Some(MAX_PAGE_LEN.to_string()));
+        loop {
+            let path = append_query(path, &[("after", &after), ("limit", &limit)]);
+            let (page_items, next) = split_page(self.get_json(path, ADMIN_TIME).await?);
+            items.extend(page_items);
+            after = next;
+            if after.is_none() {
+                return Ok(items);
+            }
+        }
     }
 
     async fn wait_for_key(&self, key: &str) -> Result<KeyStatus, Error> {

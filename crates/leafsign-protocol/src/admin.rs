@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::audit::{AuditPage, AuditQuery};
 use crate::login::{Login, LoginRule};
-use crate::{DeviceProfile, TokenHash};
+use crate::{Appended, DeviceProfile, TokenHash};
 
 /// Every request other than signing. Reads go through the log too, so they are linearizable.
 ///
@@ -34,12 +34,16 @@ pub enum AdminRequest {
     GetTeam {
         name: String,
     },
-    ListTeams,
+    /// Without a `page`, which release 0.2.0 ignores, the reply has the whole list.
+    ListTeams {
+        page: Appended<Option<PageRequest>>,
+    },
     UpdateTeam {
         name: String,
         update: TeamUpdate,
     },
-    /// Answered with `Teams`. Without a `name`, applies to every team but `admin`.
+    /// Answered with `Teams`. Without a `name`, applies to every team but `admin`, and the reply is
+    /// their first page.
     SetTeamSuspended {
         name: Option<String>,
         is_suspended: bool,
@@ -53,6 +57,7 @@ pub enum AdminRequest {
     },
     ListTokens {
         team: String,
+        page: Appended<Option<PageRequest>>,
     },
     /// Answered with the revoked `Token`.
     RevokeToken {
@@ -86,11 +91,26 @@ pub enum AdminReply {
     Key(Box<KeyStatus>),
     Keys(KeyPage),
     Team(TeamStatus),
-    Teams(Vec<TeamStatus>),
+    Teams(Page<TeamStatus>),
     Token(TokenStatus),
-    Tokens(Vec<TokenStatus>),
+    Tokens(Page<TokenStatus>),
     Audit(AuditPage),
     LoginRules(Vec<LoginRule>),
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PageRequest {
+    /// [`Page::next`] of the previous page.
+    pub after: Option<String>,
+    pub limit: u32,
+}
+
+/// Teams in name order, or tokens in the order of their IDs.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// `None` on the last page.
+    pub next: Appended<Option<String>>,
 }
 
 /// The properties of a new key.

@@ -130,6 +130,9 @@ pub enum SignBatchResult {
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TeamList {
     pub teams: Vec<TeamStatus>,
+    /// The `after` parameter for the next page; absent on the last page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
 }
 
 /// Catches placeholders only. 32 random bytes have fewer distinct values with probability 2^-51.
@@ -189,6 +192,9 @@ pub struct NewToken {
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<TokenStatus>,
+    /// The `after` parameter for the next page; absent on the last page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ fn decodes_or_rejects_random_frames() {
 }
 
 /// Checks that decoding never panics, that an accepted frame round-trips, and that a truncated
-/// frame is rejected.
+/// frame is rejected, unless it only lacks appended fields.
 fn check_random_frames<T: Serialize + DeserializeOwned>() {
     let type_name = std::any::type_name::<T>();
     let mut accepted_count = 0;
@@ -35,7 +35,13 @@ fn check_random_frames<T: Serialize + DeserializeOwned>() {
         let round_trip = decode::<T>(&frame).ok().map(|message| encode(&message));
         assert_eq!(round_trip.as_ref(), Some(&frame), "{type_name}, seed {seed}");
         let prefix = &frame[..rng.usize(..frame.len())];
-        assert!(decode::<T>(prefix).is_err(), "{type_name}, seed {seed}: {prefix:?} was accepted");
+        if let Ok(truncated) = decode::<T>(prefix) {
+            // An `Appended` field that is cut off decodes as its default, which is zero bytes.
+            let truncated = encode(&truncated);
+            let kept_len = truncated.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+            let has_lost_only_defaults = prefix.starts_with(&truncated[..kept_len]);
+            assert!(has_lost_only_defaults, "{type_name}, seed {seed}: {prefix:?} was accepted");
+        }
     }
     assert!(
         (CASE_COUNT / 20..CASE_COUNT).contains(&accepted_count),

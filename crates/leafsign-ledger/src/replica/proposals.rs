@@ -363,7 +363,7 @@ pub fn is_change(request: &AdminRequest) -> bool {
         | AdminRequest::GetKey { .. }
         | AdminRequest::ListKeys { .. }
         | AdminRequest::GetTeam { .. }
-        | AdminRequest::ListTeams
+        | AdminRequest::ListTeams { .. }
         | AdminRequest::ListLoginRules
         | AdminRequest::CheckIssuer { .. }
         | AdminRequest::ListTokens { .. }

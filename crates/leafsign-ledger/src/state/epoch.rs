@@ -80,7 +80,7 @@ impl LedgerState {
     fn close_sessions_and_suspend_teams(&mut self) -> Result<(), CheckFailure> {
         let session_ids: Vec<_> = self.sessions.open.values().map(|session| session.id).collect();
         session_ids.into_iter().for_each(|session_id| self.close_session(session_id));
-        for team_id in self.teams.list_user_teams() {
+        for team_id in Vec::from_iter(self.teams.list_user_teams(None)) {
             self.teams.get_mut(team_id)?.suspension.get_or_insert(Suspension::AllTeams);
         }
         Ok(())
@@ -89,7 +89,7 @@ impl LedgerState {
     /// Makes `token_hash` the only admin token.
     fn replace_admin_tokens(&mut self, token_hash: TokenHash) {
         let replaced: Vec<_> =
-            self.tokens.list_for_team(ADMIN_TEAM_ID).map(|(hash, _)| *hash).collect();
+            self.tokens.list_for_team(ADMIN_TEAM_ID, None).map(|(hash, _)| *hash).collect();
         replaced.iter().for_each(|hash| self.tokens.revoke(hash));
         let token = Token::new(&token_hash, ADMIN_TEAM_ID, self.header.clock.wall_time_ms, None);
         self.tokens.insert(token_hash, token);

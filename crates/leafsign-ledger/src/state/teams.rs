@@ -1,6 +1,7 @@
 //! Teams, with their grants and limits.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use compact_str::CompactString;
@@ -59,9 +60,14 @@ impl Teams {
         team_id.ok_or_else(|| Refusal::NotFound(format!("team {name:?}")))
     }
 
-    /// Returns all teams but `admin`, in name order.
-    pub fn list_user_teams(&self) -> Vec<TeamId> {
-        self.ids_by_name.values().copied().filter(|team_id| *team_id != ADMIN_TEAM_ID).collect()
+    /// Returns all teams but `admin`, in name order, from the first name above `after`.
+    pub fn list_user_teams<'a>(
+        &'a self,
+        after: Option<&str>,
+    ) -> impl Iterator<Item = TeamId> + use<'a> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let teams = self.ids_by_name.range::<str, _>((start, Bound::Unbounded));
+        teams.map(|(_, team_id)| *team_id).filter(|team_id| *team_id != ADMIN_TEAM_ID)
     }
 
     pub fn is_granted(&self, team_id: TeamId, key_index: KeyIndex) -> bool {

@@ -1,5 +1,6 @@
 //! Bearer tokens, and the authorization of requests.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use leafsign_protocol::admin::TokenRole;
@@ -90,9 +91,15 @@ impl Tokens {
         Some((token_hash, &self.tokens[token_hash]))
     }
 
-    /// Returns the team's tokens that are not revoked, in the order of their IDs.
-    pub fn list_for_team(&self, team_id: TeamId) -> impl Iterator<Item = (&TokenHash, &Token)> {
-        let hashes = self.hashes_by_id.range((team_id, 0)..=(team_id, u64::MAX));
+    /// Returns the team's tokens that are not revoked, in the order of their IDs, above the ID `after`.
+    pub fn list_for_team(
+        &self,
+        team_id: TeamId,
+        after: Option<u64>,
+    ) -> impl Iterator<Item = (&TokenHash, &Token)> {
+        let start =
+            after.map_or(Bound::Included((team_id, 0)), |id| Bound::Excluded((team_id, id)));
+        let hashes = self.hashes_by_id.range((start, Bound::Included((team_id, u64::MAX))));
         hashes.map(|(_, hash)| (hash, &self.tokens[hash])).filter(|(_, token)| !token.is_revoked)
     }
 

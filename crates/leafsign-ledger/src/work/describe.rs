@@ -8,13 +8,15 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use leafsign_protocol::admin::{
-    AdminReply, AdminRequest, KeyPage, KeyState, KeyStatus, TeamStatus, TokenStatus,
+    AdminReply, AdminRequest, KeyPage, KeyState, KeyStatus, Page, PageRequest, TeamStatus,
+    TokenStatus,
 };
+use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::limits::MAX_PAGE_LEN;
 use leafsign_protocol::login::Login;
 use leafsign_protocol::operator::{OperatorReply, ReplicaStatus, SignerStatus};
 use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage};
-use leafsign_protocol::{Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
+use leafsign_protocol::{Appended, Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
 use super::jobs::{Caller, Job, JobOutput, Lane, Metrics, StatusRecipient, Waiter};
@@ -23,6 +25,10 @@ use crate::state::{KeyIndex, Token};
 use crate::storage::StorageError;
 
 const HOUR_MS: u64 = 3_600_000;
+/// A page of teams or tokens ends with the item that takes it to this many encoded bytes.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// The most encoded bytes of a list whose caller names no page.
+const MAX_UNPAGED_BYTES: usize = 32 << 20;
 
 /// A read, or a change that the log has recorded, whose reply is due.
 #[derive(Clone, Debug)]
@@ -175,8 +181,9 @@ impl Snapshot {
             |name| state.authenticate_auditor(token_hash).and_then(|_| state.teams.find_team(name));
         let describe_key = |key_index| AdminReply::Key(Box::new(self.describe_key(key_index)));
         let describe_team = |team_id| AdminReply::Team(self.describe_team(team_id));
-        let describe_teams = |team_ids: Vec<_>| {
-            AdminReply::Teams(team_ids.into_iter().map(|id| self.describe_team(id)).collect())
+        let describe_teams = |team_ids: &mut dyn Iterator<Item = TeamId>, limit| {
+            let teams = team_ids.map(|team_id| self.describe_team(team_id));
+            collect_page(teams, limit, |team| &team.name).map(AdminReply::Teams)
         };
         let describe_token = |token: Option<&Token>| {
             token
@@ -190,12 +197,18 @@ impl Snapshot {
             AdminRequest::ListKeys { after, limit } => self.list_keys(get_team_id()?, after, limit),
             AdminRequest::SearchAudit(_) => unreachable!("`search_audit` answers a search"),
             AdminRequest::GetTeam { name } => describe_team(find_team_as_admin(&name)?),
-            AdminRequest::ListTeams => state
-                .authenticate_auditor(token_hash)
-                .map(|_| describe_teams(state.teams.list_user_teams()))?,
-            AdminRequest::ListTokens { team } => {
-                let tokens = state.tokens.list_for_team(find_team_as_admin(&team)?);
-                AdminReply::Tokens(tokens.map(|(_, token)| self.describe_token(token)).collect())
+            AdminRequest::ListTeams { page: Appended(page) } => {
+                state.authenticate_auditor(token_hash)?;
+                let (after, limit) = split_page_request(page);
+                describe_teams(&mut state.teams.list_user_teams(after.as_deref()), limit)?
+            }
+            AdminRequest::ListTokens { team, page: Appended(page) } => {
+                let (team_id, (after, limit)) =
+                    (find_team_as_admin(&team)?, split_page_request(page));
+                let after = after.as_deref().map(CredentialId::parse).transpose()?;
+                let tokens = state.tokens.list_for_team(team_id, after.map(|id| id.0));
+                let tokens = tokens.map(|(_, token)| self.describe_token(token));
+                AdminReply::Tokens(collect_page(tokens, limit, |token| &token.id)?)
             }
             AdminRequest::CreateKey(spec) => describe_key(state.find_key(&spec.name)?),
             AdminRequest::SetKeyFrozen { name, .. } | AdminRequest::UpdateKey { name, .. } => {
@@ -204,10 +217,10 @@ impl Snapshot {
             AdminRequest::CreateTeam(spec) => describe_team(state.teams.find_team(&spec.name)?),
             AdminRequest::UpdateTeam { name, .. } => describe_team(state.teams.find_team(&name)?),
             AdminRequest::SetTeamSuspended { name: Some(name), .. } => {
-                describe_teams(vec![state.teams.find_team(&name)?])
+                describe_teams(&mut std::iter::once(state.teams.find_team(&name)?), None)?
             }
             AdminRequest::SetTeamSuspended { name: None, .. } => {
-                describe_teams(state.teams.list_user_teams())
+                describe_teams(&mut state.teams.list_user_teams(None), Some(usize::MAX))?
             }
             AdminRequest::CreateLoginRule(rule) => AdminReply::LoginRules(vec![rule]),
             AdminRequest::DeleteLoginRule { .. } => AdminReply::LoginRules(Vec::new()),
@@ -284,5 +297,56 @@ impl Snapshot {
         for signer in signers {
             signer.leased = counts.remove(signer.name.as_str()).unwrap_or(0);
         }
+    }
+}
+
+fn split_page_request(page: Option<PageRequest>) -> (Option<String>, Option<usize>) {
+    page.map_or((None, None), |page| (page.after, Some(page.limit.clamp(1, MAX_PAGE_LEN) as usize)))
+}
+
+/// Without a `limit`, returns all `items` or a refusal, since such a caller reads no further page.
+fn collect_page<T: serde::Serialize>(
+    mut items: impl Iterator<Item = T>,
+    limit: Option<usize>,
+    get_name: fn(&T) -> &String,
+) -> Result<Page<T>, Refusal> {
+    let max_bytes = if limit.is_some() { MAX_PAGE_BYTES } else { MAX_UNPAGED_BYTES };
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    while byte_count < max_bytes
+        && Some(page.len()) != limit
+        && let Some(item) = items.next()
+    {
+        byte_count += encode(&item).len();
+        page.push(item);
+    }
+    let next = items.next().and(page.last()).map(|last| get_name(last).clone());
+    if next.is_some() && limit.is_none() {
+        return Err(Refusal::InvalidRequest(format!(
+            "the list exceeds {MAX_UNPAGED_BYTES} bytes: read it in pages, with `limit` and `after`"
+        )));
+    }
+    Ok(Page { items: page, next: Appended(next) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn collect_names(
+        count: usize,
+        len: usize,
+        limit: Option<usize>,
+    ) -> Result<(usize, bool), Refusal> {
+        let page = collect_page((0..count).map(|_| "x".repeat(len)), limit, |name| name)?;
+        Ok((page.items.len(), page.next.0.is_some()))
+    }
+
+    #[test]
+    fn ends_a_page_by_count_or_by_bytes_and_never_truncates_a_whole_list() {
+        assert_eq!(collect_names(3, 1, Some(2)), Ok((2, true)));
+        assert_eq!(collect_names(2, 1, Some(2)), Ok((2, false)));
+        assert_eq!(collect_names(5, MAX_PAGE_BYTES / 2, Some(4)), Ok((2, true)));
+        assert_eq!(collect_names(5, MAX_PAGE_BYTES, None), Ok((5, false)));
+        assert!(matches!(collect_names(40, MAX_PAGE_BYTES, None), Err(Refusal::InvalidRequest(_))));
     }
 }

@@ -16,11 +16,13 @@ use super::{
     create_unavailable_problem,
 };
 
+mod admin_queue;
 mod held;
 mod in_flight;
 mod intake;
 mod outcomes;
 
+use admin_queue::AdminQueue;
 use held::HeldRequests;
 use in_flight::{InFlight, Payload};
 
@@ -43,6 +45,7 @@ pub(super) struct Submissions {
     /// The delay of the fastest batch of this process.
     lowest_delay: Duration,
     pub held: HeldRequests,
+    admin_queue: AdminQueue,
     /// Unanswered submissions by sequence number.
     in_flight: BTreeMap<u64, InFlight>,
     /// Whether some entry of `in_flight` may need a copy.
@@ -75,6 +78,7 @@ impl Submissions {
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
             lowest_delay: Duration::MAX,
             held: HeldRequests::default(),
+            admin_queue: AdminQueue::default(),
             in_flight: BTreeMap::new(),
             must_check_copies: false,
             next_sequence: first_sequence,
@@ -164,6 +168,7 @@ impl Core {
         {
             self.submissions.add_payload(Payload::Session(command), now + LEDGER_TIMEOUT);
         }
+        self.submissions.start_admin_calls(now);
         if let Some(fencing_token) = self.session.get_fencing_token() {
             for probe in self.submissions.held.take_due_probes(now) {
                 self.submissions.queue_request(probe);
@@ -262,6 +267,10 @@ impl Core {
             (
                 list_calls(submissions.stage.queue.remove_items(is_request_expired)),
                 "the ledger did not take the request in time",
+            ),
+            (
+                submissions.remove_queued_admin_calls(|_, expires_at| is_expired(expires_at)),
+                "this client has too many requests at the ledger",
             ),
             (
                 list_calls(submissions.held.remove_requests(is_request_expired)),

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::{AdminRequest, KeyPage, KeySpec, KeyState, KeyStatus, KeyUpdate};
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
@@ -23,6 +23,7 @@ use super::api::Api;
 use super::body::receive_json;
 use super::extract::{Caller, Path, Query, call_ledger};
 use super::openapi::Binary;
+use super::pages::{PageQuery, check_page_len, encode_page};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 
 /// The pause between checks whether a new key can sign grows by a quarter, up to the maximum.
@@ -37,16 +38,6 @@ pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(freeze_key))
         .routes(routes!(unfreeze_key))
         .routes(routes!(search_audit))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct PageQuery {
-    /// `next` of the previous page.
-    after: Option<String>,
-    /// Most keys in the page; 1,000 by default and at most.
-    limit: Option<u32>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -94,9 +85,10 @@ async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Js
     get, path = "/v1/keys", tag = "keys", params(PageQuery),
     responses((status = OK, description = "One page, in name order", body = KeyPage), ApiError)
 )]
-async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Json<KeyPage>> {
+async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Response> {
     let limit = check_page_len(query.limit, MAX_PAGE_LEN)?;
-    Ok(Json(call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys)))
+    let page = call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys);
+    Ok(encode_page(&caller, page.keys.len(), page).await)
 }
 
 /// Get a key's status
@@ -171,25 +163,13 @@ async fn unfreeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Jso
     get, path = "/v1/audit", tag = "audit", params(AuditQuery),
     responses((status = OK, description = "One page, in ledger order", body = AuditPage), ApiError)
 )]
-async fn search_audit(
-    caller: Caller,
-    Query(query): Query<AuditQuery>,
-) -> ApiResult<Json<AuditPage>> {
+async fn search_audit(caller: Caller, Query(query): Query<AuditQuery>) -> ApiResult<Response> {
     check_page_len(query.limit, MAX_AUDIT_PAGE_LEN)?;
-    Ok(Json(call_ledger!(caller, AdminRequest::SearchAudit(query), Audit)))
+    let page = call_ledger!(caller, AdminRequest::SearchAudit(query), Audit);
+    Ok(encode_page(&caller, page.records.len(), page).await)
 }
 
 pub(super) async fn fetch_key(caller: &Caller, name: String) -> ApiResult<KeyStatus> {
     check_name("key", &name)?;
     Ok(*call_ledger!(caller, AdminRequest::GetKey { name }, Key))
-}
-
-fn check_page_len(limit: Option<u32>, max_len: u32) -> ApiResult<u32> {
-    let limit = limit.unwrap_or(max_len);
-    if !(1..=max_len).contains(&limit) {
-        return Err(create_invalid_request_error(format_args!(
-            "limit {limit} is invalid: use 1 to {max_len}"
-        )));
-    }
-    Ok(limit)
 }

@@ -17,6 +17,7 @@ mod linger;
 mod listener;
 mod login;
 mod openapi;
+mod pages;
 mod problem;
 mod refusals;
 mod registry;

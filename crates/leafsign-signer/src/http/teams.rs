@@ -6,16 +6,17 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::http::header::CACHE_CONTROL;
-use axum::response::IntoResponse;
-use leafsign_protocol::admin::{AdminRequest, TeamSpec, TeamStatus, TeamUpdate};
+use axum::response::{IntoResponse, Response};
+use leafsign_protocol::admin::{AdminRequest, Page, TeamSpec, TeamStatus, TeamUpdate};
 use leafsign_protocol::http::{CreateTokenBody, NewToken, TeamList, TokenList, decode_secret};
-use leafsign_protocol::{TokenHash, format_token};
+use leafsign_protocol::{Appended, TokenHash, format_token};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{Caller, Path, call_ledger};
+use super::extract::{Caller, Path, Query, call_ledger};
+use super::pages::{PageQuery, encode_page};
 use super::problem::{ApiError, ApiResult};
 use crate::engine::generate_random_bytes;
 
@@ -43,11 +44,11 @@ async fn create_team(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, J
 
 /// List the teams
 #[utoipa::path(
-    get, path = "/v1/teams", tag = "teams",
-    responses((status = OK, description = "Every team", body = TeamList), ApiError)
+    get, path = "/v1/teams", tag = "teams", params(PageQuery),
+    responses((status = OK, description = "One page, or without `after` and `limit` every team", body = TeamList), ApiError)
 )]
-async fn list_teams(caller: Caller) -> ApiResult<Json<TeamList>> {
-    Ok(Json(TeamList { teams: call_ledger!(caller, AdminRequest::ListTeams, Teams) }))
+async fn list_teams(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Response> {
+    request_teams(caller, AdminRequest::ListTeams { page: Appended(query.into_request()?) }).await
 }
 
 /// Get a team
@@ -78,7 +79,7 @@ async fn update_team(
     post, path = "/v1/teams/{team}/suspend", tag = "teams", params(("team" = String, Path)),
     responses((status = OK, description = "The team", body = TeamList), ApiError)
 )]
-async fn suspend_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<TeamList>> {
+async fn suspend_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Response> {
     set_suspended(caller, Some(name), true).await
 }
 
@@ -87,25 +88,25 @@ async fn suspend_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Jso
     post, path = "/v1/teams/{team}/resume", tag = "teams", params(("team" = String, Path)),
     responses((status = OK, description = "The team", body = TeamList), ApiError)
 )]
-async fn resume_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<TeamList>> {
+async fn resume_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Response> {
     set_suspended(caller, Some(name), false).await
 }
 
 /// Suspend every team but `admin`
 #[utoipa::path(
     post, path = "/v1/suspend-teams", tag = "teams",
-    responses((status = OK, description = "The teams", body = TeamList), ApiError)
+    responses((status = OK, description = "The first page of the teams", body = TeamList), ApiError)
 )]
-async fn suspend_all_teams(caller: Caller) -> ApiResult<Json<TeamList>> {
+async fn suspend_all_teams(caller: Caller) -> ApiResult<Response> {
     set_suspended(caller, None, true).await
 }
 
 /// Resume every team
 #[utoipa::path(
     post, path = "/v1/resume-teams", tag = "teams",
-    responses((status = OK, description = "The teams", body = TeamList), ApiError)
+    responses((status = OK, description = "The first page of the teams", body = TeamList), ApiError)
 )]
-async fn resume_all_teams(caller: Caller) -> ApiResult<Json<TeamList>> {
+async fn resume_all_teams(caller: Caller) -> ApiResult<Response> {
     set_suspended(caller, None, false).await
 }
 
@@ -136,11 +137,17 @@ async fn create_token(
 
 /// List a team's tokens, without their secrets
 #[utoipa::path(
-    get, path = "/v1/teams/{team}/tokens", tag = "teams", params(("team" = String, Path)),
-    responses((status = OK, description = "The tokens", body = TokenList), ApiError)
+    get, path = "/v1/teams/{team}/tokens", tag = "teams", params(("team" = String, Path), PageQuery),
+    responses((status = OK, description = "One page, or without `after` and `limit` every token", body = TokenList), ApiError)
 )]
-async fn list_tokens(caller: Caller, Path(team): Path<String>) -> ApiResult<Json<TokenList>> {
-    Ok(Json(TokenList { tokens: call_ledger!(caller, AdminRequest::ListTokens { team }, Tokens) }))
+async fn list_tokens(
+    caller: Caller,
+    Path(team): Path<String>,
+    Query(query): Query<PageQuery>,
+) -> ApiResult<Response> {
+    let request = AdminRequest::ListTokens { team, page: Appended(query.into_request()?) };
+    let Page { items: tokens, next: Appended(next) } = call_ledger!(caller, request, Tokens);
+    Ok(encode_page(&caller, tokens.len(), TokenList { tokens, next }).await)
 }
 
 /// Revoke a token, on every signer
@@ -161,7 +168,11 @@ async fn set_suspended(
     caller: Caller,
     name: Option<String>,
     is_suspended: bool,
-) -> ApiResult<Json<TeamList>> {
-    let teams = call_ledger!(caller, AdminRequest::SetTeamSuspended { name, is_suspended }, Teams);
-    Ok(Json(TeamList { teams }))
+) -> ApiResult<Response> {
+    request_teams(caller, AdminRequest::SetTeamSuspended { name, is_suspended }).await
+}
+
+async fn request_teams(caller: Caller, request: AdminRequest) -> ApiResult<Response> {
+    let Page { items: teams, next: Appended(next) } = call_ledger!(caller, request, Teams);
+    Ok(encode_page(&caller, teams.len(), TeamList { teams, next }).await)
 }

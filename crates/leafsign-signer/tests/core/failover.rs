@@ -228,7 +228,7 @@ fn reopens_an_idle_session_that_the_home_keeps_denying() {
 #[test]
 fn resends_an_admin_request_with_the_same_operation_id() {
     let mut harness = Harness::start();
-    let (token_hash, request) = (TokenHash([1; 32]), AdminRequest::ListTeams);
+    let (token_hash, request) = (TokenHash([1; 32]), AdminRequest::ListLoginRules);
     harness.handle_input(Input::Admin {
         connection_id: 0,
         call_id: CallId(1),

@@ -133,3 +133,32 @@ fn costly_replays_yield_to_new_requests_and_cost_nothing_once_cancelled() {
     assert_eq!(harness.sign_all().len(), 32 + 3);
     assert_eq!(harness.core.get_metrics().demanded_subtree_count, 1 + 4 + 3);
 }
+
+#[test]
+fn sends_a_quiet_client_s_list_ahead_of_another_s_backlog() {
+    let mut harness = Harness::start();
+    for (call_id, connection_id) in (0..100).map(|id| (id, 1)).chain([(100, 2)]) {
+        harness.handle_input(Input::Admin {
+            connection_id,
+            call_id: CallId(call_id),
+            token_hash: TokenHash([connection_id as u8; 32]),
+            request: admin::AdminRequest::ListKeys { after: None, limit: 1000 },
+        });
+    }
+    let mut commands = harness.take_commands();
+    assert_eq!(commands.len(), 5);
+    assert!(matches!(
+        commands[4].2,
+        signer::SignerCommand::Admin { token_hash: TokenHash([2, ..]), .. }
+    ));
+
+    let (slot, sequence, signer::SignerCommand::Admin { operation_id, .. }) = commands.remove(0)
+    else {
+        panic!("expected an admin command");
+    };
+    let result = Err(Refusal::Unauthenticated);
+    harness.answer(slot, sequence, signer::Outcome::Admin { operation_id, result });
+    assert_eq!(harness.take_commands().len(), 1);
+    harness.advance_ms(6000);
+    assert_eq!(harness.problems.len(), 101);
+}

@@ -1,5 +1,6 @@
 //! A stand-in's links, heartbeats, mark and tree jobs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -13,7 +14,7 @@ use leafsign_protocol::signer::{
 };
 use leafsign_protocol::{Mark, SessionId, Slot, decode, encode};
 use leafsign_signer::core::HEARTBEAT_INTERVAL;
-use leafsign_transport::Link;
+use leafsign_transport::{Credentials, Link};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
@@ -40,11 +41,25 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(config: &StandInConfig, index: usize) -> Self {
+        Self::connect(
+            &config.ledgers,
+            &config.credentials,
+            index,
+            config.home_slot.unwrap_or(index),
+        )
+    }
+
+    pub fn connect(
+        ledgers: &[String],
+        credentials: &Arc<Credentials>,
+        index: usize,
+        preferred_slot: usize,
+    ) -> Self {
         let (sender, frames) = mpsc::unbounded_channel();
         let connect_link = |(slot, address): (usize, &String)| {
             let sender = sender.clone();
             let on_frame = move |frame| drop(sender.send((slot, frame)));
-            Link::connect(address.clone(), Slot(slot as u8), config.credentials.clone(), on_frame)
+            Link::connect(address.clone(), Slot(slot as u8), credentials.clone(), on_frame)
         };
         let phase = HEARTBEAT_INTERVAL.mul_f64(rand::random());
         let mut heartbeats = interval_at(Instant::now() + phase, HEARTBEAT_INTERVAL);
@@ -59,13 +74,13 @@ impl Connection {
                 mark_time_ms: 0,
             },
             job_capacity: 0,
-            links: config.ledgers.iter().enumerate().map(connect_link).collect(),
+            links: ledgers.iter().enumerate().map(connect_link).collect(),
             frames,
             heartbeats,
             counter: 0,
             operation_id: None,
-            ready_at: vec![None; config.ledgers.len()],
-            preferred_slot: config.home_slot.unwrap_or(index),
+            ready_at: vec![None; ledgers.len()],
+            preferred_slot,
         }
     }
 

@@ -130,6 +130,30 @@ impl Fleet {
     }
 }
 
+/// Opens `count` sessions that take no tree job, and keeps them open until the result is dropped.
+pub async fn hold_sessions(
+    ledgers: Vec<String>,
+    credentials: Arc<Credentials>,
+    count: usize,
+) -> Result<JoinSet<Result<()>>> {
+    let mut tasks = JoinSet::new();
+    for index in 0..count {
+        let mut connection = Connection::connect(&ledgers, &credentials, index, index);
+        let (sender, opened) = tokio::sync::oneshot::channel();
+        tasks.spawn(async move {
+            _ = sender.send(signer::open_session(&mut connection).await);
+            loop {
+                connection.receive_outcome().await?;
+            }
+        });
+        // The other sessions open meanwhile.
+        if index % 50 == 0 || index + 1 == count {
+            opened.await??;
+        }
+    }
+    Ok(tasks)
+}
+
 impl Statistics {
     /// Adds the statistics of a later interval.
     pub fn append(&mut self, later: &Self) {

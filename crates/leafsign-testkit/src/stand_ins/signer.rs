@@ -239,7 +239,7 @@ impl StandIn {
     }
 }
 
-async fn open_session(connection: &mut Connection) -> Result<FencingToken> {
+pub async fn open_session(connection: &mut Connection) -> Result<FencingToken> {
     let (session_id, name) = (connection.evidence.session_id, connection.evidence.name.clone());
     let accept = |outcome| match outcome {
         Outcome::SessionOpen { fencing_token, .. } => Some(fencing_token),

@@ -85,8 +85,9 @@ pub async fn run(
 ) -> anyhow::Result<ExitCode> {
     let print_team =
         |team| print_result(options, &team, |team| format_teams(std::slice::from_ref(team)));
-    let print_teams =
-        |teams| print_result(options, &TeamList { teams }, |list| format_teams(&list.teams));
+    let print_teams = |teams| {
+        print_result(options, &TeamList { teams, next: None }, |list| format_teams(&list.teams))
+    };
     match action {
         Action::Create { name, keys, limits: Limits { rate_limit, leaf_quota, grant_quotas } } => {
             let grant_quotas = grant_quotas.into_iter().collect();

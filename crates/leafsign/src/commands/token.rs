@@ -78,7 +78,7 @@ pub async fn run(
         }
         Action::List { team } => print_result(
             options,
-            &TokenList { tokens: client.list_tokens(&team).await? },
+            &TokenList { tokens: client.list_tokens(&team).await?, next: None },
             format_tokens,
         ),
         Action::Revoke { team, id } => {

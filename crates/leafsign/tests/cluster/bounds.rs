@@ -1,5 +1,8 @@
-//! Work and growth that must end: long key creations, and disks that fill.
+//! Work and growth that must end: long key creations, disks that fill, and lists.
 
+use futures_util::future::try_join_all;
+use leafsign_protocol::admin::TeamSpec;
+use leafsign_protocol::http::TeamList;
 use leafsign_testkit::cluster::{Cluster, wait_until};
 
 use crate::signing_fixture::{Fixture, create_builder};
@@ -58,4 +61,33 @@ fn full_disks_refuse_new_requests_and_still_answer_retries() {
 
     set_min_free_bytes(1, 0);
     fixture.sign_on(0, "majority").unwrap();
+}
+
+#[test]
+fn lists_teams_and_tokens_in_pages_and_whole() {
+    let fixture = Fixture::start_with(create_builder().signer_count(1), "h5w1");
+    let Fixture { client, runtime, cluster, .. } = &fixture;
+    let create_team_and_token = async |index: usize| {
+        let spec = TeamSpec { name: format!("team-{index:04}"), ..TeamSpec::default() };
+        client.create_team(&spec).await?;
+        client.create_token("admin", None).await
+    };
+    for start in (0..1050).step_by(50) {
+        runtime.block_on(try_join_all((start..start + 50).map(create_team_and_token))).unwrap();
+    }
+    let teams = runtime.block_on(client.list_teams()).unwrap();
+    assert!(teams.len() == 1050 && teams.is_sorted_by(|first, next| first.name < next.name));
+    let tokens = runtime.block_on(client.list_tokens("admin")).unwrap();
+    assert!(tokens.len() == 1051 && tokens.is_sorted_by(|first, next| first.id < next.id));
+
+    let get_teams = |query: &str| -> TeamList {
+        let (ca_path, token) = (cluster.get_ca_path(), cluster.admin_token());
+        let url = format!("{}/v1/teams{query}", cluster.get_signer(0).get_endpoint());
+        let command =
+            format!("curl -sf --noproxy '*' --cacert {ca_path:?} --oauth2-bearer {token} '{url}'");
+        serde_json::from_str(&fixture.run_shell(&command)).unwrap()
+    };
+    assert_eq!(get_teams(""), TeamList { teams: teams.clone(), next: None });
+    let expected = TeamList { teams: teams[8..10].to_vec(), next: Some("team-0009".into()) };
+    assert_eq!(get_teams("?after=team-0007&limit=2"), expected);
 }

@@ -272,7 +272,7 @@ impl Leader {
                 (vec![self.find_user_team(&name)?], Suspension::Named, format!("team {name}"))
             }
             None => {
-                let mut team_ids = teams.list_user_teams();
+                let mut team_ids = Vec::from_iter(teams.list_user_teams(None));
                 team_ids
                     .retain(|team_id| teams.get(*team_id).suspension != Some(Suspension::Named));
                 (team_ids, Suspension::AllTeams, "all teams".into())

@@ -36,7 +36,7 @@ impl Leader {
             }
             AdminTokenChange::Revoke { id } => Some(self.revoke_token(ADMIN_TEAM, &id)),
             AdminTokenChange::RevokeAll => {
-                let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID);
+                let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID, None);
                 let token_hashes: Vec<_> = tokens.map(|(token_hash, _)| *token_hash).collect();
                 let description = format!("revoke all {} tokens of team admin", token_hashes.len());
                 Some(Ok((AdminEvent::RevokeTokens { token_hashes }, description)))
@@ -60,7 +60,7 @@ impl Leader {
             let certificate = token.login.as_deref().and_then(parse_operator_login);
             certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
         };
-        let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID);
+        let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID, None);
         let token_hashes: Vec<_> =
             tokens.filter(|(_, token)| is_revoked(token)).map(|(hash, _)| *hash).collect();
         if !token_hashes.is_empty() {

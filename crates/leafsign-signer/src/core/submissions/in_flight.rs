@@ -75,8 +75,9 @@ impl Submissions {
 
     pub fn remove_admin_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
         let is_removed = |_: &u64, entry: &mut InFlight| matches!(&entry.payload, Payload::Admin { call, .. } if call_ids.contains(&call.id));
+        let queued = self.remove_queued_admin_calls(|call, _| call_ids.contains(&call.id));
         let removed = self.in_flight.extract_if(.., is_removed);
-        removed.flat_map(|(_, entry)| entry.payload.list_calls()).collect()
+        removed.flat_map(|(_, entry)| entry.payload.list_calls()).chain(queued).collect()
     }
 
     pub(super) fn add_payload(&mut self, payload: Payload, expires_at: Duration) {

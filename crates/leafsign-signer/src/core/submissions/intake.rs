@@ -50,7 +50,7 @@ impl Core {
         let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
         let operation_id = (context.generate_random)();
         let payload = Payload::Admin { call, operation_id, token_hash, request: request.into() };
-        self.submissions.add_payload(payload, context.time.monotonic + timeout);
+        self.submissions.queue_admin_call(payload, context.time.monotonic + timeout);
     }
 
     fn identify_client(&self, connection_id: u64, token_hash: &TokenHash) -> Client {

@@ -1,0 +1,58 @@
+//! The parameters and the replies of lists.
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use leafsign_protocol::admin::PageRequest;
+use leafsign_protocol::limits::MAX_PAGE_LEN;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use super::extract::Caller;
+use super::problem::{ApiResult, create_invalid_request_error};
+use crate::pool::estimate_pass_cost;
+
+/// Encoding an item as JSON takes about as long as hashing this many bytes.
+const ITEM_COST_BYTES: usize = 2048;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageQuery {
+    /// `next` of the previous page.
+    pub after: Option<String>,
+    /// Most items in the page, up to 1,000. A page of large items may have fewer.
+    pub limit: Option<u32>,
+}
+
+impl PageQuery {
+    /// Returns `None` if the query names no page.
+    pub fn into_request(self) -> ApiResult<Option<PageRequest>> {
+        let (is_paged, limit) = (
+            self.after.is_some() || self.limit.is_some(),
+            check_page_len(self.limit, MAX_PAGE_LEN)?,
+        );
+        Ok(is_paged.then_some(PageRequest { after: self.after, limit }))
+    }
+}
+
+pub(super) fn check_page_len(limit: Option<u32>, max_len: u32) -> ApiResult<u32> {
+    let limit = limit.unwrap_or(max_len);
+    if !(1..=max_len).contains(&limit) {
+        return Err(create_invalid_request_error(format_args!(
+            "limit {limit} is invalid: use 1 to {max_len}"
+        )));
+    }
+    Ok(limit)
+}
+
+/// Encodes `page` in the caller's turn on the pool, since it would block a network thread for milliseconds.
+pub(super) async fn encode_page(
+    caller: &Caller,
+    item_count: usize,
+    page: impl Serialize + Send + 'static,
+) -> Response {
+    let encode = move || serde_json::to_vec(&page).expect("a page has only string keys");
+    let cost = estimate_pass_cost(item_count * ITEM_COST_BYTES);
+    let body = caller.api.engine.pool.run_closure(caller.client, cost, encode).await;
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
+}
