@@ -5,6 +5,7 @@ use std::time::Duration;
 use leafsign_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
+use crate::reservations::StoreLayout;
 use crate::state::CLUSTER_VERSION;
 use crate::storage::StorageOptions;
 use crate::vault::KeyEncryptionKey;
@@ -23,6 +24,8 @@ pub struct ReplicaConfig {
     pub min_free_bytes: u64,
     /// The URLs of the reservation stores: one or three.
     pub reservation_stores: Vec<String>,
+    /// By slot, the index of the store that holds its head. If it is empty, the slots take turns.
+    pub head_stores: Vec<usize>,
     /// What this replica decides by while it leads. Replicas may differ in it.
     pub policy: Policy,
     /// The cluster's version is raised once every slot supports a higher one.
@@ -34,7 +37,7 @@ pub struct ReplicaConfig {
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timing {
-    /// A longer gap in either clock may be a memory snapshot, so the replica gives up its Raft ID.
+    /// A longer gap in either clock may be a memory snapshot, so the process starts over.
     pub max_pause_ms: u64,
     /// Nodes whose clocks differ by more ignore each other.
     pub max_clock_error_ms: u64,
@@ -82,10 +85,16 @@ impl ReplicaConfig {
             log_retention_len: 128 << 20,
             min_free_bytes: 512 << 20,
             reservation_stores: Vec::new(),
+            head_stores: Vec::new(),
             policy: Policy::default(),
             max_cluster_version: CLUSTER_VERSION,
             storage: StorageOptions::default(),
         }
+    }
+
+    /// Returns the stores of a cold start, and of a replica whose log names none.
+    pub fn get_store_layout(&self) -> StoreLayout {
+        StoreLayout::new(&self.reservation_stores, &self.head_stores, self.replica_count)
     }
 
     pub(crate) fn list_slots(&self) -> impl Iterator<Item = Slot> + use<> {
@@ -104,9 +113,9 @@ impl ReplicaConfig {
                 self.slot.0, self.replica_count
             ));
         }
-        if ![1, 3].contains(&self.reservation_stores.len()) {
-            let count = self.reservation_stores.len();
-            return Some(format!("reservation_stores has {count} URLs: use one or three"));
+        let urls = &self.reservation_stores;
+        if let Err(cause) = StoreLayout::check_stores(urls, &self.head_stores, self.replica_count) {
+            return Some(cause);
         }
         let timing = &self.timing;
         [

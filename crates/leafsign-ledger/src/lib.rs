@@ -5,12 +5,12 @@
 //! | module | job | I/O |
 //! |---|---|---|
 //! | [`storage`] | file formats | [`storage::FileSystem`] |
+//! | [`reservations`] | the heads and the record in the stores | none |
 //! | [`consensus`] | Raft | none |
 //! | [`state`] | checks and records decisions: keys, leases, sessions, teams, bindings | the archive |
 //! | `migration` | replays and converts the data of release 0.1.0 | the archive |
 //! | `vault` | every use of a master seed | none |
 //! | [`disk`], [`backup`], [`transfer`] | data directories and backups | [`storage::FileSystem`] |
-//! | [`reservations`] | the record, and what each store holds | none |
 //! | [`work`] | the log writer, the applier and the jobs | [`storage::FileSystem`] |
 //! | [`replica`] | the step function, with the leader's policy and recovery | none |
 //! | `driver` | threads, clocks and store clients | [`Host`] |
@@ -24,6 +24,7 @@ pub mod disk;
 mod driver;
 mod error;
 mod migration;
+mod quorum;
 pub mod replica;
 pub mod reservations;
 pub mod state;

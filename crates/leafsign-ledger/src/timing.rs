@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::config::{ReplicaConfig, Timing};
 use crate::consensus;
 
-/// Bounds entries and forwarded frames to about 1,000 a second, unless they are full.
+/// Bounds entries, forwarded frames and the writes of a head to about 1,000 a second, unless they are full.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// Period of the checks that need no precise time.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
@@ -13,17 +13,14 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica or a signer that sent no report for this long does not answer.
 pub const NODE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// An idle leader still writes entries: they show that a quorum is alive, and give the stores a mark.
-pub const IDLE_ENTRY_INTERVAL: Duration = Duration::from_millis(250);
-/// Period at which the leader writes the record, and at which every replica reads it (S3).
-pub const RECORD_INTERVAL: Duration = Duration::from_secs(1);
-/// A record counts only while its mark is at most this old, by the ledger's clock (S4).
-pub const MAX_MARK_AGE: Duration = Duration::from_secs(5);
-/// A record that has not changed for this long has no leader that writes it (S7).
-pub const RECORD_SILENCE: Duration = Duration::from_millis(2500);
-/// Waiting replies start a read of a distant store at most this often, and share it.
-pub const MAX_READ_SPACING: Duration = Duration::from_millis(4);
-/// The driver fails an operation on a store after this long.
+/// An idle leader still writes entries, which show in the heads that this ledger runs.
+pub const IDLE_ENTRY_INTERVAL: Duration = Duration::from_secs(4);
+/// Heads whose marks have not moved for this long belong to no running ledger (S7).
+pub const HEAD_IDLE_TIMEOUT: Duration = IDLE_ENTRY_INTERVAL.saturating_add(NODE_TIMEOUT);
+/// A replica reads a head that it has not written for this long, to notice its loss.
+pub const HEAD_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// The range of the timeout of an operation on a store, which follows the store's latency.
+pub const MIN_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds each step of a cold start, and the silence of a catch-up's source.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(6);
@@ -44,12 +41,8 @@ pub const DRAIN_NOTICE: Duration = Duration::from_millis(300);
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 const _: () = {
-    let interval_ms = RECORD_INTERVAL.as_millis();
-    // Each record gets a new mark, and one failed write leaves the record current.
-    assert!(2 * IDLE_ENTRY_INTERVAL.as_millis() < interval_ms);
-    assert!(3 * interval_ms < MAX_MARK_AGE.as_millis());
-    // A write and the read that sees it each wait for at most one interval.
-    assert!(2 * interval_ms < RECORD_SILENCE.as_millis());
+    // The read that sees a write waits for at most one interval.
+    assert!(HEAD_READ_INTERVAL.as_millis() < NODE_TIMEOUT.as_millis());
     assert!(STORE_TIMEOUT.as_millis() < STEP_TIMEOUT.as_millis());
     assert!(2 * STATUS_INTERVAL.as_millis() < DRAIN_NOTICE.as_millis());
 };
@@ -68,9 +61,9 @@ impl Timing {
         first_ms.abs_diff(second_ms) > self.max_clock_error_ms
     }
 
-    /// Returns how long after a record's time a node's clock can show an answer that it allowed.
+    /// Returns how long after the stores' last write a node's clock can show an answer.
     pub(crate) fn get_answer_margin_ms(&self) -> u64 {
-        MAX_MARK_AGE.as_millis() as u64 + 2 * self.max_clock_error_ms
+        HEAD_IDLE_TIMEOUT.as_millis() as u64 + 2 * self.max_clock_error_ms
     }
 }
 

@@ -10,8 +10,6 @@ pub enum Mutant {
     KeepsClosedSession,
     /// I2: a signer takes the reply with its sequence number, whichever request it answers.
     MatchesBySequenceNumber,
-    /// I8: every incarnation of a slot has the same Raft ID.
-    ReusesRaftId,
     /// I7: a replica acknowledges entries before their fsync.
     AcknowledgesBeforeSync,
     /// A restore ignores the lines of the earlier receipt.
@@ -20,8 +18,6 @@ pub enum Mutant {
     BindsBeforeRaisingMark,
     /// R4: a receipt drops the keys that the restored backup lacks.
     DropsAbsentKeysFromReceipt,
-    /// R5: a disk that was emptied counts toward a cold start.
-    CountsEmptiedDisk,
     /// P3: a wrong stored leaf takes its whole subtree with it.
     SkipsNeighborsOfFaultyLeaf,
     /// Acknowledgements of a later term count toward entries of an earlier one.
@@ -38,20 +34,40 @@ pub enum Mutant {
     LeasesAboveCeiling,
     /// S1: a lower tree is certified whatever the ceiling.
     CertifiesAboveCeiling,
-    /// S1: a lower tree is certified before the stores have accepted its slices.
-    CertifiesBeforeAcceptance,
-    /// S3: a leader overwrites a record that shows another history.
-    OverwritesForeignRecord,
-    /// S4: a replica answers without reading the stores.
-    AnswersWithoutStoreRead,
-    /// S4: a replica answers before the stores have accepted its term.
-    AnswersBeforeTermIsAccepted,
-    /// S5: a cold start skips only up to its own log's ceilings.
+    /// S1: a leader writes a record that a later restore has claimed.
+    OverwritesClaimedRecord,
+    /// H1: a replica acknowledges entries that its head does not hold yet.
+    AcknowledgesBeforeHeadWrite,
+    /// H1: a replica sends a vote that its head does not hold yet.
+    VotesBeforeHeadWrite,
+    /// H1: a candidate counts its own vote before its head holds it.
+    CountsOwnVoteBeforeWrite,
+    /// H2: a replica overwrites a head that another process has written.
+    OverwritesForeignHead,
+    /// H3: a process does not take over the vote of the head that it adopts.
+    ForgetsVote,
+    /// H3: a head's mark moves to a log that does not pass it.
+    MovesMarkAcrossFork,
+    /// H4: a vote counts although the candidate's log does not pass its mark.
+    IgnoresVoteMark,
+    /// H6: a restore skips only up to its own log's ceilings.
     IgnoresStoredCeilings,
-    /// S6: a restore keeps the bindings after the last accepted mark.
-    KeepsUnacceptedBindings,
+    /// H6: a restore keeps entries that it does not know to be committed.
+    KeepsUncommittedEntries,
+    /// H6: a key that a restore has lost is created again.
+    RecreatesLostKey,
     /// S7: the ledger waits for an operator although a process has survived.
     IgnoresSurvivors,
+    /// S9: a move does not retire the old stores.
+    SkipsRetirement,
+    /// The sync of a removed entry counts for the entry that replaced it.
+    AcceptsStaleSync,
+    /// The acknowledgement of a slot's other ID counts for its voter.
+    CountsLearnerAcknowledgement,
+    /// A follower takes a heartbeat's commit without comparing its hash.
+    CommitsByIndex,
+    /// A joint membership needs only a majority of its new voters.
+    IgnoresOldVoterSet,
 }
 
 thread_local! {

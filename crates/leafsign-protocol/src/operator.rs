@@ -9,7 +9,7 @@ use crate::admin::TokenRole;
 use crate::audit::AuditHead;
 use crate::links::LinkStatus;
 use crate::signer::Readiness;
-use crate::{Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
+use crate::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
 
 /// Version of the [`Receipt`] format.
 pub const RECEIPT_VERSION: u32 = 1;
@@ -35,9 +35,9 @@ pub enum OperatorRequest {
     GetStatus,
     /// Starts the first epoch if every replica answers and is empty; answered with `Done`.
     Bootstrap { admin_token_hash: TokenHash },
-    /// Answered with `RecoveryPlan` once the new epoch serves. With `take_over`, it goes ahead
-    /// although the stores' record still changes.
-    RecoverNothingLost { take_over: bool },
+    /// Answered with `RecoveryPlan` once the ledger serves. The fields matter only to the disks of
+    /// an earlier release, and mean what they do in a [`RestoreRequest`].
+    RecoverNothingLost { take_over: bool, accepted_key_losses: Appended<Vec<String>> },
     /// Changes nothing; answered with `RecoveryPlan`.
     PlanRestore(RestoreRequest),
     /// Claims the stores and fixes the skip; answered with `RecoveryPlan`. The operator saves the
@@ -58,11 +58,10 @@ pub enum OperatorRequest {
     /// Answered with `Chunk`.
     ReadChunk(ChunkRequest),
     /// Writes the record to the stores that have none; answered with `Done`. Unless a majority
-    /// still has one, or the ledger is moving to these stores, it needs `are_stores_lost`.
+    /// still has one, it needs `are_stores_lost`, and then also starts an epoch if the heads are gone.
     RefillStores { are_stores_lost: bool },
-    /// Writes to the current stores that the record is moving to `urls`; answered with `Done`.
-    /// Nothing is signed until the replicas use `urls`, and these are refilled.
-    MoveStores { urls: Vec<String> },
+    /// Answered with `Done` once the log holds the move, which the leaders then carry out.
+    MoveStores { urls: Vec<String>, options: Appended<MoveOptions> },
     /// Answered with `Done` once the stores have accepted the change. Copies with the same random
     /// `operation_id` take effect once.
     ChangeAdminTokens { operation_id: u128, change: AdminTokenChange },
@@ -150,7 +149,7 @@ pub enum OperatorError {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RestoreRequest {
     pub stores: StoresAssertion,
-    /// Goes ahead although the stores' record still changes.
+    /// Goes ahead although the heads still change.
     pub take_over: bool,
     /// The receipt of the latest restore. Only a skip by time needs it.
     pub earlier_receipt: Option<Receipt>,
@@ -161,6 +160,16 @@ pub struct RestoreRequest {
     pub operator_wall_time_ms: u64,
     /// Replaces all admin tokens.
     pub new_admin_token_hash: Option<TokenHash>,
+    /// Must have every name of [`RecoveryPlan::list_key_losses`].
+    pub accepted_key_losses: Appended<Vec<String>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MoveOptions {
+    /// By slot, the index of the store for its head. If it is empty, the slots take turns.
+    pub head_stores: Vec<usize>,
+    /// Asserts that the current stores are gone, so that they need not be retired.
+    pub are_stores_lost: bool,
 }
 
 /// What the operator says of the reservation stores.
@@ -174,20 +183,31 @@ pub enum StoresAssertion {
 }
 
 /// What a cold start does.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecoveryPlan {
     pub epoch: Epoch,
     /// The replica whose log is chosen.
     pub chosen_slot: Slot,
     /// Wall time of the chosen log's last entry.
     pub last_entry_time_ms: u64,
-    /// Wall time at which a leader last wrote the stores' record.
+    /// Wall time of the ledger's last write to the stores.
     pub record_time_ms: Option<u64>,
-    /// Whether committed entries are lost, so that the log's last bindings become void.
+    /// Whether the log's last bindings become void, which only data from before heads needs.
     pub voids_bindings: bool,
     pub losses: Vec<KeyLoss>,
     /// Only a restore has one.
     pub receipt: Option<Receipt>,
+    /// The keys that the stores know and the log lacks.
+    pub missing_keys: Appended<Vec<String>>,
+}
+
+impl RecoveryPlan {
+    /// Returns the keys that can never sign again afterwards: missing ones, and exhausted ones.
+    pub fn list_key_losses(&self) -> impl Iterator<Item = &String> {
+        let exhausted =
+            self.losses.iter().filter(|loss| loss.skipped > 0 && loss.remaining_after == 0);
+        self.missing_keys.0.iter().chain(exhausted.map(|loss| &loss.name))
+    }
 }
 
 /// What a cold start costs one key.
@@ -280,14 +300,13 @@ pub struct ReplicaStatus {
     pub id: ReplicaId,
     pub role: Role,
     pub readiness: Readiness,
-    /// Whether its promotion is committed and its group commits. Readiness also needs the stores.
+    /// Whether its head's promotion is committed and its group commits.
     pub is_voter: bool,
     pub wall_time_ms: u64,
     pub leader: Option<Slot>,
     pub last_log: Option<LogPosition>,
     pub applied: Option<Mark>,
-    /// The last entry that the applied state shows as accepted by the stores. A restore voids the
-    /// bindings after it.
+    /// The last entry whose bindings a restore from this state keeps.
     pub accepted: LogPosition,
     /// Replicas that this one does not hear, or ignores for their clock.
     pub missing_replicas: Vec<Slot>,
@@ -317,6 +336,22 @@ pub struct ReplicaStatus {
     pub last_refused_index: Option<u64>,
     /// Keys of which two histories may have used a leaf.
     pub suspect_keys: Vec<String>,
+    /// `None` from release 0.2.0.
+    pub head: Appended<Option<HeadStatus>>,
+}
+
+/// A replica's head, and the stores that its log names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HeadStatus {
+    pub url: String,
+    /// Why the replica cannot vote with it.
+    pub error: Option<String>,
+    /// Smoothed time of a write.
+    pub latency_us: Option<u64>,
+    /// The destination of an unfinished move.
+    pub destination_urls: Option<Vec<String>>,
+    /// Whether its configuration names other stores, or other stores for the heads.
+    pub has_other_configuration: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -349,7 +384,7 @@ pub struct StoreStatus {
     pub state: StoreState,
     /// The cause of an `Unavailable` state.
     pub error: Option<String>,
-    /// Wall time at which a leader wrote the record that was read last.
+    /// Wall time of the mark in this replica's head, if the store holds that, or else in its record.
     pub written_at_ms: Option<u64>,
     /// Smoothed time of a read.
     pub latency_us: Option<u64>,
@@ -358,15 +393,15 @@ pub struct StoreStatus {
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StoreState {
-    /// It holds a recent mark of this replica's history.
+    /// It holds this cluster's record.
     Current,
-    /// It holds an old record of this cluster.
+    /// Its record has no recent mark, which matters only until the switch to heads.
     Stale,
     /// Its record shows a history that this replica does not have.
     Ahead,
     /// It has no record, or only the copy of another store's.
     Empty,
-    /// Its record names other stores than this replica's configuration.
+    /// A move has retired its record.
     Moved,
     /// It does not answer, ignores conditional writes, or holds another cluster's record.
     Unavailable,

@@ -14,8 +14,8 @@ use zeroize::Zeroizing;
 use crate::admin::{AdminReply, AdminRequest};
 use crate::request_id::quote_request_id;
 use crate::{
-    Attributes, Epoch, FencingToken, KeyFingerprint, Mark, MessageDigest, Priority, Refusal,
-    SessionId, TeamId, TokenHash, TreeId,
+    Appended, Attributes, Epoch, FencingToken, KeyFingerprint, Mark, MessageDigest, Priority,
+    Refusal, SessionId, TeamId, TokenHash, TreeId,
 };
 
 /// A commit that takes longer has waited in a queue. It is half of a caller's timeout.
@@ -79,6 +79,8 @@ pub struct SignerHeartbeat {
     pub key_creations: Vec<u128>,
     /// The signer's [`RELEASE`](crate::RELEASE).
     pub release: CompactString,
+    /// Whether the ledger has opened a session for it since its start and its last clock gap (S7).
+    pub has_continuous_uptime: Appended<bool>,
 }
 
 /// A command for the log, with the sender's mark. A history that lacks the mark seals itself.

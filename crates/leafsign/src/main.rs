@@ -19,6 +19,7 @@ mod input;
 mod node;
 mod operator;
 mod output;
+mod receipt_file;
 mod secrets;
 mod time;
 mod user;

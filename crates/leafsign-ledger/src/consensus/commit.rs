@@ -1,5 +1,5 @@
-//! The commit rule, which the leader and the followers share: an entry is committed once a quorum
-//! has fsynced it while following the leader that wrote it.
+//! The commit rule, which the leader and the followers share: an entry is committed once the heads
+//! of a quorum hold it, or a later entry of its ballot.
 //!
 //! A follower can then be ahead of the leader, which is why every read goes through the log.
 //! See journal/follower-commit.md.
@@ -22,18 +22,58 @@ pub(super) struct Acknowledgements {
 }
 
 impl Raft {
-    pub(super) fn announce_durable_entries(&mut self) {
-        let (ballot, durable) = (self.vote, self.get_durable_mark());
-        let message = Message::Acknowledge { ballot, durable };
+    /// Returns the durable entry that the head's mark can move to (H3).
+    pub(super) fn find_next_mark(&self) -> Option<Mark> {
+        let (head, durable) = (self.head?, self.get_durable_mark()?);
+        let passes_mark = self.log.passes(head.mark) || is_mutant!(MovesMarkAcrossFork);
+        let is_later = head.mark.is_none_or(|mark| mark.position < durable.position);
+        (durable.position.ballot() == self.vote && passes_mark && is_later).then_some(durable)
+    }
+
+    /// Tells the peers of the head's new `mark`, which is of `ballot`.
+    pub(super) fn announce_mark(&mut self, ballot: Ballot, mark: Option<Mark>) {
+        let message = Message::Acknowledge { ballot, durable: mark };
         if self.config.follower_commit {
             self.broadcast(Priority::Control, &message);
         } else if ballot.leader.slot != self.id.slot {
             self.send_control(ballot.leader.slot, message);
         }
-        self.count_acknowledgement(self.id, ballot, durable);
+        self.count_acknowledgement(self.id, ballot, mark);
     }
 
-    pub(super) fn get_durable_mark(&self) -> Option<Mark> {
+    /// Keeps the leader's window open if no write of the head will acknowledge the log's end.
+    pub(super) fn report_unacknowledged_progress(&mut self) {
+        if is_mutant!(AcknowledgesBeforeHeadWrite) {
+            self.announce_mark(self.vote, self.get_durable_mark());
+        } else if !self.permissions.can_write_head || self.find_next_mark().is_none() {
+            self.report_progress();
+        }
+    }
+
+    /// Sends the leader an acknowledgement of the head's mark, or else how far the log reaches.
+    pub(super) fn report_progress(&mut self) {
+        let ballot = self.vote;
+        let durable = self.replacement.last().map(|entry| entry.mark).or(self.get_durable_mark());
+        let is_current =
+            |mark: Option<Mark>| mark.is_some_and(|mark| mark.position.ballot() == ballot);
+        let message = match self.head.filter(|_| self.permissions.can_write_head) {
+            Some(head) if is_current(head.mark) && self.is_intact() => {
+                Message::Acknowledge { ballot, durable: head.mark }
+            }
+            Some(head) if !is_current(head.mark) && !is_current(durable) => {
+                Message::Acknowledge { ballot, durable }
+            }
+            _ => {
+                let mark = self.head.and_then(|head| head.mark);
+                Message::Progress { ballot, durable, mark, has_head: self.has_head() }
+            }
+        };
+        if ballot.leader.slot != self.id.slot {
+            self.send_control(ballot.leader.slot, message);
+        }
+    }
+
+    fn get_durable_mark(&self) -> Option<Mark> {
         let count = if is_mutant!(AcknowledgesBeforeSync) {
             self.log.get_next_index()
         } else {
@@ -82,7 +122,7 @@ impl Raft {
         let has_quorum = |candidate: &&LogPosition| {
             self.log.get_members().has_quorum(|voter| {
                 matched.get(&voter.slot).is_some_and(|(id, position)| {
-                    *id == voter
+                    (*id == voter || is_mutant!(CountsLearnerAcknowledgement))
                         && position.ballot() == candidate.ballot()
                         && position.index >= candidate.index
                 })

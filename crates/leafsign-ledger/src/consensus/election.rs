@@ -1,4 +1,4 @@
-//! Elections. A voter only promises to ignore lower ballots; the candidate compares the logs.
+//! Elections. A vote only promises to ignore lower ballots; the candidate compares the logs.
 //!
 //! The leader names a successor. A follower that suspects the leader votes for that successor
 //! without being asked, so a failover costs its detection and half a round trip. A leader that sees
@@ -9,7 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use leafsign_protocol::{Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term};
+use leafsign_protocol::{
+    Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant,
+};
 
 use super::{Config, Message, Output, Raft};
 
@@ -33,13 +35,33 @@ pub(super) struct Election {
     survivor: Option<(ReplicaId, Option<Mark>)>,
     /// The ballot and the sequence of the last heartbeat from the leader itself.
     pub last_heartbeat: (Ballot, u64),
+    /// The commit in that heartbeat.
+    pub leader_commit: Option<Mark>,
+    /// Who gets the vote once the head holds it.
+    pub unsent_vote: Option<VoteRecipients>,
     unasked_vote_at: Option<Duration>,
     pre_votes: BTreeSet<ReplicaId>,
     highest_pre_vote: Ballot,
-    /// The latest vote of each slot for this replica, with the end of the voter's log.
-    votes: BTreeMap<Slot, (ReplicaId, Ballot, Option<Mark>)>,
+    /// The latest vote of each slot for this replica.
+    votes: BTreeMap<Slot, ReceivedVote>,
     /// Separates the campaigns of the voters; seeded by the ID's random nonce.
     jitter: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ReceivedVote {
+    pub from: ReplicaId,
+    pub ballot: Ballot,
+    /// The end of the voter's log.
+    pub last: Option<Mark>,
+    /// The mark in the voter's head.
+    pub mark: Option<Mark>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum VoteRecipients {
+    Candidate,
+    Peers(Priority),
 }
 
 impl Election {
@@ -52,6 +74,8 @@ impl Election {
             successor: None,
             survivor: None,
             last_heartbeat: Default::default(),
+            leader_commit: None,
+            unsent_vote: None,
             unasked_vote_at: None,
             pre_votes: BTreeSet::new(),
             highest_pre_vote: Ballot::default(),
@@ -69,10 +93,8 @@ impl Election {
         self.waiting_since + timeout * (64 + (self.jitter >> 59) as u32) / 64
     }
 
-    /// Returns where the log of `slot` ended when it voted for `ballot`.
-    pub fn find_voter_log(&self, slot: Slot, ballot: Ballot) -> Option<(ReplicaId, Option<Mark>)> {
-        let (id, vote, last) = self.votes.get(&slot)?;
-        (*vote == ballot).then_some((*id, *last))
+    pub fn find_vote(&self, slot: Slot, ballot: Ballot) -> Option<&ReceivedVote> {
+        self.votes.get(&slot).filter(|vote| vote.ballot == ballot)
     }
 
     fn restart_timer(&mut self, now: Duration) {
@@ -120,7 +142,8 @@ impl Raft {
             return false;
         }
         if ballot > self.vote {
-            (self.vote, self.replication, self.election.successor) = (ballot, None, None);
+            self.raise_vote(ballot);
+            self.election.successor = None;
         }
         let election = &mut self.election;
         (election.has_leader, election.waiting_since, election.campaign_count) = (true, now, 0);
@@ -143,7 +166,7 @@ impl Raft {
             self.suspect_leader(now);
         } else {
             self.election.restart_timer(now);
-            if self.is_voter() && self.vote.term.epoch == self.log.get_last_ballot().term.epoch {
+            if self.can_campaign(self.vote) && self.is_intact() {
                 self.election.campaign_count += 1;
                 let last = self.log.get_last();
                 self.broadcast(Priority::Control, &Message::RequestPreVote { last });
@@ -153,7 +176,8 @@ impl Raft {
         }
     }
 
-    pub(super) fn resign(&mut self, now: Duration) {
+    /// Stops leading without a quorum.
+    pub fn resign(&mut self, now: Duration) {
         self.outputs.push(Output::CutOff);
         match self.election.successor {
             Some(successor) => self.hand_over(now, successor),
@@ -170,7 +194,7 @@ impl Raft {
         from: ReplicaId,
         last: Option<Mark>,
     ) {
-        if self.get_leader(now).is_none() && !is_ahead(self.log.get_last(), last) {
+        if self.get_leader(now).is_none() && self.accepts_log(last) {
             self.send_control(from.slot, Message::GrantPreVote { vote: self.vote });
         }
     }
@@ -188,79 +212,119 @@ impl Raft {
         }
     }
 
-    pub(super) fn handle_vote(
-        &mut self,
-        now: Duration,
-        from: ReplicaId,
-        ballot: Ballot,
-        last: Option<Mark>,
-    ) {
+    pub(super) fn handle_vote(&mut self, now: Duration, vote: ReceivedVote) {
+        let ReceivedVote { from, ballot, last, .. } = vote;
         // Only a cold start changes the epoch, since only it claims the reservation stores.
         if ballot < self.vote || ballot.term.epoch != self.vote.term.epoch {
             return;
         }
         let has_leader = self.get_leader(now).is_some() && from != self.vote.leader;
         if ballot.leader != self.id {
-            let is_handover = from == self.vote.leader && from != ballot.leader;
-            let is_campaign = from == ballot.leader && !is_ahead(self.log.get_last(), last);
+            let is_handover = from == self.vote.leader && from != ballot.leader && self.is_intact();
+            let is_campaign = from == ballot.leader && self.accepts_log(last);
             if is_handover || (is_campaign && !has_leader) {
                 self.cast_vote(now, ballot);
             }
             return;
         }
-        self.election.votes.insert(from.slot, (from, ballot, last));
+        self.election.votes.insert(from.slot, vote);
         self.lead_if_elected(now);
         if has_leader || self.is_leader() || !self.log.get_members().is_voter(from) {
             return;
         }
         if is_ahead(last, self.log.get_last()) {
             self.cast_vote(now, get_next_ballot(ballot, from));
-        } else if ballot > self.vote && self.is_voter() {
+        } else if ballot > self.vote && self.can_campaign(ballot) && self.is_intact() {
             self.cast_vote(now, ballot);
         }
     }
 
-    /// A vote counts once this log has reached the voter's, which no lower ballot can extend.
+    /// A vote counts once this log passes its mark, which no lower ballot can move (H4).
     pub(super) fn lead_if_elected(&mut self, now: Duration) {
-        let votes = &self.election.votes;
-        let ballots = votes.values().map(|(_, ballot, _)| *ballot).chain([self.vote]);
+        let ballots = self.election.votes.values().map(|vote| vote.ballot).chain([self.vote]);
         let is_open = |ballot: &Ballot| {
-            ballot.leader == self.id && *ballot >= self.vote && *ballot > self.log.get_last_ballot()
+            ballot.leader == self.id
+                && *ballot >= self.vote
+                && *ballot > self.adopted_vote.max(self.log.get_last_ballot())
         };
-        // Term 0 belongs to the coordinator of a cold start, which the promises elect.
-        let Some(ballot) = ballots.filter(is_open).max().filter(|ballot| ballot.term.number > 0)
-        else {
-            return;
+        // Term 0 belongs to the coordinator of a cold start.
+        let ballot = ballots.filter(is_open).max().filter(|ballot| ballot.term.number > 0);
+        let Some(ballot) = ballot.filter(|ballot| self.can_campaign(*ballot)) else { return };
+        let passes_mark = |mark| self.log.passes(mark) || is_mutant!(IgnoresVoteMark);
+        let has_voted = |voter: ReplicaId| match self.head.filter(|head| head.id == voter) {
+            Some(head) => {
+                (head.vote == ballot || is_mutant!(CountsOwnVoteBeforeWrite))
+                    && passes_mark(head.mark)
+            }
+            None => self.election.find_vote(voter.slot, ballot).is_some_and(|vote| {
+                vote.from == voter
+                    && passes_mark(vote.mark)
+                    && !is_ahead(vote.last, self.log.get_last())
+            }),
         };
-        let has_voted = |voter: ReplicaId| {
-            self.election
-                .find_voter_log(voter.slot, ballot)
-                .is_some_and(|(id, last)| id == voter && !is_ahead(last, self.log.get_last()))
-        };
-        if self.is_voter()
-            && ballot.term.epoch == self.log.get_last_ballot().term.epoch
-            && self.log.get_members().has_quorum(|voter| voter == self.id || has_voted(voter))
-        {
-            self.vote = ballot;
+        let members = self.log.get_members();
+        if members.has_quorum(has_voted) {
+            self.raise_vote(ballot);
             self.start_leading(now, None, &[]);
+        } else if ballot > self.vote
+            && self.is_intact()
+            && members.has_quorum(|voter| voter == self.id || has_voted(voter))
+        {
+            self.cast_vote(now, ballot);
         }
     }
 
-    /// A leader's vote follows its appends, so that the successor has its whole log by then.
+    /// Votes for `ballot`. The vote leaves once the head holds it.
     pub(super) fn cast_vote(&mut self, now: Duration, ballot: Ballot) {
-        assert!(ballot >= self.vote, "ballot {ballot:?} is below vote {:?}", self.vote);
-        let was_leader = self.replication.take().is_some();
-        (self.vote, self.election.leader_heard_at) = (ballot, None);
+        // A leader's vote follows its appends, so that the successor has its whole log by then.
+        let recipients = match self.is_leader() {
+            true => VoteRecipients::Peers(Priority::Log),
+            false if ballot.leader == self.id => VoteRecipients::Peers(Priority::Control),
+            false => VoteRecipients::Candidate,
+        };
+        self.raise_vote(ballot);
+        (self.election.unsent_vote, self.election.leader_heard_at) = (Some(recipients), None);
         self.election.restart_timer(now);
-        let message = Message::Vote { ballot, last: self.log.get_last() };
-        if was_leader {
-            self.broadcast(Priority::Log, &message);
-        } else if ballot.leader == self.id {
-            self.broadcast(Priority::Control, &message);
-        } else if ballot.leader.slot != self.id.slot {
-            self.send_control(ballot.leader.slot, message);
+        self.send_stored_vote(now);
+    }
+
+    pub(super) fn send_stored_vote(&mut self, now: Duration) {
+        let ballot = self.vote;
+        let head = self.head.filter(|head| head.vote == ballot || is_mutant!(VotesBeforeHeadWrite));
+        if let Some(head) = head
+            && let Some(recipients) = self.election.unsent_vote.take()
+        {
+            let message =
+                Message::Vote { ballot, last: self.get_vote_floor(), mark: Appended(head.mark) };
+            match recipients {
+                VoteRecipients::Peers(priority) => self.broadcast(priority, &message),
+                VoteRecipients::Candidate if ballot.leader.slot == self.id.slot => {}
+                VoteRecipients::Candidate => self.send_control(ballot.leader.slot, message),
+            }
         }
         self.lead_if_elected(now);
+    }
+
+    /// Returns whether this replica may lead `ballot`. Only a cold start changes the epoch.
+    fn can_campaign(&self, ballot: Ballot) -> bool {
+        self.has_head()
+            && self.is_voter()
+            && self.permissions.may_campaign
+            && ballot.term.epoch == self.log.get_last_ballot().term.epoch
+    }
+
+    /// Returns whether a candidate whose log ends at `last` could count this replica's vote.
+    fn accepts_log(&self, last: Option<Mark>) -> bool {
+        self.has_head() && !is_ahead(self.get_vote_floor(), last)
+    }
+
+    /// Returns the entry that a candidate must not be behind. The head's mark would do, but the
+    /// log's end also protects a commit that a store has lost.
+    fn get_vote_floor(&self) -> Option<Mark> {
+        match self.head.filter(|_| !self.is_intact() && !is_mutant!(IgnoresVoteMark)) {
+            Some(head) => head.mark,
+            None => self.log.get_last(),
+        }
     }
 
     pub(super) fn clear_election(&mut self, now: Duration) {
@@ -272,8 +336,9 @@ impl Raft {
     fn suspect_leader(&mut self, now: Duration) {
         self.election.restart_timer(now);
         let interval = UNASKED_VOTE_TIMEOUT_COUNT * self.config.election_timeout;
-        let may_vote = self.election.unasked_vote_at.is_none_or(|at| now >= at + interval);
-        if let Some(ballot) = self.choose_unasked_vote().filter(|_| may_vote && self.is_voter()) {
+        let may_vote =
+            self.is_voter() && self.election.unasked_vote_at.is_none_or(|at| now >= at + interval);
+        if let Some(ballot) = self.choose_unasked_vote().filter(|_| may_vote && self.is_intact()) {
             self.election.unasked_vote_at = Some(now);
             self.cast_vote(now, ballot);
         }
@@ -292,7 +357,7 @@ impl Raft {
     }
 }
 
-fn get_next_ballot(ballot: Ballot, leader: ReplicaId) -> Ballot {
+pub(super) fn get_next_ballot(ballot: Ballot, leader: ReplicaId) -> Ballot {
     Ballot { term: Term { number: ballot.term.number + 1, ..ballot.term }, leader }
 }
 

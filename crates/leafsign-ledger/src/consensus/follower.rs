@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Mark, ReplicaId};
+use leafsign_protocol::{Ballot, Mark, ReplicaId, is_mutant};
 
-use super::{Entry, Message, Output, Raft};
+use super::{Entry, Message, Raft};
 
 impl Raft {
     pub(super) fn handle_heartbeat(
@@ -24,11 +24,15 @@ impl Raft {
                 self.send_control(slot, Message::RelayHeartbeat { ballot, sequence });
             }
         }
-        if let Some(mark) = commit.filter(|mark| self.log.contains(mark) == Some(true)) {
+        self.election.leader_commit = commit;
+        let is_logged = |mark: &Mark| {
+            self.log.contains(mark) == Some(true)
+                || (is_mutant!(CommitsByIndex) && mark.position.index < self.log.get_next_index())
+        };
+        if let Some(mark) = commit.filter(is_logged) {
             self.commit_count = self.commit_count.max(mark.position.index + 1);
         }
-        let durable = self.get_durable_mark();
-        self.send_control(ballot.leader.slot, Message::Acknowledge { ballot, durable });
+        self.report_progress();
     }
 
     pub(super) fn handle_append(
@@ -42,8 +46,8 @@ impl Raft {
         if !self.follow_leader(now, ballot) || self.append_entries(previous, entries).is_none() {
             return self.reject_append(ballot, stream);
         }
-        if leafsign_protocol::is_mutant!(AcknowledgesBeforeSync) {
-            self.announce_durable_entries();
+        if !self.replacement.is_empty() {
+            self.report_progress();
         }
         self.count_quorum();
         self.lead_if_elected(now);
@@ -51,42 +55,48 @@ impl Raft {
 
     /// Returns `None` at the first entry that does not fit.
     fn append_entries(&mut self, mut previous: Option<Mark>, entries: Vec<Bytes>) -> Option<()> {
-        self.log.can_continue(previous).then_some(())?;
+        if self.replacement.last().is_none_or(|entry| Some(entry.mark) != previous) {
+            self.replacement.clear();
+            self.log.can_continue(previous).then_some(())?;
+        }
         for bytes in entries {
             let entry = Entry::parse(bytes).ok().filter(|entry| entry.follows(previous))?;
             let (index, commit_count) = (entry.mark.position.index, entry.commit_count);
             previous = Some(entry.mark);
-            if self.log.contains(&entry.mark) == Some(false) {
-                if index < self.log.get_next_index() {
-                    self.remove_conflict(entry.mark)?;
-                }
+            let is_new = self.log.contains(&entry.mark) == Some(false);
+            if !self.replacement.is_empty() || (is_new && index < self.log.get_next_index()) {
+                self.extend_replacement(entry)?;
+            } else if is_new {
                 self.append_entry(entry);
             }
-            self.commit_count = self.commit_count.max(commit_count);
+            if self.replacement.is_empty() {
+                self.commit_count = self.commit_count.max(commit_count);
+            }
         }
         Some(())
     }
 
-    /// Only a reverted or cloned leader contradicts a commit, or writes two entries at one position.
-    /// The entry here may then have been answered, unless this slot wrote it and saw no commit.
-    fn remove_conflict(&mut self, mark: Mark) -> Option<()> {
-        let own = self.log.get_mark_before(mark.position.index + 1)?;
-        let is_fork = own.position == mark.position && own.position.leader.slot != self.id.slot;
-        if own.position.index < self.commit_count || is_fork {
-            self.disputed_mark = self.disputed_mark.max(Some(own));
+    /// Replaces the conflicting entries once the new ones pass every mark that the head can hold,
+    /// so that a crash never leaves a log that looks restored (H4).
+    fn extend_replacement(&mut self, entry: Entry) -> Option<()> {
+        let next_index = self.replacement.first().unwrap_or(&entry).mark.position.index;
+        // Only a restore contradicts a commit. Only a reverted or cloned leader contradicts its own
+        // ballot, and the rejection makes it start a higher one.
+        if next_index < self.commit_count || self.log.get_last_ballot() == self.vote {
+            self.replacement.clear();
             return None;
         }
-        // A follower may have counted the removed entry, so this ID must not help to replace it.
-        if own.position == mark.position && own.position.leader == self.id {
-            self.outputs.push(Output::Forked);
-            return None;
+        let is_complete = entry.mark.position.ballot() == self.vote;
+        self.replacement.push(entry);
+        if is_complete {
+            let entries = std::mem::take(&mut self.replacement);
+            self.replace_entries(next_index, entries);
         }
-        self.truncate_log(own.position.index);
         Some(())
     }
 
     fn reject_append(&mut self, ballot: Ballot, stream: u64) {
-        let (last, commit) = (self.log.get_last(), self.get_kept_mark());
+        let (last, commit) = (self.log.get_last(), self.get_commit_mark());
         self.send_control(
             ballot.leader.slot,
             Message::Reject { ballot: self.vote, stream, last, commit },

@@ -50,19 +50,21 @@ impl Log {
         count.checked_sub(1).map(|offset| self.entries[offset as usize].mark).or(self.base)
     }
 
-    /// Returns the mark before the first entry of the last ballot, if both are still known.
-    pub fn get_last_ballot_start(&self) -> Option<Mark> {
-        let ballot = self.get_last_ballot();
-        let count = self.entries.partition_point(|entry| entry.mark.position.ballot() < ballot);
-        let start = self.get_mark_before(self.get_first_index() + count as u64);
-        start.filter(|mark| mark.position.ballot() < ballot)
-    }
-
     /// Returns whether the log holds `mark`, or `None` if that entry is compacted.
     pub fn contains(&self, mark: &Mark) -> Option<bool> {
         let count = mark.position.index.saturating_add(1);
         (count >= self.get_first_index())
             .then(|| count <= self.get_next_index() && self.get_mark_before(count) == Some(*mark))
+    }
+
+    /// Returns whether this log holds every entry up to `mark` that can have been committed: it
+    /// contains `mark`, or ends in a higher ballot (H4).
+    pub fn passes(&self, mark: Option<Mark>) -> bool {
+        let Some(mark) = mark else { return true };
+        let ballot = mark.position.ballot();
+        // The base is committed, so an entry of its ballot before it is an ancestor or is dead.
+        let precedes_base = || self.base.is_some_and(|base| ballot <= base.position.ballot());
+        ballot < self.get_last_ballot() || self.contains(&mark).unwrap_or_else(precedes_base)
     }
 
     /// Returns whether entries that continue `previous` could be appended or compared.

@@ -2,18 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::ReplicaId;
+use leafsign_protocol::{ReplicaId, is_mutant};
 use serde::{Deserialize, Serialize};
+
+use crate::quorum::is_majority;
 
 /// One set of voters, or two during a joint change. The default has no quorum.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Members {
     voter_sets: Vec<BTreeSet<ReplicaId>>,
-}
-
-/// Returns whether `count` is more than half of `total_count`.
-pub fn is_majority(count: usize, total_count: impl Into<usize>) -> bool {
-    count > total_count.into() / 2
 }
 
 impl Members {
@@ -35,6 +32,9 @@ impl Members {
         let has_majority = |voters: &BTreeSet<ReplicaId>| {
             is_majority(voters.iter().filter(|id| is_counted(**id)).count(), voters.len())
         };
+        if is_mutant!(IgnoresOldVoterSet) {
+            return self.voter_sets.last().is_some_and(has_majority);
+        }
         !self.voter_sets.is_empty() && self.voter_sets.iter().all(has_majority)
     }
 

@@ -5,7 +5,8 @@
 //! - A [`Ballot`] is a term and its candidate, so ballots are totally ordered and no vote splits.
 //! - Entries are matched by [`Mark`], whose hash covers the whole history. A leader that resumed
 //!   from a memory snapshot reuses positions, and is then noticed instead of believed.
-//! - Votes are not durable, because a process never resumes the ID under which it voted.
+//! - The acceptor is the slot's head in a store, not the process or its disk. A vote or an
+//!   acknowledgement is sent, or counted, only from a [`StoredHead`].
 //! - Followers count each other's acknowledgements, and learn of a commit without the leader.
 
 mod commit;
@@ -15,19 +16,23 @@ mod follower;
 mod log;
 mod members;
 mod replication;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Epoch, Mark, Priority, ReplicaId, Slot, Term};
+use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use self::commit::Acknowledgements;
-use self::election::Election;
+use self::election::{Election, ReceivedVote};
 pub use self::entry::Entry;
 pub use self::log::Log;
-pub use self::members::{Members, is_majority};
+pub use self::members::Members;
 use self::replication::Replication;
+pub use crate::quorum::is_majority;
+use crate::reservations::{HeadUpdate, StoredHead};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -46,20 +51,34 @@ pub struct Config {
 pub struct Raft {
     config: Config,
     id: ReplicaId,
-    /// The highest ballot accepted under `id`. No entry of the log has a higher one.
+    /// The highest ballot that this process follows. No entry of the log has a higher one.
     vote: Ballot,
+    /// `None` while this process may not write its slot's head.
+    head: Option<StoredHead>,
+    /// The head's vote when it was adopted. An earlier process may have led that ballot.
+    adopted_vote: Ballot,
+    permissions: Permissions,
     log: Log,
     /// Counts truncations, so that the sync of a removed entry acknowledges nothing.
     log_generation: u64,
     durable_count: u64,
     commit_count: u64,
-    /// An entry that a leader has contradicted, and that this replica keeps.
-    disputed_mark: Option<Mark>,
+    /// The leader's entries from the first that conflicts with the log, until they reach its ballot.
+    replacement: Vec<Entry>,
     acknowledgements: Acknowledgements,
     election: Election,
     /// Exists only while this replica leads.
     replication: Option<Replication>,
     outputs: Vec<Output>,
+}
+
+/// What the replica allows Raft to do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Permissions {
+    /// False while the head's store fails, so that the leader waits for no acknowledgement.
+    pub can_write_head: bool,
+    /// False while nothing shows that the stores were not restored with the disks (S7).
+    pub may_campaign: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,7 +102,8 @@ pub enum Message {
         previous: Option<Mark>,
         entries: Vec<Bytes>,
     },
-    /// The sender, whose vote is `ballot`, has fsynced its log up to `durable`.
+    /// If `durable` is of `ballot`, it is the mark in the sender's head. Otherwise it only tells
+    /// the leader how far the sender's log reaches.
     Acknowledge {
         ballot: Ballot,
         durable: Option<Mark>,
@@ -106,10 +126,18 @@ pub enum Message {
     GrantPreVote {
         vote: Ballot,
     },
-    /// The sender accepts no lower ballot from now on, and its log ends at `last`.
+    /// The sender's head holds `ballot` and `mark`, and its log ends at `last` if it is intact.
     Vote {
         ballot: Ballot,
         last: Option<Mark>,
+        mark: Appended<Option<Mark>>,
+    },
+    /// The sender has fsynced its log up to `durable`, but cannot move its head's `mark` there.
+    Progress {
+        ballot: Ballot,
+        durable: Option<Mark>,
+        mark: Option<Mark>,
+        has_head: bool,
     },
 }
 
@@ -125,9 +153,11 @@ pub enum Output {
         entry: Entry,
         log_generation: u64,
     },
-    /// Durably remove the entries from `next_index` on, before any later append.
-    Truncate {
+    /// Atomically replace the entries from `next_index` on, then call [`Raft::handle_sync`] (H4).
+    Replace {
         next_index: u64,
+        entries: Vec<Entry>,
+        log_generation: u64,
     },
     /// Durably empty the log, which continues at `next_index`.
     Reset {
@@ -139,23 +169,24 @@ pub enum Output {
     },
     /// This replica does not hear the leader that the others follow, or as the leader no quorum.
     CutOff,
-    /// A peer holds an entry of this leader's ballot that it did not write, so this process was
-    /// reverted or cloned. Call [`Raft::replace_id`].
-    Forked,
 }
 
 impl Raft {
-    /// Starts as a follower. All of `log` is durable.
+    /// Starts as a follower. All of `log` is durable. No voter has `id`; it names this replica
+    /// until [`Self::adopt_head`].
     pub fn new(config: Config, id: ReplicaId, log: Log, now: Duration) -> Self {
         let logged_commits = log.iter_from(log.get_first_index()).map(|entry| entry.commit_count);
         Self {
             config,
             id,
             vote: log.get_last_ballot(),
+            head: None,
+            adopted_vote: Ballot::default(),
+            permissions: Permissions::default(),
             log_generation: 0,
             durable_count: log.get_next_index(),
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
-            disputed_mark: None,
+            replacement: Vec::new(),
             acknowledgements: Acknowledgements::default(),
             election: Election::new(id, now),
             replication: None,
@@ -184,10 +215,22 @@ impl Raft {
         self.log.get_mark_before(self.commit_count)
     }
 
-    /// Returns the last entry that this replica will not give up: a committed or a disputed one.
-    pub fn get_kept_mark(&self) -> Option<Mark> {
-        let disputed = self.disputed_mark.filter(|mark| self.log.contains(mark) == Some(true));
-        self.get_commit_mark().max(disputed)
+    /// Returns whether the log holds all that this slot has acknowledged.
+    pub fn is_intact(&self) -> bool {
+        self.head.is_some_and(|head| self.log.passes(head.mark))
+    }
+
+    /// Returns whether this replica can vote and acknowledge.
+    pub fn has_head(&self) -> bool {
+        self.head.is_some() && self.permissions.can_write_head
+    }
+
+    /// Returns whether a live leader has committed an entry, and has none left to commit.
+    pub fn is_idle(&self, now: Duration) -> bool {
+        self.get_leader(now).is_some()
+            && self.commit_count == self.log.get_next_index()
+            && self.log.get_last_ballot() == self.vote
+            && (self.is_leader() || self.election.leader_commit == self.get_commit_mark())
     }
 
     pub fn get_durable_count(&self) -> u64 {
@@ -250,7 +293,7 @@ impl Raft {
                 }) {
                     self.hear_leader_indirectly(now);
                 }
-                self.record_progress(now, from, ballot, durable);
+                self.record_progress(now, from, ballot, durable, true);
                 if ballot == self.vote && from != ballot.leader {
                     self.record_survivor(now, from, durable);
                 }
@@ -265,15 +308,24 @@ impl Raft {
             Message::CatchUp { .. } => {}
             Message::RequestPreVote { last } => self.handle_pre_vote_request(now, from, last),
             Message::GrantPreVote { vote } => self.handle_pre_vote(now, from, vote),
-            Message::Vote { ballot, last } => self.handle_vote(now, from, ballot, last),
+            Message::Vote { ballot, last, mark: Appended(mark) } => {
+                self.handle_vote(now, ReceivedVote { from, ballot, last, mark })
+            }
+            Message::Progress { ballot, durable, mark, has_head } => {
+                if !self.check_fork(now, ballot, mark) {
+                    self.record_progress(now, from, ballot, durable, has_head);
+                }
+            }
         }
     }
 
     /// Records that the entries up to `mark` are durable.
     pub fn handle_sync(&mut self, log_generation: u64, mark: Mark) {
-        if log_generation == self.log_generation && mark.position.index >= self.durable_count {
+        let is_current = log_generation == self.log_generation
+            || (is_mutant!(AcceptsStaleSync) && mark.position.index < self.log.get_next_index());
+        if is_current && mark.position.index >= self.durable_count {
             self.durable_count = mark.position.index + 1;
-            self.announce_durable_entries();
+            self.report_unacknowledged_progress();
         }
     }
 
@@ -282,36 +334,60 @@ impl Raft {
         self.append_own_entry(now, None, payload)
     }
 
-    /// Forgets every vote, as a restart does; nothing more is sent under the old ID.
-    pub fn replace_id(&mut self, now: Duration, id: ReplicaId) {
-        self.outputs.retain(|output| !matches!(output, Output::Send { .. }));
-        (self.id, self.vote) = (id, self.log.get_last_ballot());
-        (self.election, self.replication) = (Election::new(id, now), None);
+    pub fn set_permissions(&mut self, permissions: Permissions) {
+        self.permissions = permissions;
     }
 
-    /// Votes for `coordinator` as the first leader of `epoch`, under an ID that no earlier epoch
-    /// knows. Only the coordinator can then change the log.
-    pub fn promise_epoch(&mut self, epoch: Epoch, coordinator: ReplicaId) {
-        let ballot = Ballot { term: Term { epoch, number: 0 }, leader: coordinator };
-        assert!(ballot > self.vote, "promised ballot {ballot:?} is below vote {:?}", self.vote);
-        self.vote = ballot;
+    /// Takes the ID and the vote of `head`, whichever process wrote it.
+    pub fn adopt_head(&mut self, now: Duration, head: StoredHead) {
+        self.release_head(now);
+        let vote = if is_mutant!(ForgetsVote) { Ballot::default() } else { head.vote };
+        (self.id, self.head, self.adopted_vote) = (head.id, Some(head), vote);
+        self.vote = vote.max(self.log.get_last_ballot());
+        self.election = Election::new(head.id, now);
     }
 
-    /// Leads the epoch that a majority has promised, with `members` as its voters.
-    pub fn start_epoch(&mut self, now: Duration, members: Members, payload: &[u8]) {
-        assert_eq!((self.vote.leader, self.vote.term.number), (self.id, 0), "no own promise");
+    /// Stops leading, voting and acknowledging. The log still follows a leader.
+    pub fn release_head(&mut self, now: Duration) {
+        self.raise_vote(self.vote);
+        (self.head, self.election) = (None, Election::new(self.id, now));
+    }
+
+    /// Returns what the head must hold before the next vote or acknowledgement (H1).
+    pub fn get_head_update(&self) -> Option<HeadUpdate> {
+        let head = self.head?;
+        let mark = self.find_next_mark();
+        let is_vote_due = self.election.unsent_vote.is_some() && head.vote < self.vote;
+        (mark.is_some() || is_vote_due)
+            .then(|| HeadUpdate { vote: self.vote.max(head.vote), mark: mark.or(head.mark) })
+    }
+
+    /// Sends the vote or the acknowledgement that waited for `head`.
+    pub fn handle_head_write(&mut self, now: Duration, head: StoredHead) {
+        let earlier = self.head.replace(head).expect("only an adopted head is written");
+        assert_eq!(head.id, self.id, "a write changed the head's ID");
+        if head.mark != earlier.mark {
+            self.announce_mark(head.vote, head.mark);
+        }
+        self.send_stored_vote(now);
+    }
+
+    /// Leads the epoch that `head` was claimed for, with the first `kept_count` entries of the log
+    /// and with `members` as its voters.
+    pub fn start_epoch(
+        &mut self,
+        now: Duration,
+        head: StoredHead,
+        kept_count: u64,
+        members: Members,
+        payload: &[u8],
+    ) {
+        assert_eq!((head.vote.leader, head.vote.term.number), (head.id, 0), "no own claim");
+        if kept_count < self.log.get_next_index() {
+            self.replace_entries(kept_count, Vec::new());
+        }
+        self.adopt_head(now, head);
         self.start_leading(now, Some(members), payload);
-    }
-
-    /// Removes the entries from `next_index` on, none of which is committed.
-    pub fn truncate_log(&mut self, next_index: u64) {
-        let commit_count = self.commit_count;
-        assert!(next_index >= commit_count, "index {next_index} is below commit {commit_count}");
-        self.log.truncate(next_index);
-        self.log_generation += 1;
-        self.durable_count = self.durable_count.min(next_index);
-        self.acknowledgements = Acknowledgements::default();
-        self.outputs.push(Output::Truncate { next_index });
     }
 
     /// Continues after a durable checkpoint at `mark`, whose membership is `members`. Without a
@@ -328,7 +404,7 @@ impl Raft {
         self.log_generation += 1;
         (self.durable_count, self.commit_count) = (next_index, next_index);
         self.vote = self.vote.max(self.log.get_last_ballot());
-        self.acknowledgements = Acknowledgements::default();
+        (self.acknowledgements, self.replacement) = Default::default();
         self.outputs.push(Output::Reset { next_index });
     }
 
@@ -341,6 +417,26 @@ impl Raft {
         assert!(entry.mark.position.ballot() <= self.vote, "an entry's ballot exceeds the vote");
         self.log.append(entry.clone());
         self.outputs.push(Output::Append { entry, log_generation: self.log_generation });
+    }
+
+    /// Replaces the entries from `next_index` on, none of which is committed.
+    fn replace_entries(&mut self, next_index: u64, entries: Vec<Entry>) {
+        let commit_count = self.commit_count;
+        assert!(next_index >= commit_count, "index {next_index} is below commit {commit_count}");
+        self.log.truncate(next_index);
+        entries.iter().for_each(|entry| self.log.append(entry.clone()));
+        self.log_generation += 1;
+        self.durable_count = self.durable_count.min(next_index);
+        self.acknowledgements = Acknowledgements::default();
+        let log_generation = self.log_generation;
+        self.outputs.push(Output::Replace { next_index, entries, log_generation });
+    }
+
+    /// Follows `ballot` from now on, which is at least the vote.
+    fn raise_vote(&mut self, ballot: Ballot) {
+        assert!(ballot >= self.vote, "ballot {ballot:?} is below vote {:?}", self.vote);
+        (self.vote, self.replication, self.election.unsent_vote) = (ballot, None, None);
+        self.replacement.clear();
     }
 
     fn list_peer_slots(&self) -> impl Iterator<Item = Slot> + use<> {

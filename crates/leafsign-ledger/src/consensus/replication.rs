@@ -9,6 +9,7 @@ use std::time::Duration;
 use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot};
 
+use super::election::get_next_ballot;
 use super::{Entry, Members, Message, Output, Raft};
 
 /// Bytes of entries in one append, unless a single entry is larger.
@@ -34,10 +35,13 @@ struct Follower {
     /// `None` while the follower's log has no entry in common with this one.
     next_index: Option<u64>,
     durable_count: u64,
+    /// Whether its last report came from a head, without which it is not promoted.
+    has_head: bool,
     window: DelayWindow,
     /// The end of each unacknowledged append.
     in_flight: VecDeque<(u64, Permit)>,
     sent_at: Duration,
+    /// Its last report from a head.
     heard_at: Duration,
     /// A learner is promoted if it has this many entries by this time.
     promotion_goal: (u64, Duration),
@@ -57,15 +61,6 @@ impl Follower {
 }
 
 impl Raft {
-    /// Returns whether a follower has been silent for half of the time after which it may elect
-    /// another leader, and not yet for a whole election.
-    pub fn has_newly_silent_follower(&self, now: Duration) -> bool {
-        let mut followers =
-            self.replication.iter().flat_map(|replication| replication.followers.values());
-        let silences = self.config.suspicion_timeout / 2..self.config.election_timeout;
-        followers.any(|follower| silences.contains(&now.saturating_sub(follower.heard_at)))
-    }
-
     pub(super) fn start_leading(
         &mut self,
         now: Duration,
@@ -75,13 +70,14 @@ impl Raft {
         let first_index = self.log.get_next_index();
         let target_delay = QUEUEING_TIMEOUT_COUNT * self.config.election_timeout;
         let create_follower = |slot| {
-            let voter_log = self.election.find_voter_log(slot, self.vote);
-            let last = voter_log.map(|(_, last)| last).filter(|last| self.log.can_continue(*last));
+            let vote = self.election.find_vote(slot, self.vote);
+            let last = vote.map(|vote| vote.last).filter(|last| self.log.can_continue(*last));
             let follower = Follower {
-                id: voter_log.map(|(id, _)| id),
+                id: vote.map(|vote| vote.from),
                 stream: 1,
                 next_index: Some(last.map_or(first_index, count_entries)),
                 durable_count: 0,
+                has_head: false,
                 window: DelayWindow::new(target_delay, MAX_APPEND_BYTES..=MAX_WINDOW_BYTES),
                 in_flight: VecDeque::new(),
                 sent_at: now,
@@ -157,12 +153,21 @@ impl Raft {
         from: ReplicaId,
         ballot: Ballot,
         durable: Option<Mark>,
+        has_head: bool,
     ) {
-        if !self.hear_follower(now, from, ballot, durable) || !self.log.can_continue(durable) {
+        if !self.record_follower_contact(now, from, ballot, durable) {
             return;
         }
-        let (follower, count) = (self.get_follower(from.slot), count_entries(durable));
-        follower.durable_count = follower.durable_count.max(count);
+        let (is_known, count) = (self.log.can_continue(durable), count_entries(durable));
+        let follower = self.get_follower(from.slot);
+        // The count goes back if the follower restarts on an older disk, and then causes a probe.
+        (follower.durable_count, follower.has_head) = (if is_known { count } else { 0 }, has_head);
+        if has_head {
+            follower.heard_at = now;
+        }
+        if !is_known {
+            return;
+        }
         while let Some((_, permit)) = follower.in_flight.pop_front_if(|(end, _)| *end <= count) {
             follower.window.complete(now, permit);
         }
@@ -182,7 +187,7 @@ impl Raft {
         if self.is_leader() && ballot > self.vote && ballot.term.epoch == self.vote.term.epoch {
             return self.cast_vote(now, ballot);
         }
-        if !self.hear_follower(now, from, ballot, last)
+        if !self.record_follower_contact(now, from, ballot, last)
             || self.get_follower(from.slot).stream != stream
         {
             return;
@@ -195,26 +200,32 @@ impl Raft {
         self.send_appends(now, from.slot);
     }
 
+    /// Starts a higher ballot, and returns true, if a follower of `ballot` holds an entry of it that
+    /// this leader did not write: this process was reverted or cloned (H4).
+    pub(super) fn check_fork(&mut self, now: Duration, ballot: Ballot, mark: Option<Mark>) -> bool {
+        let is_foreign = |mark: Mark| {
+            mark.position.ballot() == ballot && self.log.contains(&mark) == Some(false)
+        };
+        let is_fork = self.is_leader() && ballot == self.vote && mark.is_some_and(is_foreign);
+        if is_fork {
+            tracing::warn!("a peer holds an entry that this leader does not remember writing");
+            self.cast_vote(now, get_next_ballot(ballot, self.id));
+        }
+        is_fork
+    }
+
     /// Returns whether `from` follows this leader. `mark` is an entry of its log.
-    fn hear_follower(
+    fn record_follower_contact(
         &mut self,
         now: Duration,
         from: ReplicaId,
         ballot: Ballot,
         mark: Option<Mark>,
     ) -> bool {
-        if !self.is_leader() || ballot != self.vote {
-            return false;
-        }
-        let is_fork = |mark: Mark| {
-            mark.position.ballot() == ballot && self.log.contains(&mark) == Some(false)
-        };
-        if mark.is_some_and(is_fork) {
-            self.outputs.push(Output::Forked);
+        if !self.is_leader() || ballot != self.vote || self.check_fork(now, ballot, mark) {
             return false;
         }
         let follower = self.get_follower(from.slot);
-        follower.heard_at = now;
         if follower.id.replace(from).is_some_and(|id| id != from) {
             (follower.durable_count, follower.promotion_goal) = (0, (u64::MAX, now));
             follower.restart_stream(None);
@@ -273,7 +284,7 @@ impl Raft {
             return Some(finished);
         }
         replication.followers.values_mut().find_map(|follower| {
-            let id = follower.id.filter(|id| !members.is_voter(*id))?;
+            let id = follower.id.filter(|id| follower.has_head && !members.is_voter(*id))?;
             let (count, deadline) = follower.promotion_goal;
             if now > deadline {
                 let timeout = QUEUEING_TIMEOUT_COUNT * self.config.election_timeout;

@@ -3,6 +3,7 @@
 //! Everything here blocks. The checkpoint and the archive prefix that it names hold only committed
 //! entries; the log holds the entries after them.
 
+mod replacement;
 mod upgrade;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::replacement::replace_entries;
 use crate::ReplicaError;
 use crate::consensus::{Entry, Log};
 use crate::migration::is_version_1;
@@ -101,6 +103,7 @@ impl Disk {
             None => (write_checkpoint(&**file_system, None).map(|()| LedgerState::default())?, 0),
         };
         let mut log_files = RaftLog::open(file_system.clone(), options)?;
+        replacement::finish_replacement(&**file_system, &mut log_files)?;
         let log = read_log(&mut log_files, &state)?;
         let archive = Archive::open(file_system.clone(), options, archive_len)?;
         Ok(Self { metadata, state, archive, log_files, log })

@@ -70,7 +70,7 @@ impl Driver {
             return Err(ReplicaError::InvalidConfig(description));
         }
         let (sender, inputs) = unbounded();
-        let stores = StoreClients::open(&config.reservation_stores, sender.clone())?;
+        let stores = StoreClients::open(&config, sender.clone())?;
         host.fill_random(&mut config.storage.hash_seed);
         let Disk { metadata, state, archive, log_files, log } =
             Disk::open(&file_system, &config.storage, config.max_cluster_version)?;
@@ -171,7 +171,7 @@ impl EventLoop {
         }
     }
 
-    fn run_action(&self, action: Action) -> Option<Result<(), ReplicaError>> {
+    fn run_action(&mut self, action: Action) -> Option<Result<(), ReplicaError>> {
         match action {
             Action::Send { to, priority, frame } => self.host.send_frame(to, priority, frame),
             Action::Run(task) => self.workers.run_task(task),

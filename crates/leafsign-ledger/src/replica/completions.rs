@@ -6,10 +6,10 @@ use std::sync::Arc;
 use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Address, Priority};
 
-use super::leader::{self, Leader, MAX_ENTRY_BYTES};
+use super::leader::{self, Leader};
 use super::maintenance::Checkpoints;
-use super::messages::{PeerMessage, Request};
-use super::proposals::Proposer;
+use super::messages::{MAX_ENTRY_BYTES, PeerMessage, Request};
+use super::requests::Proposer;
 use super::{Action, Phase, Replica};
 use crate::disk::{Damage, Metadata};
 use crate::state::Effects;
@@ -78,21 +78,14 @@ impl Replica {
             self.decline_all(actions);
         }
         self.summary = summary;
-        self.is_survivor |=
+        self.has_continuous_uptime |=
             self.is_committing() && self.summary.members.is_promoted(self.raft.get_id());
         self.compact_log();
         if let Some((slot, digest)) = effects.logged_digest {
             self.checkpoints.record_peer_digest(slot, digest);
         }
-        for (index, counter, reply) in effects.replies {
-            self.complete_proposal(
-                index,
-                counter,
-                reply,
-                snapshot.as_ref(),
-                has_own_entry,
-                actions,
-            );
+        for (_, counter, reply) in effects.replies {
+            self.complete_proposal(counter, reply, snapshot.as_ref(), has_own_entry, actions);
         }
         for leader_slot in leader_slots {
             let message = PeerMessage::Checked { mark, refusal_hash: header.refusal_hash };
@@ -118,7 +111,7 @@ impl Replica {
         self.raft.compact_log(saved_count, retention_bytes + MAX_PEER_RETENTION_BYTES);
     }
 
-    fn certify_trees(&mut self, actions: &mut Vec<Action>) {
+    pub(super) fn certify_trees(&mut self, actions: &mut Vec<Action>) {
         let Phase::Leading(leader) = &mut self.phase else { return };
         let tree_ids = leader.list_trees_to_certify(&self.summary);
         if !tree_ids.is_empty() && !self.start_read(Read::Certify(tree_ids.clone()), actions) {
@@ -136,10 +129,11 @@ impl Replica {
             Phase::Preparing(_) => {
                 let context = leader::Context { config, raft, summary, stores, inputs, actions };
                 Leader::new(self.now, &context, snapshot.state.clone())
-                    .map(|leader| self.phase = Phase::Leading(Box::new(leader)))
+                    .map(|leader| self.enter_phase(Phase::Leading(Box::new(leader))))
             }
             Phase::Recovering(cold_start) => {
-                cold_start.replay_tail(snapshot, raft.get_log(), config.max_cluster_version)
+                cold_start.set_snapshot(snapshot.state.clone());
+                Ok(())
             }
             _ => Ok(()),
         };
@@ -150,11 +144,6 @@ impl Replica {
     }
 
     fn handle_replaced(&mut self, summary: Summary) {
-        assert!(
-            matches!(self.phase, Phase::Replacing),
-            "the state was replaced in phase {:?}",
-            self.phase
-        );
         if summary.generation != self.summary.generation {
             self.raft.install_checkpoint(
                 self.now.monotonic,
@@ -167,7 +156,8 @@ impl Replica {
             self.checkpoints = Checkpoints::new(slot, replica_count, self.dispatched_count);
             self.exports.close_exports();
         }
-        (self.summary, self.phase) = (summary, Phase::Following);
+        self.summary = summary;
+        self.enter_phase(Phase::Following);
     }
 
     fn handle_job_output(&mut self, output: JobOutput, actions: &mut Vec<Action>) {

@@ -1,7 +1,7 @@
 //! The leader compares the marks of its peers and signers with its history.
 //!
-//! The stores reveal every rollback that reached them. These marks reveal the others, and a rollback
-//! of the stores themselves.
+//! The heads stop every history that was rolled back. These marks reveal a rollback of the stores
+//! themselves (R1).
 
 use leafsign_protocol::Priority;
 
@@ -14,7 +14,8 @@ use crate::state::{Header, Seal};
 impl Replica {
     pub(super) fn check_evidence(&mut self, actions: &mut Vec<Action>) {
         let Phase::Leading(leader) = &self.phase else { return };
-        let header = leader.get_state().header;
+        let (header, covered_position) =
+            (leader.get_state().header, leader.get_state().extension.covered_position);
         let reports = self.peers.list_statuses(self.now.monotonic).map(|status| &status.disk);
         let reports: Vec<_> = reports
             .filter(|report| report.origin.is_none_or(|origin| Some(origin) == header.origin))
@@ -23,10 +24,13 @@ impl Replica {
         let mut suspicion = None;
         for answered in self.list_answered_marks(&reports) {
             let AnsweredMark { mark, wall_time_ms } = answered;
-            let is_uncovered =
-                mark.epoch() >= header.epoch || wall_time_ms > header.covered_until_ms;
+            let is_uncovered = match covered_position {
+                _ if !header.supersedes(mark.epoch()) => true,
+                Some(position) => mark.position > position,
+                None => wall_time_ms > header.covered_until_ms,
+            };
             if Some(mark.epoch()) >= header.origin
-                && (is_uncovered || !header.supersedes(mark.epoch()))
+                && is_uncovered
                 && self.marks.classify(self.raft.get_log(), &mark) == Relation::Missing
             {
                 let since_ms =
@@ -36,13 +40,9 @@ impl Replica {
                 } else {
                     since_ms
                 };
-                let found = Suspicion {
-                    seal: Seal::MissingMark(mark),
-                    shared_since_ms: is_uncovered.then_some(since_ms),
-                };
-                suspicion = suspicion
-                    .filter(|earlier: &Suspicion| earlier.shared_since_ms.is_some())
-                    .or(Some(found));
+                let found =
+                    Suspicion { seal: Seal::MissingMark(mark), shared_since_ms: Some(since_ms) };
+                suspicion.get_or_insert(found);
             }
         }
         let mut disputing_ids = Vec::new();
@@ -76,7 +76,7 @@ impl Replica {
         };
         if !disputing_ids.is_empty() && !self.raft.get_log().get_members().has_quorum(is_following)
         {
-            return self.replace_id("its voters hold committed entries that it lacks", actions);
+            return self.raft.resign(self.now.monotonic);
         }
         if let Some((suspicion, leader)) = suspicion.zip(self.get_leader()) {
             leader.suspect_rollback(suspicion);
@@ -85,12 +85,13 @@ impl Replica {
 
     /// Returns the marks of this replica, of its signers, and of those that `reports` have heard.
     pub(super) fn list_answered_marks(&self, reports: &[DiskReport]) -> Vec<AnsweredMark> {
-        let signers = self.signers.list_connected().map(|connection| connection.get_evidence());
+        let signers =
+            self.signers.list_connected().map(|connection| connection.get_observed_marks());
         let evidence = reports
             .iter()
-            .map(|report| report.evidence)
+            .map(|report| report.observed)
             .chain(signers)
-            .chain([self.get_evidence()]);
+            .chain([self.get_observed_marks()]);
         evidence.filter_map(|evidence| evidence.answered).collect()
     }
 

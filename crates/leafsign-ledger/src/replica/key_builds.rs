@@ -94,6 +94,11 @@ impl KeyBuilds {
         Some(KeyCreation { operation_id, token_hash: *token_hash, spec: spec.clone(), key })
     }
 
+    /// Ends every build, and returns who waits for each.
+    pub fn remove_all(&mut self) -> Vec<Waiter> {
+        std::mem::take(&mut self.0).into_values().map(|build| build.waiter).collect()
+    }
+
     /// Ends a build, and returns its latest submission.
     pub fn remove(&mut self, operation_id: u128) -> Option<(Waiter, Arc<SignerCommand>)> {
         let KeyBuild { waiter, token_hash, spec, .. } = self.0.remove(&operation_id)?;

@@ -1,12 +1,10 @@
-//! Compares marks and store records with this replica's history, always by hash.
+//! Compares marks with this replica's history, always by hash.
 
 use std::collections::BTreeMap;
 
 use leafsign_protocol::Mark;
 
-use crate::consensus::{Log, Raft};
-use crate::reservations::Record;
-use crate::state::Seal;
+use crate::consensus::Log;
 
 /// More than the marks that all signers, peers and stores can show at once.
 const MAX_CHECKED_COUNT: usize = 16_384;
@@ -20,18 +18,6 @@ pub enum Relation {
     Unknown,
     /// The applier is looking it up; ask again.
     Pending,
-}
-
-/// What a store's record says about this replica's history.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Finding {
-    /// This epoch owns it, and its mark is in this history.
-    Own,
-    /// An earlier epoch wrote its mark.
-    Earlier,
-    Pending,
-    /// Either this replica lags or is deposed, or its history was rolled back.
-    Ahead(Seal),
 }
 
 /// The results for marks that are older than the log in memory.
@@ -50,25 +36,6 @@ impl Marks {
                 self.requests.push(*mark);
                 Relation::Pending
             }),
-        }
-    }
-
-    pub fn assess_record(&mut self, raft: &Raft, record: &Record) -> Finding {
-        let epoch = raft.get_log().get_last_ballot().term.epoch;
-        if record.owner > epoch {
-            return Finding::Ahead(Seal::HigherOwner(record.owner));
-        }
-        let Some(mark) =
-            record.mark.map(|recorded| recorded.mark).filter(|mark| mark.epoch() == epoch)
-        else {
-            return Finding::Earlier;
-        };
-        let higher_term = record.term.filter(|term| term.ballot > raft.get_vote());
-        match (self.classify(raft.get_log(), &mark), higher_term) {
-            (Relation::Missing | Relation::Unknown, _) => Finding::Ahead(Seal::MissingMark(mark)),
-            (_, Some(term)) => Finding::Ahead(Seal::HigherBallot(term.ballot)),
-            (Relation::Pending, None) => Finding::Pending,
-            (Relation::Contained, None) => Finding::Own,
         }
     }
 

@@ -8,13 +8,18 @@ use leafsign_protocol::operator::{
     AdminTokenChange, CertificateId, NodeVersion, OperatorFrame, OperatorReplyFrame, Role,
 };
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
-use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, TokenHash, TreeId};
+use leafsign_protocol::{Appended, Ballot, Epoch, LogPosition, Mark, ReplicaId, TokenHash, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::seal_cause::SealCause;
 use crate::consensus::{self, Members};
+use crate::reservations::{Head, StoreLayout};
 use crate::state::{Seal, StateDigest};
 use crate::vault::GeneratedKey;
+
+/// Bytes of requests in one entry, unless a single proposal is longer. An entry is applied only as
+/// a whole, so on a slow link a long one looks like a ledger that has stopped.
+pub const MAX_ENTRY_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerFrame {
@@ -34,7 +39,7 @@ pub enum PeerMessage {
         mark: Mark,
         refusal_hash: u64,
     },
-    /// Asks the receiver to leave its group for `epoch`, unless its log is above `last`.
+    /// Part of a cold start of release 0.2.0, like `Promise`. This release takes no part in one.
     RequestPromise {
         epoch: Epoch,
         last: Option<LogPosition>,
@@ -58,7 +63,8 @@ pub struct Proposal {
     pub counter: u64,
     /// The leader drops the proposal if it waits longer.
     pub timeout_ms: u32,
-    /// The signer's mark. A leader whose history lacks it drops the proposal.
+    /// The later of the signer's mark and the origin's. A leader drops the proposal if its history
+    /// lacks the mark, or has a later restore.
     pub mark: Option<Mark>,
     pub request: Request,
 }
@@ -81,6 +87,7 @@ pub enum Request {
     RefillStores {
         are_stores_lost: bool,
     },
+    /// Only release 0.2.0 sends it.
     MoveStores {
         urls: Vec<String>,
     },
@@ -96,6 +103,11 @@ pub enum Request {
     },
     /// Makes every replica take a checkpoint, for a backup. Since cluster version 3.
     Checkpoint,
+    /// Since cluster version 3.
+    MoveLayout {
+        destination: StoreLayout,
+        are_stores_lost: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,9 +159,34 @@ pub struct PeerStatus {
     /// Count of the peers that it hears, and the sum of their round trips.
     pub heard_count: u8,
     pub round_trip_sum_us: u64,
-    /// Why a cold start cannot proceed, if this replica would coordinate it.
+    /// Why no leader can be elected, if this replica has the highest log.
     pub seal_cause: Option<SealCause>,
     pub disk: DiskReport,
+    /// `None` from release 0.2.0.
+    pub head: Appended<Option<HeadReport>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeadReport {
+    pub access: HeadAccess,
+    /// The store in which the sender looks for its head.
+    pub store_id: u64,
+    /// Whether it could raise ceilings as the leader.
+    pub can_write_records: bool,
+    /// Whether the heads that it hears of could elect it.
+    pub is_electable: bool,
+    /// Whether an operator has told it that the stores were not restored (S7).
+    pub is_confirmed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum HeadAccess {
+    /// The store does not answer, or refuses writes.
+    Unavailable,
+    Missing,
+    /// Another process writes it.
+    Contested(Head),
+    Owned(Head),
 }
 
 /// What a cold start needs to know of a replica.
@@ -158,21 +195,21 @@ pub struct DiskReport {
     pub id: ReplicaId,
     pub origin: Option<Epoch>,
     pub last: Option<LogPosition>,
-    /// The last entry that it will not give up, which is normally its last committed one.
+    /// The last entry that it knows to be committed.
     pub kept: Option<Mark>,
     /// Whether release 0.1.0 wrote its history, whose last entries may be uncommitted.
     pub is_provisional: bool,
     pub is_quorum_eligible: bool,
     pub is_quarantined: bool,
     /// Whether this process has applied an entry as a voter, and has seen no clock gap since (S7).
-    pub is_survivor: bool,
+    pub has_continuous_uptime: bool,
     pub seal: Option<Seal>,
-    pub evidence: Evidence,
+    pub observed: ObservedMarks,
 }
 
 /// The latest facts about the history that a replica holds, or has heard from any signer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Evidence {
+pub struct ObservedMarks {
     pub answered: Option<AnsweredMark>,
     pub last_restore: Option<Epoch>,
     /// A wall time at which the ledger was still committing entries.
@@ -180,7 +217,7 @@ pub struct Evidence {
     pub highest_epoch: Epoch,
 }
 
-/// A mark that passed the check of the stores (S4), so that its history may have signed.
+/// A committed mark, whose history may have signed.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct AnsweredMark {
     pub mark: Mark,
@@ -188,12 +225,27 @@ pub struct AnsweredMark {
     pub wall_time_ms: u64,
 }
 
-impl Evidence {
+impl ObservedMarks {
     pub fn merge(&mut self, other: &Self) {
         self.answered = self.answered.max(other.answered);
         self.last_restore = self.last_restore.max(other.last_restore);
         self.activity_time_ms = self.activity_time_ms.max(other.activity_time_ms);
         self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
+    }
+}
+
+impl PeerStatus {
+    /// Returns the sender's head, if it can vote with it.
+    pub fn find_owned_head(&self) -> Option<Head> {
+        match self.head.0?.access {
+            HeadAccess::Owned(head) => Some(head),
+            _ => None,
+        }
+    }
+
+    /// Returns whether it can do all that a leader must do in the stores.
+    pub fn can_use_stores(&self) -> bool {
+        self.head.0.is_none_or(|head| head.can_write_records && self.find_owned_head().is_some())
     }
 }
 
@@ -203,6 +255,14 @@ impl Request {
             Self::Signer(command) if let SignerCommand::Sign { requests, .. } = &**command => {
                 Some(requests)
             }
+            _ => None,
+        }
+    }
+
+    pub fn get_operator_operation_id(&self) -> Option<u128> {
+        match self {
+            Self::ChangeAdminTokens { operation_id, .. }
+            | Self::ChangeAdminTokensAs { operation_id, .. } => Some(*operation_id),
             _ => None,
         }
     }

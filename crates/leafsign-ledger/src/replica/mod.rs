@@ -2,9 +2,12 @@
 //! input, and returns actions. It has no lock, no thread and no I/O, and a clone of it is a memory
 //! snapshot.
 //!
-//! A request's path: [`signers`] receives the submission, [`proposals`] forwards it, the [`leader`]
-//! decides it, the applier checks and records the decision, and [`replies`] answers once the stores
-//! confirm this history.
+//! A request's path: [`signers`] receives the submission, [`requests`] forwards it, the [`leader`]
+//! decides it, the heads of a majority commit it, the applier checks and records the decision, and
+//! [`requests`] answers.
+//!
+//! The components own their state and return events. The `*routing` modules pass events between
+//! them, and only this file changes the phase.
 
 mod completions;
 mod evidence;
@@ -17,25 +20,30 @@ mod leader;
 mod maintenance;
 mod marks;
 mod messages;
+mod migration;
 mod operator;
 mod peers;
 mod placement;
-mod proposals;
 mod query_queue;
 mod recovery;
-mod replies;
+mod recovery_routing;
+mod request_routing;
+mod requests;
 mod routing;
 mod seal_cause;
 mod signers;
 mod status;
+mod store_routing;
+mod stores;
 mod timers;
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::RevokedCertificates;
-use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode, is_mutant};
+use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
 use self::inputs::Inputs;
 pub use self::io::{Action, Input, Now};
@@ -44,18 +52,19 @@ use self::leader::Leader;
 use self::maintenance::{Checkpoints, DiskMonitor, Exports, Scrub};
 use self::marks::Marks;
 use self::messages::{PeerFrame, PeerMessage};
+use self::migration::RecordCheck;
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
-use self::proposals::Proposals;
 use self::query_queue::QueryQueue;
-use self::recovery::{CatchUp, ColdStart};
-use self::replies::Replies;
+use self::recovery::{CatchUp, ColdStart, Diagnosis};
+use self::requests::{ProposalTracker, ReplyQueue};
 use self::routing::WaitingQuery;
 use self::signers::Signers;
+use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft};
 use crate::disk::Metadata;
-use crate::reservations::Stores;
+use crate::state::HEADS_VERSION;
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -78,19 +87,25 @@ pub struct Replica {
     summary: Summary,
     /// The count of entries given to the applier.
     dispatched_count: u64,
-    /// When this ID last learned of a commit.
+    /// When this process last learned of a commit, or that nothing waits for one.
     committed_at: Option<Duration>,
-    /// See [`messages::DiskReport::is_survivor`].
-    is_survivor: bool,
+    /// See [`messages::DiskReport::has_continuous_uptime`].
+    has_continuous_uptime: bool,
+    /// See [`messages::HeadReport::is_confirmed`].
+    is_confirmed: bool,
+    may_campaign: bool,
+    /// `None` unless a majority answers and no group commits.
+    diagnosis: Option<Diagnosis>,
     metadata: Metadata,
     is_eligibility_requested: bool,
     marks: Marks,
     stores: Stores,
+    record_check: RecordCheck,
     peers: Peers,
     signers: Signers,
-    proposals: Proposals,
+    proposals: ProposalTracker,
     inputs: Inputs,
-    replies: Replies,
+    replies: ReplyQueue,
     checkpoints: Checkpoints,
     exports: Exports,
     scrub: Scrub,
@@ -122,8 +137,8 @@ enum Phase {
 }
 
 impl Replica {
-    /// `log` holds the entries after `summary`. The replica has a new ID, so it neither votes nor
-    /// answers until it has been promoted (I8).
+    /// `log` holds the entries after `summary`. The replica neither votes nor answers until it has
+    /// read its head (I8).
     pub fn new(
         config: ReplicaConfig,
         now: Now,
@@ -137,7 +152,6 @@ impl Replica {
             "the log does not follow the state"
         );
         let id = create_id(config.slot, now.entropy);
-        let record_key = config.key_encryption_key.get_record_key().clone();
         Self {
             now,
             draw_count: 0,
@@ -155,16 +169,20 @@ impl Replica {
             ),
             summary,
             committed_at: None,
-            is_survivor: false,
+            has_continuous_uptime: false,
+            is_confirmed: false,
+            may_campaign: false,
+            diagnosis: None,
             metadata,
             is_eligibility_requested: false,
             marks: Marks::default(),
-            stores: Stores::new(&config.reservation_stores, record_key),
-            peers: Peers::new(now.monotonic),
+            stores: Stores::new(&config),
+            record_check: RecordCheck::default(),
+            peers: Peers::new(now),
             signers: Signers::default(),
-            proposals: Proposals::new(now.entropy),
+            proposals: ProposalTracker::new(config.slot, now.entropy),
             inputs: Inputs::default(),
-            replies: Replies::default(),
+            replies: ReplyQueue::default(),
             exports: Exports::default(),
             key_builds: KeyBuilds::default(),
             awaited_epoch: None,
@@ -196,8 +214,10 @@ impl Replica {
                 actions,
             ),
             Input::Revocations(revoked) => self.revoked_certificates = revoked,
-            Input::LinkReset(slot) => self.handle_link_reset(slot),
-            Input::Store(response) => self.stores.handle_response(now.monotonic, response),
+            Input::LinkReset(slot) => self.proposals.handle_link_reset(slot),
+            Input::Store(response) => {
+                self.stores.get_objects().handle_response(now.monotonic, response)
+            }
             Input::Completion(completion) => self.handle_completion(*completion, actions),
             Input::GetMetrics => {
                 self.describe_status(crate::work::StatusRecipient::Metrics, actions)
@@ -205,9 +225,9 @@ impl Replica {
             Input::ShutDown => _ = self.draining_since.get_or_insert(now.monotonic),
         }
         self.process_consensus(actions);
-        if self.raft.get_commit_count() > commit_count
-            && self.raft.get_leader(now.monotonic).is_some()
-        {
+        let has_committed = self.raft.get_commit_count() > commit_count
+            && self.raft.get_leader(now.monotonic).is_some();
+        if has_committed || self.raft.is_idle(now.monotonic) {
             self.committed_at = Some(now.monotonic);
         }
     }
@@ -239,6 +259,7 @@ impl Replica {
 
     fn poll(&mut self, actions: &mut Vec<Action>) {
         let now = self.now.monotonic;
+        self.observe_head();
         if self.is_replicating() {
             self.raft.handle_timeout(now);
             self.process_consensus(actions);
@@ -253,17 +274,18 @@ impl Replica {
         }
         self.advance_cold_start(actions);
         self.process_consensus(actions);
-        self.check_stores(actions);
-        let forward_deadline = self.forward_proposals(actions);
+        self.check_records(actions);
+        self.release_replies(actions);
+        self.forward_proposals(actions);
+        let forward_deadline = self.proposals.get_deadline();
         let entry_deadline =
             self.with_leader(actions, |leader, context| leader.poll(context)).flatten();
         self.timers.set(Timer::Batch, forward_deadline.into_iter().chain(entry_deadline).min());
         if self.timers.restart_if_due(Timer::Status, now, STATUS_INTERVAL) {
             self.broadcast_status(actions);
         }
-        self.timers.set(Timer::StoreRead, self.stores.start_reads(now));
         self.timers.set(Timer::Consensus, self.is_replicating().then(|| self.raft.get_deadline()));
-        actions.extend(self.stores.take_requests().into_iter().map(Action::Store));
+        self.advance_stores(actions);
         let checks = self.marks.take_requests().into_iter();
         actions.extend(checks.map(|mark| Action::Run(Task::Apply(ApplyTask::CheckMark(mark)))));
     }
@@ -273,23 +295,30 @@ impl Replica {
         self.inputs.remove_expired(now);
         self.signers.remove_silent(now);
         self.poll_exports(actions);
-        self.expire_proposals(actions);
+        self.decline_expired_requests(now, actions);
         self.record_promotion(actions);
         self.compare_digests(actions);
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
-        self.check_group(actions);
+        self.replace_stranded_head();
+        self.check_group();
         self.answer_awaited_epoch(actions);
         if matches!(self.phase, Phase::Leading(_)) {
             self.check_evidence(actions);
             let (last_refused_index, common_version) = self.survey_versions_and_refusals();
             let is_full = self.is_ledger_full();
             let revoked = self.revoked_certificates.clone();
+            let settled_slots = self.list_settled_slots();
+            let can_switch = settled_slots.len() == usize::from(self.config.replica_count)
+                && common_version >= Some(HEADS_VERSION);
             self.with_leader(actions, |leader, context| {
                 leader.is_ledger_full = is_full;
+                leader.allow_switch_to_heads(can_switch);
+                leader.move_next_head(context.summary, &settled_slots);
                 leader.revoke_operator_tokens(&revoked);
                 leader.run_maintenance(context, last_refused_index, common_version)
             });
+            self.certify_trees(actions);
             self.place_leadership();
         }
         if let Some(since) = self.draining_since.filter(|since| now >= *since + DRAIN_NOTICE) {
@@ -297,7 +326,7 @@ impl Replica {
             let has_work =
                 self.raft.get_leader(now).is_none_or(|leader| leader == self.raft.get_id())
                     || self.proposals.has_pending()
-                    || self.replies.has_waiting();
+                    || !self.replies.is_empty();
             if !(has_work && self.is_committing()) || now >= since + DRAIN_TIMEOUT {
                 self.decline_all(actions);
                 self.stop(Ok(()), actions);
@@ -305,31 +334,24 @@ impl Replica {
         }
     }
 
-    /// A gap in either clock replaces the ID, because a frozen process cannot be told from one that
-    /// resumed from a snapshot (I8).
+    /// After a gap in either clock, this process may have resumed from a snapshot. Its head stops it
+    /// in that case, but it no longer shows that the stores were left alone (S7).
     fn check_clocks(&mut self, now: Now, actions: &mut Vec<Action>) {
         let earlier = std::mem::replace(&mut self.now, now);
-        self.get_leader().into_iter().for_each(|leader| leader.set_time(now));
+        if let Some(leader) = self.get_leader() {
+            leader.set_time(now);
+        }
         let monotonic_gap_ms = now.monotonic.abs_diff(earlier.monotonic).as_millis() as u64;
         let gap_ms = now.wall_time_ms.abs_diff(earlier.wall_time_ms).max(monotonic_gap_ms);
         if gap_ms > self.config.timing.max_pause_ms {
-            self.is_survivor = false;
-            self.timers = Timers::default();
-            self.replace_id(&format!("its clocks show a gap of {gap_ms} ms"), actions);
-        }
-    }
-
-    /// Gives up the current ID. Nothing more is sent under it, and no waiting reply is answered.
-    fn replace_id(&mut self, reason: &str, actions: &mut Vec<Action>) {
-        let new_id = create_id(self.config.slot, self.draw_random());
-        tracing::warn!(old_id = %self.raft.get_id(), %new_id, reason, "the replica gives up its Raft ID");
-        self.raft.replace_id(self.now.monotonic, new_id);
-        self.committed_at = None;
-        self.decline_all(actions);
-        // After a revert the log holds these counters already, and the leader would drop them as copies.
-        self.proposals = Proposals::new(self.draw_random());
-        if matches!(self.phase, Phase::Preparing(_) | Phase::Leading(_)) {
-            self.phase = Phase::Following;
+            tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
+            (self.has_continuous_uptime, self.is_confirmed, self.may_campaign) =
+                (false, false, false);
+            (self.timers, self.committed_at) = (Timers::default(), None);
+            self.stores.forget_head();
+            self.raft.release_head(now.monotonic);
+            self.decline_all(actions);
+            self.process_consensus(actions);
         }
     }
 
@@ -340,7 +362,9 @@ impl Replica {
                 Output::Append { entry, log_generation } => {
                     LogTask::Append { entry, log_generation }
                 }
-                Output::Truncate { next_index } => LogTask::Truncate { next_index },
+                Output::Replace { next_index, entries, log_generation } => {
+                    LogTask::Replace { next_index, entries, log_generation }
+                }
                 Output::Reset { next_index } => LogTask::Reset { next_index },
                 Output::Send { to, priority, message } => {
                     self.send_to_peer(to, priority, PeerMessage::Consensus(message), actions);
@@ -353,14 +377,7 @@ impl Replica {
                 // Its signers submit to another replica, instead of waiting for its links.
                 Output::CutOff => {
                     self.committed_at = None;
-                    self.decline_pending_proposals(actions);
-                    continue;
-                }
-                Output::Forked => {
-                    self.replace_id(
-                        "a peer holds an entry that this leader does not remember writing",
-                        actions,
-                    );
+                    self.decline_expired_proposals(Duration::MAX, actions);
                     continue;
                 }
             };
@@ -406,11 +423,13 @@ impl Replica {
         }
     }
 
-    /// Lets the disk count toward a cold start once it durably holds this ID's committed promotion (R5).
+    /// Records on the disk that it has caught up, so that it counts if the heads are ever lost.
     fn record_promotion(&mut self, actions: &mut Vec<Action>) {
         let is_logged = self.raft.get_log().get_next_index() >= self.summary.get_applied_count();
         let is_promoted = self.is_replicating()
             && is_logged
+            && self.is_committing()
+            && self.raft.is_intact()
             && self.summary.members.is_promoted(self.raft.get_id());
         if is_promoted
             && !self.metadata.is_quorum_eligible
@@ -418,6 +437,28 @@ impl Replica {
         {
             actions.push(Action::Run(Task::Log(LogTask::SetQuorumEligible)));
         }
+    }
+
+    /// Makes a transition that a component has asked for. Those of leadership follow Raft instead.
+    fn enter_phase(&mut self, phase: Phase) {
+        let is_allowed = matches!(
+            (&self.phase, &phase),
+            (Phase::Following, Phase::Recovering(_))
+                | (Phase::Recovering(_) | Phase::Replacing, Phase::Following)
+                | (Phase::Preparing(_), Phase::Leading(_))
+                | (
+                    Phase::Following | Phase::Recovering(_),
+                    Phase::CatchingUp(_) | Phase::Replacing
+                )
+                | (Phase::CatchingUp(_), Phase::Replacing)
+        );
+        assert!(
+            is_allowed,
+            "phase {:?} cannot follow {:?}",
+            discriminant(&phase),
+            discriminant(&self.phase)
+        );
+        self.phase = phase;
     }
 
     /// Stops all output permanently.
@@ -499,5 +540,5 @@ impl Replica {
 }
 
 fn create_id(slot: Slot, entropy: u64) -> ReplicaId {
-    ReplicaId { slot, nonce: if is_mutant!(ReusesRaftId) { 0 } else { entropy } }
+    ReplicaId { slot, nonce: entropy }
 }

@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use leafsign_protocol::operator::{
-    OperatorCertificate, OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame,
-    OperatorRequest,
+    MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorReply,
+    OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Address, Epoch, Priority, encode};
+use leafsign_protocol::{Address, Appended, Epoch, Priority, encode};
 
+use super::leader::UNFINISHED_UPGRADE;
 use super::marks::Relation;
 use super::messages::{PeerMessage, Request};
-use super::proposals::Proposer;
 use super::recovery::Recovery;
+use super::requests::Proposer;
 use super::{Action, Replica};
+use crate::reservations::StoreLayout;
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{Caller, Read, StatusRecipient};
 
@@ -73,11 +75,24 @@ impl Replica {
                 self.marks.classify(self.raft.get_log(), &checkpoint) == Relation::Contained
                     && self.propose_for(caller, request)
             }
+            // Without a majority of the heads nothing commits, so only a new epoch can go on.
+            OperatorRequest::RefillStores { are_stores_lost: true } if !self.is_committing() => {
+                return self.request_recovery(caller, Recovery::Refill, actions);
+            }
             OperatorRequest::RefillStores { are_stores_lost } => {
                 self.propose_for(caller, Request::RefillStores { are_stores_lost })
             }
-            OperatorRequest::MoveStores { urls } => {
-                self.propose_for(caller, Request::MoveStores { urls })
+            OperatorRequest::MoveStores { urls, options: Appended(options) } => {
+                match self.create_move_request(&urls, &options) {
+                    Ok(request) => self.propose_for(caller, request),
+                    Err(cause) => {
+                        return self.answer_caller(
+                            caller,
+                            Err(OperatorError::Refused(cause)),
+                            actions,
+                        );
+                    }
+                }
             }
             OperatorRequest::ChangeAdminTokens { operation_id, change } => {
                 let request = match certificate {
@@ -97,8 +112,10 @@ impl Replica {
                     actions,
                 );
             }
-            OperatorRequest::RecoverNothingLost { take_over } => {
-                return self.request_recovery(caller, Recovery::NothingLost { take_over }, actions);
+            OperatorRequest::RecoverNothingLost { take_over, accepted_key_losses } => {
+                let upgrade =
+                    Recovery::Upgrade { take_over, accepted_key_losses: accepted_key_losses.0 };
+                return self.confirm_nothing_lost(caller, upgrade, actions);
             }
             OperatorRequest::PlanRestore(request) => {
                 return self.request_recovery(
@@ -179,7 +196,9 @@ impl Replica {
                 "a later cold start, of epoch {applied_epoch}, came before epoch {epoch} served; check `leafsign cluster status`"
             )),
             Readiness::Ready if applied_epoch == epoch => None,
-            Readiness::Sealed(cause) => {
+            Readiness::Sealed(cause)
+                if self.now.monotonic > deadline - OPERATOR_TIMEOUT / 4 * 3 =>
+            {
                 Some(format!("the ledger is sealed again before epoch {epoch} served: {cause}"))
             }
             _ if self.now.monotonic > deadline => Some(format!(
@@ -196,7 +215,21 @@ impl Replica {
         );
     }
 
-    /// Needs a leader, but no store, so that an operator can repair the stores.
+    fn create_move_request(
+        &self,
+        urls: &[String],
+        options: &MoveOptions,
+    ) -> Result<Request, String> {
+        if !self.summary.header.has_heads() {
+            return Err(UNFINISHED_UPGRADE.into());
+        }
+        let MoveOptions { head_stores, are_stores_lost } = options;
+        StoreLayout::check_stores(urls, head_stores, self.config.replica_count)?;
+        let destination = StoreLayout::new(urls, head_stores, self.config.replica_count);
+        Ok(Request::MoveLayout { destination, are_stores_lost: *are_stores_lost })
+    }
+
+    /// Needs a leader, but not that this replica is ready, so that an operator can repair the stores.
     fn propose_for(&mut self, caller: Caller, request: Request) -> bool {
         if self.is_committing() {
             self.propose(Proposer::Operator(caller), request, None, OPERATOR_TIMEOUT);

@@ -8,7 +8,7 @@ use leafsign_protocol::signer::CONGESTION_DELAY;
 use leafsign_protocol::{Address, LogPosition, Priority, Slot};
 
 use super::messages::{Echo, PeerFrame, PeerMessage, PeerStatus, StatusReport};
-use super::{Action, Replica};
+use super::{Action, Now, Replica};
 use crate::consensus::Message;
 use crate::timing::NODE_TIMEOUT;
 
@@ -24,6 +24,8 @@ const MAX_UNAPPLIED_COUNT: u64 = 4096;
 #[derive(Clone, Debug)]
 pub struct Peers {
     started_at: Duration,
+    /// This process has sent the reports from `first_counter` to `counter`.
+    first_counter: u64,
     counter: u64,
     peers: BTreeMap<Slot, Peer>,
     /// The entries that ready peers had applied, by the time at which this replica heard of it.
@@ -43,8 +45,15 @@ pub struct Peer {
 }
 
 impl Peers {
-    pub fn new(now: Duration) -> Self {
-        Self { started_at: now, counter: 0, peers: BTreeMap::new(), progress: VecDeque::new() }
+    /// The counter starts above that of an earlier process, which had the same ID.
+    pub fn new(Now { monotonic, wall_time_ms, .. }: Now) -> Self {
+        Self {
+            started_at: monotonic,
+            first_counter: wall_time_ms + 1,
+            counter: wall_time_ms,
+            peers: BTreeMap::new(),
+            progress: VecDeque::new(),
+        }
     }
 
     /// Returns the last report of every peer ever heard.
@@ -77,7 +86,7 @@ impl Peers {
     }
 
     /// Returns for how long `slot` has not been heard.
-    pub fn get_silence(&self, now: Duration, slot: Slot) -> Duration {
+    pub fn get_idle_duration(&self, now: Duration, slot: Slot) -> Duration {
         now.saturating_sub(self.peers.get(&slot).map_or(self.started_at, |peer| peer.heard_at))
     }
 }
@@ -107,8 +116,8 @@ impl Replica {
         if sender.slot != from || from == self.config.slot || from.0 >= self.config.replica_count {
             return;
         }
-        // A replica that resumed from a snapshot with its clock is ignored until that is corrected,
-        // and then it sees a gap. Data can be old from waiting in a link's queue, so it is judged by
+        // A replica whose clock is wrong is ignored, since the skip by time relies on the entries'
+        // times (S8). Data can be old from waiting in a link's queue, so it is judged by
         // its sender's last report.
         let is_data = matches!(
             message,
@@ -123,14 +132,18 @@ impl Replica {
         let now = self.now.monotonic;
         match message {
             PeerMessage::Status(report) if report.status.disk.id == sender => {
-                self.record_report(*report, clock_offset_ms, actions)
+                self.record_report(*report, clock_offset_ms)
             }
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
             PeerMessage::Consensus(message) => {
                 let is_backlogged =
                     self.dispatched_count - self.summary.get_applied_count() > MAX_UNAPPLIED_COUNT;
-                if self.is_replicating() && !(is_data && is_backlogged) {
+                // A resumed snapshot of an earlier release can elect itself without heads.
+                let is_outdated = self.peers.peers.get(&from).is_some_and(|peer| {
+                    peer.get_status().head.0.is_none() && self.summary.header.has_heads()
+                });
+                if self.is_replicating() && !(is_data && is_backlogged) && !is_outdated {
                     self.raft.handle_message(now, sender, message);
                 }
             }
@@ -140,10 +153,7 @@ impl Replica {
             PeerMessage::Checked { mark, refusal_hash } => {
                 self.replies.record_peer_check(from, mark, refusal_hash)
             }
-            PeerMessage::RequestPromise { epoch, last } => {
-                self.answer_promise_request(sender, epoch, last, actions)
-            }
-            PeerMessage::Promise { epoch, disk } => self.record_promise(epoch, *disk),
+            PeerMessage::RequestPromise { .. } | PeerMessage::Promise { .. } => {}
             PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
             PeerMessage::CopyRequest(frame) => {
                 self.handle_operator_frame(Address::Replica(from), None, frame, actions)
@@ -203,21 +213,16 @@ impl Replica {
         is_skewed.then(|| wall_time_ms.wrapping_sub(self.now.wall_time_ms) as i64)
     }
 
-    fn record_report(
-        &mut self,
-        report: StatusReport,
-        clock_offset_ms: Option<i64>,
-        actions: &mut Vec<Action>,
-    ) {
+    fn record_report(&mut self, report: StatusReport, clock_offset_ms: Option<i64>) {
         let (now, id) = (self.now.monotonic, report.status.disk.id);
         let echo = report.echo.filter(|echo| echo.id == self.raft.get_id());
-        if echo.is_some_and(|echo| echo.counter > self.peers.counter) {
-            self.is_survivor = false;
-            self.replace_id(
-                "a peer has seen reports that this process does not remember sending",
-                actions,
-            );
+        // This process was reverted or cloned, or its clock was behind when it started.
+        if let Some(echo) = echo.filter(|echo| echo.counter > self.peers.counter) {
+            (self.peers.first_counter, self.peers.counter) = (echo.counter + 1, echo.counter);
+            self.has_continuous_uptime = false;
         }
+        // An earlier process, with another monotonic clock, sent the report that it repeats.
+        let echo = echo.filter(|echo| echo.counter >= self.peers.first_counter);
         let Peers { peers, progress, .. } = &mut self.peers;
         // Keeping the highest counter is what lets a reverted peer notice.
         if peers.get(&id.slot).is_some_and(|peer| {

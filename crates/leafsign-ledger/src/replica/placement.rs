@@ -37,15 +37,18 @@ impl Replica {
             let is_more_central =
                 status.round_trip_sum_us + ROUND_TRIP_STEP_US < own.round_trip_sum_us * 9 / 10;
             // A replica that stalls would lose the lead again.
-            self.peers.get_silence(now, status.disk.id.slot) < 2 * STATUS_INTERVAL
+            self.peers.get_idle_duration(now, status.disk.id.slot) < 2 * STATUS_INTERVAL
                 && !status.is_lagging
                 && status.heard_count >= own.heard_count
-                && (is_more_central || own.is_lagging)
+                && status.can_use_stores()
+                && (is_more_central || own.is_lagging || !own.can_use_stores())
         };
         let since =
             best.as_ref().is_some_and(is_better).then(|| self.outranked_since.unwrap_or(now));
         self.outranked_since = since;
-        let is_due = since.is_some_and(|since| now >= since + HANDOVER_DELAY)
+        // Without its stores, this leader slows every commit down or runs out of reserved leaves.
+        let delay = if own.can_use_stores() { HANDOVER_DELAY } else { DRAIN_NOTICE };
+        let is_due = since.is_some_and(|since| now >= since + delay)
             || self.draining_since.is_some_and(|since| now >= since + DRAIN_NOTICE);
         if let Some(id) = best.filter(|_| is_due).map(|status| status.disk.id) {
             tracing::info!(successor = %id, "handing leadership over");
@@ -57,6 +60,7 @@ impl Replica {
 /// Lower is better. Writes pause until the successor has the whole log, so one that lags comes last.
 fn get_rank(status: &PeerStatus) -> impl Ord + use<> {
     (
+        !status.can_use_stores(),
         status.is_lagging,
         Reverse(status.heard_count),
         status.round_trip_sum_us / ROUND_TRIP_STEP_US,

@@ -13,10 +13,9 @@ use leafsign_protocol::{Mark, Priority, Refusal, Slot};
 use super::leader::check_key_request;
 use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
 use super::messages::{PeerMessage, Request};
-use super::proposals::Proposer;
 use super::query_queue::QueryEvent;
 use super::recovery::{CatchUp, CatchUpEvent};
-use super::replies::Content;
+use super::requests::{Content, Proposer};
 use super::{Action, Phase, Replica};
 use crate::ReplicaError;
 use crate::consensus::is_majority;
@@ -309,7 +308,7 @@ impl Replica {
             let (now, entropy) = (self.now.monotonic, self.draw_random());
             let (mark, archive_len) = (self.summary.mark, self.summary.archive_len);
             let catch_up = CatchUp::new(now, entropy, leader, mark, archive_len);
-            self.phase = Phase::CatchingUp(Box::new(catch_up));
+            self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
             self.poll_catch_up(actions);
         }
     }
@@ -352,7 +351,7 @@ impl Replica {
                 CatchUpEvent::Abandon => ApplyTask::RemoveCopy,
             };
             if !matches!(task, ApplyTask::AppendCopy(_)) {
-                self.phase = Phase::Replacing;
+                self.enter_phase(Phase::Replacing);
             }
             actions.push(Action::Run(Task::Apply(task)));
         }
@@ -366,20 +365,17 @@ impl Replica {
             phase => matches!(phase, Phase::Following | Phase::Recovering(_)),
         };
         if !is_idle
-            || self.raft.get_kept_mark() != Some(kept)
+            || self.raft.get_commit_mark() != Some(kept)
             || self.dispatched_count != self.summary.get_applied_count()
         {
             return;
         }
         tracing::warn!("another history has replaced this replica's; discarding it");
-        // An ID that a promise has created has acknowledged nothing yet, and the new epoch needs it.
-        if self.raft.get_vote().term.epoch <= self.raft.get_log().get_last_ballot().term.epoch {
-            self.replace_id("its history is replaced", actions);
-        }
         self.decline_all(actions);
-        (self.metadata, self.is_eligibility_requested, self.is_survivor) =
+        (self.metadata, self.is_eligibility_requested, self.has_continuous_uptime) =
             (Metadata::default(), false, false);
-        (self.phase, self.committed_at) = (Phase::Replacing, None);
+        self.committed_at = None;
+        self.enter_phase(Phase::Replacing);
         actions.push(Action::Run(Task::Log(LogTask::Discard)));
     }
 }

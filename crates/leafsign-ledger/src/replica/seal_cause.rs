@@ -6,10 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::state::Seal;
 
 const NOTHING_LOST: &str = "`leafsign recover --operator-config operator.toml --nothing-lost`";
+const REFILL: &str =
+    "`leafsign cluster refill-stores --operator-config operator.toml --stores-lost`";
 const RESTORED: &str = "`leafsign recover --operator-config operator.toml --restored`";
 const STORES_LOST: &str = "`leafsign recover --operator-config operator.toml --restored --stores-lost \
     --receipt LATEST_RECEIPT` (before the first restore, use --no-earlier-restore instead of --receipt)";
 
+/// Release 0.2.0 decodes it too, so it must not gain a variant.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum SealCause {
     #[error(
@@ -21,9 +24,9 @@ pub enum SealCause {
     #[error("the ledger was rolled back: {0}. Run {RESTORED}.")]
     RolledBack(Loss),
     #[error(
-        "only {eligible_count} of {replica_count} replicas answer with a disk that was not emptied, damaged or \
-         restored from a backup, so it is unknown whether any entry is lost. Start or reconnect the others on \
-         their own disks. Only if those disks are lost permanently, run {RESTORED}."
+        "only {eligible_count} of {replica_count} replicas answer with a head and a disk that show which entries \
+         are committed, so it is unknown whether any entry is lost. Start or reconnect the others on their own \
+         disks. Only if those disks are lost permanently, run {RESTORED}."
     )]
     TooFewDisks { eligible_count: u8, replica_count: u8 },
     #[error(
@@ -32,8 +35,9 @@ pub enum SealCause {
     )]
     StoresUnavailable,
     #[error(
-        "most reservation stores have no record. Check `reservation_stores`. Only if the stores were lost, and no \
-         other copy of this ledger runs, run {STORES_LOST}."
+        "most reservation stores have lost their heads or their record. Do not restart any node. Check \
+         `reservation_stores`. If the stores were emptied or rolled back, no disk was restored, and no other copy \
+         of this ledger has run since, run {REFILL}, which skips no leaf. Only if that is refused, run {STORES_LOST}."
     )]
     StoresEmpty,
     #[error("the record has moved to other stores. Put their URLs in `reservation_stores`.")]
@@ -44,8 +48,8 @@ pub enum SealCause {
     )]
     StoresRolledBack,
     #[error(
-        "release 0.1.0 wrote these disks. If no disk was restored from a copy or a snapshot, {NOTHING_LOST} \
-         finishes the upgrade. Otherwise run {STORES_LOST}."
+        "an earlier release wrote these disks, and most of its replicas have stopped. If no disk was restored \
+         from a copy or a snapshot, {NOTHING_LOST} finishes the upgrade. Otherwise run {RESTORED}."
     )]
     UpgradePending,
     #[error(

@@ -12,8 +12,8 @@ use leafsign_protocol::signer::{
 use leafsign_protocol::{Address, ConnectionId, Priority, encode};
 
 use super::marks::Relation;
-use super::messages::{AnsweredMark, Evidence, Request};
-use super::proposals::{Proposer, is_change};
+use super::messages::{AnsweredMark, ObservedMarks, Request};
+use super::requests::{Proposer, is_change};
 use super::{Action, Phase, Replica};
 use crate::timing::NODE_TIMEOUT;
 use crate::work::{Read, Waiter};
@@ -22,7 +22,7 @@ use crate::work::{Read, Waiter};
 pub struct Signers {
     connections: BTreeMap<ConnectionId, Connection>,
     /// Outlives the connections: stopping a signer must not erase what it has shown.
-    pub evidence: Evidence,
+    pub observed: ObservedMarks,
 }
 
 #[derive(Clone, Debug)]
@@ -32,6 +32,7 @@ pub struct Connection {
     pub clock_offset_ms: Option<i64>,
     pub tree_job_count: u32,
     pub release: CompactString,
+    pub has_continuous_uptime: bool,
     heard_at: Duration,
 }
 
@@ -46,14 +47,14 @@ impl Signers {
 }
 
 impl Connection {
-    pub fn get_evidence(&self) -> Evidence {
+    pub fn get_observed_marks(&self) -> ObservedMarks {
         let SignerEvidence { mark, last_restore, mark_time_ms, .. } = self.evidence;
         let wall_time_ms = if self.clock_offset_ms.is_none() {
             mark_time_ms.min(self.evidence.wall_time_ms)
         } else {
             0
         };
-        Evidence {
+        ObservedMarks {
             answered: mark.map(|mark| AnsweredMark { mark, wall_time_ms }),
             last_restore,
             activity_time_ms: wall_time_ms,
@@ -126,7 +127,12 @@ impl Replica {
         actions: &mut Vec<Action>,
     ) {
         // A draining replica still accepts what its signers sent before they heard of it.
-        if !(self.is_serving() && self.proposals.has_room()) {
+        let is_mark_missing = mark.is_some_and(|mark| {
+            Some(mark) <= self.summary.mark
+                && self.raft.get_log().contains(&mark) == Some(false)
+                && !self.summary.header.supersedes(mark.epoch())
+        });
+        if !self.is_serving() || !self.proposals.has_room() || is_mark_missing {
             return self.decline_submission(waiter, actions);
         }
         let command = Arc::new(command);
@@ -143,8 +149,15 @@ impl Replica {
         heartbeat: SignerHeartbeat,
         actions: &mut Vec<Action>,
     ) {
-        let SignerHeartbeat { counter, evidence, jobs, job_capacity, key_creations, release } =
-            heartbeat;
+        let SignerHeartbeat {
+            counter,
+            evidence,
+            jobs,
+            job_capacity,
+            key_creations,
+            release,
+            has_continuous_uptime,
+        } = heartbeat;
         self.key_builds.renew_builds(self.now.monotonic, &key_creations);
         let (readiness, session_id) = (self.get_readiness(), evidence.session_id);
         let is_ready = readiness == Readiness::Ready;
@@ -175,11 +188,7 @@ impl Replica {
             counter,
             readiness,
             is_lagging: self.is_lagging(),
-            mark: self
-                .replies
-                .get_confirmed()
-                .filter(|_| is_ready && is_mark_known)
-                .map(|answered| answered.mark),
+            mark: self.get_confirmed_mark().filter(|_| is_ready && is_mark_known),
             last_restore: self.summary.header.last_restore,
             is_session_open: self.summary.sessions.find(session_id).is_some(),
             new_jobs,
@@ -191,9 +200,10 @@ impl Replica {
             clock_offset_ms,
             tree_job_count: jobs.len() as u32,
             release,
+            has_continuous_uptime: has_continuous_uptime.0,
             heard_at: self.now.monotonic,
         };
-        self.signers.evidence.merge(&connection.get_evidence());
+        self.signers.observed.merge(&connection.get_observed_marks());
         self.signers.connections.insert(to, connection);
     }
 }

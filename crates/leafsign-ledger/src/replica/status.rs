@@ -6,16 +6,17 @@ use leafsign_protocol::operator::{
     NodeVersion, ReplicaStatus, Role, SignerStatus, StoreState, StoreStatus,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Slot, is_mutant};
+use leafsign_protocol::{Appended, Slot};
 
-use super::marks::Finding;
-use super::messages::{DiskReport, Evidence, PeerStatus};
+use super::messages::{AnsweredMark, DiskReport, HeadReport, ObservedMarks, PeerStatus};
+use super::migration::{Obstacle, is_record_current};
+use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
-use super::{Action, Phase, Replica};
+use super::store_routing::find_obstacle;
+use super::{Action, Replica};
 use crate::disk::Damage;
-use crate::reservations::Content;
 use crate::state::Seal;
-use crate::timing::RECORD_INTERVAL;
+use crate::timing::HEAD_IDLE_TIMEOUT;
 use crate::work::{Read, StatusRecipient};
 
 impl Replica {
@@ -35,11 +36,14 @@ impl Replica {
             leader: own.is_committing.then_some(own.vote.leader.slot),
             last_log: own.disk.last,
             applied: self.summary.mark,
-            accepted: header.accepted.position,
+            accepted: match self.summary.mark.filter(|_| header.has_heads()) {
+                Some(mark) => mark.position,
+                None => header.accepted.position,
+            },
             missing_replicas: self.list_missing_replicas(),
             voting_replicas,
             signers: self.list_signer_statuses(),
-            last_restore: self.merge_evidence().last_restore,
+            last_restore: self.merge_observed_marks().last_restore,
             last_backup_time_ms: header.last_backup.map(|(_, wall_time_ms)| wall_time_ms),
             audit_head: None,
             archive_len: self.summary.archive_len,
@@ -55,6 +59,7 @@ impl Replica {
             last_refused_index: header.last_refused_index,
             suspect_keys: Vec::new(),
             version: own.version,
+            head: Appended(Some(self.stores.get_head_status())),
         }
     }
 
@@ -82,14 +87,13 @@ impl Replica {
     fn is_voter(&self) -> bool {
         self.is_replicating()
             && self.is_committing()
+            && self.raft.is_intact()
             && self.summary.members.is_promoted(self.raft.get_id())
     }
 
     /// Returns whether a submission would be answered.
     pub(super) fn is_serving(&self) -> bool {
-        self.is_voter()
-            && self.replies.is_confirmed(self.now.monotonic)
-            && !self.checkpoints.is_diverged()
+        self.is_voter() && self.get_confirmed_mark().is_some() && !self.checkpoints.is_diverged()
     }
 
     pub(super) fn get_readiness(&self) -> Readiness {
@@ -99,22 +103,23 @@ impl Replica {
         if self.is_ready() { Readiness::Ready } else { Readiness::NotReady }
     }
 
-    pub(super) fn get_evidence(&self) -> Evidence {
-        let (header, mut evidence) = (&self.summary.header, self.signers.evidence);
-        evidence.merge(&Evidence {
-            answered: self.replies.get_confirmed(),
+    pub(super) fn get_observed_marks(&self) -> ObservedMarks {
+        let (header, mut observed) = (&self.summary.header, self.signers.observed);
+        let wall_time_ms = header.clock.wall_time_ms;
+        observed.merge(&ObservedMarks {
+            answered: self.get_confirmed_mark().map(|mark| AnsweredMark { mark, wall_time_ms }),
             last_restore: header.last_restore,
-            activity_time_ms: header.clock.wall_time_ms,
+            activity_time_ms: wall_time_ms,
             highest_epoch: self.raft.get_vote().term.epoch,
         });
-        evidence
+        observed
     }
 
     /// Returns what this replica and every peer that it has heard know.
-    pub(super) fn merge_evidence(&self) -> Evidence {
-        let mut evidence = self.get_evidence();
-        self.peers.list_known().for_each(|peer| evidence.merge(&peer.get_status().disk.evidence));
-        evidence
+    pub(super) fn merge_observed_marks(&self) -> ObservedMarks {
+        let mut observed = self.get_observed_marks();
+        self.peers.list_known().for_each(|peer| observed.merge(&peer.get_status().disk.observed));
+        observed
     }
 
     pub(super) fn get_disk_report(&self) -> DiskReport {
@@ -123,14 +128,14 @@ impl Replica {
             id: self.raft.get_id(),
             origin: self.summary.header.origin,
             last: log.get_last().map(|mark| mark.position),
-            kept: self.raft.get_kept_mark(),
+            kept: self.raft.get_commit_mark(),
             is_provisional: self.summary.header.is_provisional()
                 && self.raft.get_commit_count() == self.summary.get_applied_count(),
-            is_quorum_eligible: self.metadata.is_quorum_eligible || is_mutant!(CountsEmptiedDisk),
+            is_quorum_eligible: self.metadata.is_quorum_eligible,
             is_quarantined: self.metadata.damage != Damage::None,
-            is_survivor: self.is_survivor,
+            has_continuous_uptime: self.has_continuous_uptime,
             seal: self.get_seal(),
-            evidence: self.get_evidence(),
+            observed: self.get_observed_marks(),
         }
     }
 
@@ -164,11 +169,15 @@ impl Replica {
             digest: self.checkpoints.get_own_digest(),
             heard_count: round_trips.clone().count() as u8,
             round_trip_sum_us: round_trips.sum(),
-            seal_cause: match &self.phase {
-                Phase::Recovering(cold_start) => cold_start.get_own_cause(),
-                _ => None,
-            },
+            seal_cause: self.find_own_seal_cause(),
             disk: self.get_disk_report(),
+            head: Appended(Some(HeadReport {
+                access: self.stores.get_head_access(),
+                store_id: self.stores.get_head_store_id(),
+                can_write_records: self.stores.can_write_records(),
+                is_electable: self.diagnosis == Some(Diagnosis::Electable),
+                is_confirmed: self.is_confirmed,
+            })),
         }
     }
 
@@ -202,8 +211,9 @@ impl Replica {
 
     fn is_ready(&self) -> bool {
         let max_time_ms =
-            self.summary.header.clock.wall_time_ms + RECORD_INTERVAL.as_millis() as u64;
+            self.summary.header.clock.wall_time_ms + HEAD_IDLE_TIMEOUT.as_millis() as u64;
         self.is_serving()
+            && self.raft.has_head()
             && self.metadata.is_quorum_eligible
             && self.draining_since.is_none()
             && self
@@ -213,48 +223,22 @@ impl Replica {
     }
 
     fn get_seal_cause(&self) -> Option<SealCause> {
-        let cause = match &self.phase {
-            Phase::Recovering(cold_start) => cold_start.get_cause(),
-            _ => None,
-        };
         // With another leader committing, this replica's own seal belongs to a replaced history.
         let seal = self.get_seal().filter(|_| self.peers.find_leader(self.now.monotonic).is_none());
-        cause.or(seal.map(|seal| SealCause::RolledBack(seal.into())))
+        self.find_seal_cause().or(seal.map(|seal| SealCause::RolledBack(seal.into())))
     }
 
     fn list_store_statuses(&self) -> Vec<StoreStatus> {
         let mut marks = self.marks.clone();
-        let describe = |(store, url): (&crate::reservations::Store, &String)| {
-            let content = store.get_content().map(|(_, content)| content);
-            let is_foreign = |origin| self.summary.header.origin.is_some_and(|own| own != origin);
-            let (state, error) = match (store.get_error(), content) {
-                (Some(cause), _) | (_, Some(Content::Foreign(cause))) => {
-                    (StoreState::Unavailable, Some(cause.clone()))
-                }
-                (_, None) => (StoreState::Unavailable, Some("it has not answered yet".into())),
-                (_, Some(Content::Empty)) => (StoreState::Empty, None),
-                (_, Some(Content::Moved(_))) => (StoreState::Moved, None),
-                (_, Some(Content::Record(record))) if is_foreign(record.origin) => (
-                    StoreState::Unavailable,
-                    Some(format!("it holds the record of cluster {}", record.origin)),
-                ),
-                (_, Some(Content::Record(record))) => match marks.assess_record(&self.raft, record)
-                {
-                    Finding::Own if self.is_record_current(record) => (StoreState::Current, None),
-                    Finding::Ahead(_) => (StoreState::Ahead, None),
-                    _ => (StoreState::Stale, None),
-                },
-            };
-            let written_at_ms = match content {
-                Some(Content::Record(record) | Content::Moved(record)) => {
-                    record.mark.map(|mark| mark.wall_time_ms)
-                }
-                _ => None,
-            };
-            let latency_us = store.get_latency().map(|latency| latency.as_micros() as u64);
-            StoreStatus { url: url.clone(), state, error, written_at_ms, latency_us }
-        };
-        self.stores.iter().zip(&self.config.reservation_stores).map(describe).collect()
+        let has_heads = self.summary.header.has_heads();
+        self.stores.list_statuses(|record| {
+            let is_current = |mark| has_heads || is_record_current(&self.summary, mark, record);
+            match find_obstacle(has_heads, &mut marks, &self.raft, record) {
+                Some(Obstacle::OtherHistory(_)) => StoreState::Ahead,
+                None if self.summary.mark.is_some_and(is_current) => StoreState::Current,
+                _ => StoreState::Stale,
+            }
+        })
     }
 
     fn list_signer_statuses(&self) -> Vec<SignerStatus> {

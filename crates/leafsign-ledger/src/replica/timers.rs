@@ -8,8 +8,7 @@ pub enum Timer {
     Consensus,
     /// The next entry, or the next frame of proposals.
     Batch,
-    /// The next read of a store.
-    StoreRead,
+    HeadWrite,
     Status,
     DiskSpace,
     Maintenance,

@@ -1,12 +1,39 @@
-//! The reservation stores: state outside the cluster, which no restore of the cluster rolls back.
+//! The reservation stores: the state that no snapshot or restore of the cluster rolls back.
 //!
-//! Each store holds one [`Record`], changed only by compare-and-swap. [`Stores`] tracks what each
-//! holds, and asks the driver for reads and writes. docs/safety.md has the rules, S1 to S10.
+//! Each store holds a copy of the [`Record`] of ceilings, and each slot has a [`Head`] in one store.
+//! Both change only by compare-and-swap. docs/safety.md has the rules.
+//!
+//! | type | job |
+//! |---|---|
+//! | [`Objects`] | the last observation of each object, and the requests for the driver |
+//! | [`HeadWriter`] | writes this slot's head, and constructs [`StoredHead`] |
+//! | [`RecordSet`], [`RecordWrite`] | classifies the stores' records; brings them up to one value |
+//! | [`StorePlacement`] | which stores a ledger uses, and its move to others |
 
+mod ceiling_id;
+mod envelope;
+mod head;
+mod head_writer;
+mod objects;
+mod placement;
 mod record;
-mod stores;
+mod record_set;
+mod record_write;
+#[cfg(test)]
+pub(crate) mod tests;
 
-pub use self::record::{HEAD_BYTES, Record, RecordedMark, RecordedTerm, compute_store_ids};
-pub use self::stores::{
-    Content, Store, StoreOperation, StoreRequest, StoreResponse, StoreResult, Stores,
+pub use leafsign_store::ObjectName;
+
+pub use self::ceiling_id::CeilingId;
+pub use self::head::Head;
+pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};
+pub use self::objects::{
+    Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
+    StoreResult,
 };
+pub use self::placement::{
+    MoveStep, StoreLayout, StoreMove, StorePlacement, compute_store_id, compute_store_ids,
+};
+pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
+pub use self::record_set::{RecordSet, RecordState};
+pub use self::record_write::{CreationRule, RecordWrite};

@@ -1,24 +1,22 @@
-//! The record in a reservation store: a head of fixed length, then the ceilings in postcard.
+//! The record in a reservation store: a header of fixed length, then the keys.
 //!
-//! The head has `"leafsign"`, a version byte, all other fields in postcard, and zeros. It can be read
-//! alone, because each part ends with an HMAC of everything before.
+//! Each part ends with an HMAC of everything before, so release 0.2.0, which reads the header alone,
+//! names the version that it does not support. Its format 1 has only ceilings after the header.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
+use compact_str::CompactString;
 use leafsign_protocol::{Ballot, Epoch, Mark, decode, encode};
-use leafsign_store::StoreUrl;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
-use crate::state::CeilingId;
+use super::ceiling_id::CeilingId;
+use super::envelope::{
+    FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
+};
 
-const MAGIC: &[u8] = b"leafsign";
-const FORMAT_VERSION: u8 = 1;
-const TAG_BYTES: usize = 32;
-/// With the HTTP headers, a head fits one packet.
-pub const HEAD_BYTES: usize = 640;
+const HEADER_BYTES: usize = 640;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -28,18 +26,39 @@ pub struct Record {
     pub store_id: u64,
     /// The stores of which a majority must accept a write.
     pub store_ids: BTreeSet<u64>,
-    /// The latest epoch that claimed or wrote the record.
+    /// No earlier epoch writes the record.
     pub owner: Epoch,
+    /// Written only before the ledger has switched to heads, like `term`.
     pub mark: Option<RecordedMark>,
-    /// The latest elected leader. `None` until an epoch has written a mark.
     pub term: Option<RecordedTerm>,
-    /// A restore that has claimed the record, and has not written a mark yet (S5).
+    /// A restore that has claimed the record, and whose leader has not written it yet.
     pub pending_restore: Option<Epoch>,
     /// The latest restore that did not trust the stores. The ceilings cover only its descendants.
     pub lost_epoch: Option<Epoch>,
-    /// No history leases a leaf at or above its key's ceiling (S1).
+    /// Whether it has format 1, which lacks the names and the fields after `keys`.
     #[serde(skip)]
-    pub ceilings: BTreeMap<CeilingId, u64>,
+    pub is_format_1: bool,
+    /// Sorted by ID.
+    #[serde(skip)]
+    pub keys: Vec<RecordedKey>,
+    /// Counts the moves that led to this set of stores.
+    #[serde(skip)]
+    pub generation: u64,
+    /// The stores that replace this set, if it is retired.
+    #[serde(skip)]
+    pub successor_urls: Option<Vec<String>>,
+    /// If `owner` is a cold start that skips nothing and has not led yet: the epoch that it continues.
+    #[serde(skip)]
+    pub resumed_epoch: Option<Epoch>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct RecordedKey {
+    pub id: CeilingId,
+    /// No history leases a leaf at or above it (S1).
+    pub ceiling: u64,
+    /// Empty if it is unknown.
+    pub name: CompactString,
 }
 
 /// A committed entry, with the ledger's clocks after it.
@@ -50,123 +69,87 @@ pub struct RecordedMark {
     pub wall_time_ms: u64,
 }
 
-/// A leader whose log continues `previous`. An entry of an earlier ballot after `previous` was
-/// never answered, and this leader may have given its leaves to other requests (S6).
+/// A leader whose log continues `previous`.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct RecordedTerm {
     pub ballot: Ballot,
     pub previous: Mark,
 }
 
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum RecordError {
-    #[error("its record is damaged, or belongs to a cluster with another key-encryption key")]
-    Unauthentic,
-    #[error("its record has format version {0}, but this build reads version {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
-}
-
-/// Returns the ID of each URL, in order. A change of its credentials keeps the ID.
-pub fn compute_store_ids(urls: &[String]) -> impl Iterator<Item = u64> {
-    // A simulated store has only a name.
-    let hash_url = |url: &String| {
-        Sha256::digest(StoreUrl::parse(url).map_or(url.clone(), |url| url.get_identity()))
-    };
-    urls.iter()
-        .map(hash_url)
-        .map(|hash| u64::from_le_bytes(*hash.first_chunk().expect("a digest has 32 bytes")))
+impl RecordedKey {
+    /// Returns the name by which an operator refers to the key.
+    pub fn format_name(&self) -> String {
+        if self.name.is_empty() { hex::encode(self.id.0) } else { self.name.to_string() }
+    }
 }
 
 impl Record {
-    /// Raises each ceiling to at least the given one, and keeps all other keys.
-    pub fn merge_ceilings<'a>(
-        &mut self,
-        ceilings: impl IntoIterator<Item = (&'a CeilingId, &'a u64)>,
-    ) {
-        for (id, ceiling) in ceilings {
-            let own = self.ceilings.entry(*id).or_default();
-            *own = (*own).max(*ceiling);
+    pub fn find_ceiling(&self, id: CeilingId) -> Option<u64> {
+        let index = self.keys.binary_search_by_key(&id, |key| key.id).ok()?;
+        Some(self.keys[index].ceiling)
+    }
+
+    /// Returns the latest epoch that a history must have reached to rely on this record.
+    pub fn get_required_epoch(&self) -> Epoch {
+        match self.is_format_1 {
+            // Any other cold start of release 0.2.0 signed only after it had written a mark.
+            true => self.pending_restore.unwrap_or_default(),
+            false => self.resumed_epoch.unwrap_or(self.owner),
         }
+    }
+
+    /// Raises each ceiling to at least that in `keys`, keeps all other keys, and returns whether
+    /// that changed the record's bytes.
+    pub fn merge_keys(&mut self, keys: impl IntoIterator<Item = RecordedKey>) -> bool {
+        let (key_count, mut is_changed) = (self.keys.len(), false);
+        self.keys.extend(keys);
+        // The sort is stable, and merges two sorted runs in linear time.
+        self.keys.sort_by_key(|key| key.id);
+        self.keys.dedup_by(|added, kept| {
+            if added.id != kept.id {
+                return false;
+            }
+            is_changed |= added.ceiling > kept.ceiling;
+            kept.ceiling = kept.ceiling.max(added.ceiling);
+            if kept.name.is_empty() && !added.name.is_empty() {
+                is_changed |= !self.is_format_1;
+                kept.name = std::mem::take(&mut added.name);
+            }
+            true
+        });
+        is_changed || self.keys.len() > key_count
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        let mut bytes = [MAGIC, &[FORMAT_VERSION], &encode(self)].concat();
-        assert!(bytes.len() <= HEAD_BYTES - TAG_BYTES, "a head has {} bytes", bytes.len());
-        bytes.resize(HEAD_BYTES - TAG_BYTES, 0);
-        bytes.extend_from_slice(hmac::sign(key, &bytes).as_ref());
-        bytes.extend_from_slice(&encode(&self.ceilings));
-        bytes.extend_from_slice(hmac::sign(key, &bytes).as_ref());
+        let mut bytes = start_object(if self.is_format_1 { 1 } else { 2 }, &encode(self));
+        assert!(bytes.len() <= HEADER_BYTES - TAG_BYTES, "a header has {} bytes", bytes.len());
+        bytes.resize(HEADER_BYTES - TAG_BYTES, 0);
+        append_tag(&mut bytes, key);
+        bytes.extend_from_slice(&match self.is_format_1 {
+            true => encode(&Vec::from_iter(self.keys.iter().map(|key| (key.id, key.ceiling)))),
+            false => {
+                encode(&(&self.keys, self.generation, &self.successor_urls, self.resumed_epoch))
+            }
+        });
+        append_tag(&mut bytes, key);
         bytes.into()
     }
 
-    pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, RecordError> {
-        let head = Self::decode_head(bytes, key)?;
-        let ceilings = verify_tag(bytes, key)?.get(HEAD_BYTES..).map(decode);
-        Ok(Self {
-            ceilings: ceilings.and_then(Result::ok).ok_or(RecordError::Unauthentic)?,
-            ..head
-        })
-    }
-
-    /// Returns the record without its ceilings.
-    pub(super) fn decode_head(bytes: &[u8], key: &hmac::Key) -> Result<Self, RecordError> {
-        let content = verify_tag(bytes.get(..HEAD_BYTES).unwrap_or_default(), key)?;
-        match content.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            Some((&FORMAT_VERSION, fields)) => {
-                postcard::from_bytes(fields).map_err(|_| RecordError::Unauthentic)
+    pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
+        let (header, body) = verify_tag(bytes, key)?
+            .split_at_checked(HEADER_BYTES)
+            .ok_or(FormatError::Unauthentic)?;
+        match split_version(header)? {
+            (1, fields) => {
+                let create_key = |(id, ceiling)| RecordedKey { id, ceiling, name: "".into() };
+                let keys = decode::<Vec<_>>(body)?.into_iter().map(create_key).collect();
+                Ok(Self { is_format_1: true, keys, ..decode(fields)? })
             }
-            Some((version, _)) => Err(RecordError::UnsupportedVersion(*version)),
-            None => Err(RecordError::Unauthentic),
-        }
-    }
-}
-
-/// Returns `bytes` without the HMAC at their end.
-fn verify_tag<'a>(bytes: &'a [u8], key: &hmac::Key) -> Result<&'a [u8], RecordError> {
-    let (content, tag) = bytes.split_last_chunk::<TAG_BYTES>().ok_or(RecordError::Unauthentic)?;
-    hmac::verify(key, content, tag).map_err(|_| RecordError::Unauthentic)?;
-    Ok(content)
-}
-
-#[cfg(test)]
-mod tests {
-    use leafsign_protocol::{LogPosition, ReplicaId, Slot, Term};
-
-    use super::*;
-
-    /// Returns a record whose head is as long as one can be.
-    fn create_record() -> Record {
-        let epoch = Epoch { number: u64::MAX, nonce: !0 };
-        let (term, leader) =
-            (Term { epoch, number: u64::MAX }, ReplicaId { slot: Slot(4), nonce: u64::MAX });
-        let mark =
-            Mark { position: LogPosition { term, leader, index: u64::MAX }, ..Mark::default() };
-        Record {
-            origin: epoch,
-            store_id: u64::MAX,
-            store_ids: (u64::MAX - 2..=u64::MAX).collect(),
-            owner: epoch,
-            mark: Some(RecordedMark { mark, elapsed_us: u64::MAX, wall_time_ms: u64::MAX }),
-            term: Some(RecordedTerm { ballot: Ballot { term, leader }, previous: mark }),
-            pending_restore: Some(epoch),
-            lost_epoch: Some(epoch),
-            ceilings: [(CeilingId::from_public_key(b"public key"), 7)].into(),
-        }
-    }
-
-    #[test]
-    fn authenticates_the_head_alone_and_the_whole_record() {
-        let (record, key) = (create_record(), hmac::Key::new(hmac::HMAC_SHA256, b"key"));
-        let bytes = record.encode(&key);
-        assert_eq!(Record::decode(&bytes, &key).unwrap(), record);
-        let head = Record::decode_head(&bytes[..HEAD_BYTES], &key).unwrap();
-        assert_eq!(head, Record { ceilings: BTreeMap::new(), ..record });
-        for index in 0..bytes.len() {
-            let mut damaged = bytes.to_vec();
-            damaged[index] ^= 1;
-            assert!(Record::decode(&damaged, &key).is_err());
-            assert!(Record::decode(&bytes[..index], &key).is_err());
-            assert_eq!(Record::decode_head(&damaged, &key).is_err(), index < HEAD_BYTES);
+            (2, fields) => {
+                let (keys, generation, successor_urls, resumed_epoch) = decode(body)?;
+                Ok(Self { keys, generation, successor_urls, resumed_epoch, ..decode(fields)? })
+            }
+            (version, _) => Err(FormatError::UnsupportedVersion(version)),
         }
     }
 }

@@ -201,6 +201,14 @@ impl LedgerState {
             }
             Decision::Checkpoint => effects.needs_checkpoint = true,
             Decision::CheckDigest(_) => {}
+            Decision::PlaceStores(placement) => {
+                ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
+                self.extension.placement = Some(placement.into());
+            }
+            Decision::SetCoveredPosition(position) => {
+                ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
+                self.extension.covered_position = position;
+            }
         }
         Ok(())
     }
@@ -298,7 +306,8 @@ impl LedgerState {
         let upload = self.take_upload()?;
         let is_new =
             self.find_key(&new_key.name).is_err() && !self.key_ids.contains_key(&new_key.id);
-        ensure(is_new, CheckFailure::DuplicateSubject)?;
+        let is_lost = self.header.has_heads() && self.is_key_lost(&new_key.public_key);
+        ensure(is_new && !is_lost, CheckFailure::DuplicateSubject)?;
         let top_summary_offset =
             records.append_blob(BlobKind::Summary, &upload.top_summary_nodes)?;
         let mut key = Key::new(new_key, operation_id, top_summary_offset, self.header.clock);

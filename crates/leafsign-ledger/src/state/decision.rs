@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::slice::TreeSlice;
 use crate::ReplicaError;
+use crate::reservations::StorePlacement;
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -100,12 +101,12 @@ pub enum Decision {
         leaves: Range<u64>,
         description: String,
     },
-    /// A majority of the stores holds `mark`, and at least these ceilings (S1).
+    /// A majority of the stores holds at least these ceilings (S1), and before heads also `mark`.
     Accept {
         mark: AcceptedMark,
         ceilings: Vec<(KeyIndex, u64)>,
     },
-    /// Starts a move to other stores, or ends it if the set is empty.
+    /// Only release 0.2.0 decides it.
     SetDestinationStores {
         store_ids: BTreeSet<u64>,
     },
@@ -129,6 +130,10 @@ pub enum Decision {
     Checkpoint,
     /// The leader's digest of an earlier checkpoint (D4).
     CheckDigest(StateDigest),
+    /// Since cluster version 3, like the decisions below.
+    PlaceStores(Box<StorePlacement>),
+    /// Follows a restore's [`Self::StartEpoch`].
+    SetCoveredPosition(Option<LogPosition>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -173,8 +178,8 @@ pub enum Answer {
     Barrier,
     SessionClosed,
     StaleFencingToken,
-    /// A change is protective if it takes a right away. Its reply waits until the stores have
-    /// accepted it, so that no restore undoes it unnoticed (S3).
+    /// A change is protective if it takes a right away. Before heads, its reply waits until the
+    /// stores have accepted it.
     Admin {
         operation_id: u128,
         result: Result<(), Refusal>,
@@ -319,7 +324,7 @@ pub struct StateDigest {
 pub struct EpochStart {
     pub epoch: Epoch,
     pub cause: EpochCause,
-    /// Per key, the leaf below which every unspent one is skipped (S5).
+    /// Per key, the leaf below which every unspent one is skipped (H6). With heads it may be empty.
     pub bounds: Vec<u64>,
     pub absent_ceilings: BTreeMap<super::CeilingId, u64>,
     pub covered_until_ms: u64,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::{KeyId, TokenHash, is_mutant};
+use leafsign_protocol::{KeyId, TokenHash};
 
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{EpochCause, EpochStart, Suspension};
@@ -17,10 +17,12 @@ impl LedgerState {
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
         let EpochStart { epoch, cause, bounds, .. } = start;
-        let are_bounds_valid = bounds.len() == self.keys.len()
+        let is_restore = matches!(cause, EpochCause::Restored { .. });
+        let skips_nothing = bounds.is_empty() && self.header.has_heads() && !is_restore;
+        let are_bounds_valid = (bounds.len() == self.keys.len() || skips_nothing)
             && self.keys.iter().zip(&bounds).all(|(key, bound)| key.leaves.can_skip_below(*bound));
         ensure(are_bounds_valid, CheckFailure::LeavesOverLimit)?;
-        let (clock, is_restore) = (self.header.clock, matches!(cause, EpochCause::Restored { .. }));
+        let clock = self.header.clock;
         for (key, bound) in self.keys.iter_mut().zip(bounds) {
             Arc::make_mut(key).skip_below(bound, is_restore, clock.elapsed_us);
         }
@@ -45,7 +47,7 @@ impl LedgerState {
                 voids_bindings,
                 are_stores_lost,
             } => {
-                if voids_bindings && !is_mutant!(KeepsUnacceptedBindings) {
+                if voids_bindings {
                     self.void_unaccepted_bindings(records)?;
                 }
                 self.close_sessions_and_suspend_teams()?;
@@ -63,7 +65,7 @@ impl LedgerState {
         Ok(self.record_action(start.actor, start.description, records)?)
     }
 
-    /// Another history may have given these leaves to other requests (S6).
+    /// Another history may have given these leaves to other requests, before heads.
     fn void_unaccepted_bindings(&mut self, records: &Records<'_>) -> Result<(), ApplyError> {
         let mut leaves = Arc::unwrap_or_clone(std::mem::take(&mut self.unconfirmed_leaves));
         records.visit_bindings(self.header.accepted.archive_len, |binding| {

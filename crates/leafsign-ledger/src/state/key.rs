@@ -159,13 +159,10 @@ impl Key {
     }
 
     /// A later history either has the same slices, or skips this tree. So its top leaf signs one
-    /// root only, even if a slice is faulty (S1).
+    /// root only, even if a slice is faulty (H7).
     pub fn is_certifiable(&self, tree_index: u32, accepted_index: Option<u64>) -> bool {
-        self.list_uncertified_trees().any(|(index, tree)| {
-            index == tree_index
-                && (Some(tree.built_index) <= accepted_index
-                    || is_mutant!(CertifiesBeforeAcceptance))
-        })
+        self.list_uncertified_trees()
+            .any(|(index, tree)| index == tree_index && Some(tree.built_index) <= accepted_index)
     }
 
     /// Returns the session's leased leaves, split at tree boundaries.
@@ -185,7 +182,7 @@ impl Key {
     }
 
     /// Rounds `bound` up to a whole lower tree, unless its tree has a certificate here. A lost
-    /// history can have certified that tree with other slices (S6).
+    /// history can have certified that tree with other slices (H6).
     pub fn round_restore_bound(&self, bound: u64) -> u64 {
         let bound = bound.min(self.leaves.capacity);
         match self.find_certified_tree((bound / self.get_tree_len()) as u32) {

@@ -6,7 +6,6 @@
 //! with the original, so other threads can read or encode one while applying goes on.
 
 mod apply;
-mod ceiling_id;
 mod check;
 mod chunked_vec;
 mod decision;
@@ -34,11 +33,12 @@ use compact_str::CompactString;
 use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operator::Receipt;
-use leafsign_protocol::{Epoch, FencingToken, KeyId, Refusal, SessionId, decode, encode};
+use leafsign_protocol::{
+    Epoch, FencingToken, KeyId, LogPosition, Refusal, SessionId, decode, encode,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-pub use self::ceiling_id::CeilingId;
 pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
@@ -59,7 +59,9 @@ pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
 pub use self::tokens::{Token, Tokens};
 use crate::ReplicaError;
-use crate::consensus::Members;
+use crate::consensus::{Log, Members};
+pub use crate::reservations::CeilingId;
+use crate::reservations::{RecordedKey, StorePlacement};
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
 pub const CLUSTER_VERSION: u32 = 3;
@@ -89,7 +91,7 @@ pub struct LedgerState {
     pub receipt: Option<Arc<Receipt>>,
     /// The ceilings of the keys that only other histories have.
     pub absent_ceilings: Arc<BTreeMap<CeilingId, u64>>,
-    /// The stores of an unfinished move, which may be filled although none has a record (S9).
+    /// The stores of a move that release 0.2.0 has not finished.
     pub destination_store_ids: BTreeSet<u64>,
     /// The operation and credential IDs of the latest changes, so that a copy has no effect. The
     /// operator's credential ID is 0.
@@ -105,7 +107,12 @@ pub struct LedgerState {
 
 /// The fields that the state has from [`HEADS_VERSION`] on. Until then they keep their defaults.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Extension {}
+pub struct Extension {
+    pub placement: Option<Arc<StorePlacement>>,
+    /// The highest mark in the heads that the latest restore claimed. A commit above it in an earlier
+    /// epoch shows that the stores had been rolled back.
+    pub covered_position: Option<LogPosition>,
+}
 
 /// The part of the state that is small enough to copy after every entry.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -123,7 +130,7 @@ pub struct Header {
     /// Identifies the key-encryption key that wraps the seeds.
     pub key_fingerprint: Option<[u8; 32]>,
     pub clock: LedgerClock,
-    /// The latest mark that a majority of the stores holds.
+    /// The latest mark that a majority of the records holds. It is unused from [`HEADS_VERSION`] on.
     pub accepted: AcceptedMark,
     /// Only a restore ends a seal.
     pub seal: Option<Seal>,
@@ -194,6 +201,36 @@ impl LedgerState {
         key_index.ok_or_else(|| Refusal::NotFound(format!("key {name:?}")))
     }
 
+    /// Returns whether a history that a restore has replaced had this key, and may have signed with it.
+    pub fn is_key_lost(&self, public_key: &[u8]) -> bool {
+        self.absent_ceilings.contains_key(&CeilingId::from_public_key(public_key))
+            && !leafsign_protocol::is_mutant!(RecreatesLostKey)
+    }
+
+    /// Returns [`Self::absent_ceilings`] as the record holds them.
+    pub fn list_absent_keys(&self) -> impl Iterator<Item = RecordedKey> {
+        let ceilings = self.absent_ceilings.iter();
+        ceilings.map(|(id, ceiling)| RecordedKey { id: *id, ceiling: *ceiling, name: "".into() })
+    }
+
+    /// Returns this state after the unapplied entries among the first `entry_count` of `log`, without
+    /// touching the archive, and passes each batch to `visit`.
+    pub fn speculate(
+        mut self,
+        log: &Log,
+        entry_count: u64,
+        max_version: u32,
+        mut visit: impl FnMut(u64, &Batch),
+    ) -> Result<Self, ReplicaError> {
+        let entries = log.iter_from(self.history.get_next_index());
+        for entry in entries.take_while(|entry| entry.mark.position.index < entry_count) {
+            let batch = Batch::decode(entry.get_payload(), max_version)?;
+            batch.iter().for_each(|batch| visit(entry.mark.position.index, batch));
+            self.apply_entry(entry, batch, &mut Records::Speculative, &mut Effects::default())?;
+        }
+        Ok(self)
+    }
+
     /// Returns the keys in the order of their creation.
     pub fn list_keys(&self) -> impl Iterator<Item = (KeyIndex, &Key)> {
         (0..).map(KeyIndex).zip(self.keys.iter().map(|key| &**key))
@@ -221,11 +258,18 @@ impl Header {
         Some(epoch) < self.last_restore.max(self.origin)
     }
 
-    /// Returns the accepted mark's index, once this epoch has one. Until then its ceilings are those
-    /// of its skip, which a majority of the stores may not hold.
+    pub fn has_heads(&self) -> bool {
+        self.cluster_version >= HEADS_VERSION
+    }
+
+    /// Returns the highest index of an entry that no other history can contradict: with heads any
+    /// committed one, and before them the accepted mark's, once this epoch has one.
     pub fn get_accepted_index(&self) -> Option<u64> {
         let position = self.accepted.position;
-        (position.term.epoch == self.epoch).then_some(position.index)
+        match self.has_heads() {
+            true => Some(u64::MAX),
+            false => (position.term.epoch == self.epoch).then_some(position.index),
+        }
     }
 
     /// Returns the version of the next entry. It never depends on the build that writes it, since

@@ -43,6 +43,16 @@ impl KeyEncryptionKey {
     }
 
     /// Returns the key that authenticates the records in the reservation stores.
+    /// Lets a simulator read what a replica has written to a store.
+    #[cfg(feature = "simulation")]
+    pub fn decode_object(
+        &self,
+        name: crate::reservations::ObjectName,
+        bytes: &[u8],
+    ) -> crate::reservations::Content {
+        crate::reservations::Content::decode(name, bytes, self.get_record_key())
+    }
+
     pub(crate) fn get_record_key(&self) -> &hmac::Key {
         &self.record_key
     }

@@ -138,6 +138,7 @@ impl Applier {
             key_count: self.state.keys.len(),
             members: self.state.members.clone(),
             sessions: self.state.sessions.clone(),
+            placement: self.state.extension.placement.clone(),
             rates: self.rates.clone(),
         }
     }

@@ -15,8 +15,11 @@ pub enum LogTask {
         entry: Entry,
         log_generation: u64,
     },
-    Truncate {
+    /// Atomically replaces the entries from `next_index` on.
+    Replace {
         next_index: u64,
+        entries: Vec<Entry>,
+        log_generation: u64,
     },
     Reset {
         next_index: u64,
@@ -55,7 +58,16 @@ impl LogWriter {
                     self.files.append(entry.mark.position.index, &entry.bytes)?;
                     synced = Some(Completion::Synced { log_generation, mark: entry.mark });
                 }
-                LogTask::Truncate { next_index } => self.files.truncate_from(next_index)?,
+                LogTask::Replace { next_index, entries, log_generation } => {
+                    disk::replace_entries(
+                        &*self.file_system,
+                        &mut self.files,
+                        next_index,
+                        &entries,
+                    )?;
+                    let mark = entries.last().map(|entry| entry.mark);
+                    synced = mark.map(|mark| Completion::Synced { log_generation, mark });
+                }
                 LogTask::Reset { next_index } => self.files.reset(next_index)?,
                 LogTask::Purge { next_index } => {
                     let deletion = self.files.purge_before(next_index);

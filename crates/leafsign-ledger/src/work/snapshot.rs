@@ -5,6 +5,7 @@ use std::sync::Arc;
 use leafsign_protocol::Mark;
 
 use crate::consensus::Members;
+use crate::reservations::StorePlacement;
 use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions};
 
 /// Time constant of [`RateEstimate::get_leaves_per_hour`].
@@ -23,6 +24,7 @@ pub struct Summary {
     pub key_count: usize,
     pub members: Arc<Members>,
     pub sessions: Arc<Sessions>,
+    pub placement: Option<Arc<StorePlacement>>,
     pub rates: KeyRates,
 }
 

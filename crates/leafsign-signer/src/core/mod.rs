@@ -464,6 +464,7 @@ impl Core {
             job_capacity: if is_serving { self.tree_jobs.get_capacity() } else { 0 },
             key_creations: self.submissions.list_key_creations(),
             release: leafsign_protocol::RELEASE.into(),
+            has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),
         };
         for slot in self.replicas.list_slots() {
             context.send(slot, SignerMessage::Heartbeat(heartbeat.clone()));

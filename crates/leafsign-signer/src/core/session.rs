@@ -11,6 +11,7 @@ const DENIAL_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct Session {
     pub id: SessionId,
     state: State,
+    has_opened: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -30,7 +31,12 @@ pub(super) enum SessionCommand {
 
 impl Session {
     pub fn new(id: SessionId) -> Self {
-        Self { id, state: State::Opening }
+        Self { id, state: State::Opening, has_opened: false }
+    }
+
+    /// Returns whether the ledger has ever opened this session, even if it has expired since.
+    pub fn has_opened(&self) -> bool {
+        self.has_opened
     }
 
     /// Returns the token of an active session.
@@ -56,6 +62,7 @@ impl Session {
     pub fn handle_opened(&mut self, fencing_token: FencingToken) {
         if self.state == State::Opening {
             self.state = State::Active { fencing_token, denied_since: None };
+            self.has_opened = true;
         }
     }
 

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::{ConnectionId, Slot};
 use leafsign_signer::core::SavedState;
@@ -13,6 +11,7 @@ use super::faults::Stop;
 use super::network::NodeId;
 use super::replica::{MemoryImage, ReplicaMachine, ReplicaTruth};
 use super::signer::{SignerMachine, SignerProcess};
+use super::store::StoredObjects;
 use super::world::World;
 
 /// An index into the snapshots, which are numbered in the order in which they were taken.
@@ -23,7 +22,7 @@ pub struct Snapshot {
     /// By slot.
     replicas: Vec<ReplicaSnapshot>,
     signers: Vec<(Clock, SavedState, Option<SignerProcess>)>,
-    stores: Vec<Option<Bytes>>,
+    stores: Vec<StoredObjects>,
 }
 
 struct ReplicaSnapshot {
@@ -31,6 +30,7 @@ struct ReplicaSnapshot {
     disk: MemoryFileSystem,
     clock: Clock,
     truth: ReplicaTruth,
+    store_set: usize,
 }
 
 /// Second machines for `slots`, which use the same stores.
@@ -74,6 +74,7 @@ impl World {
             disk: replica.disk.deep_copy(),
             clock: replica.clock,
             truth: replica.truth,
+            store_set: replica.store_set,
         });
         self.snapshots.push(Snapshot {
             taken_at_ms: now_ms,
@@ -83,7 +84,7 @@ impl World {
                 .iter()
                 .map(|signer| (signer.clock, signer.saved, signer.process.clone()))
                 .collect(),
-            stores: self.stores.iter().map(|store| store.object.clone()).collect(),
+            stores: self.stores.iter().map(|store| store.objects.clone()).collect(),
         });
     }
 
@@ -92,11 +93,8 @@ impl World {
         match node {
             NodeId::Signer(index) => self.signers[index].saved = SavedState::default(),
             NodeId::Store(index) => {
-                self.replace_object(index, None);
-                let record_count =
-                    self.stores.iter().filter(|store| store.object.is_some()).count();
-                self.checker.causes.are_stores_lost |=
-                    !is_majority(record_count, self.stores.len());
+                self.replace_objects(index, StoredObjects::new());
+                self.checker.causes.are_stores_lost |= self.find_live_store_set().is_none();
             }
             _ => self.replace_disk(
                 node,
@@ -126,7 +124,7 @@ impl World {
                 self.signers[index].saved = copy.map(|(_, saved, _)| *saved).unwrap_or_default();
             }
             NodeId::Store(index) => {
-                self.replace_object(index, self.snapshots[snapshot].stores[index].clone());
+                self.replace_objects(index, self.snapshots[snapshot].stores[index].clone());
                 let causes = &mut self.checker.causes;
                 (causes.are_stores_lost, causes.has_rolled_back_stores) = (true, true);
             }
@@ -171,7 +169,7 @@ impl World {
                 self.roll_disk_back(node, slot, snapshot);
                 let replica = self.replicas.get_mut(&node).expect("the node is a replica");
                 replica.clock = resume_clock(clock);
-                replica.resume_process(&self.settings, image, self.rng.fork());
+                replica.resume_process(&self.settings, now_ms, image, self.rng.fork());
             }
         }
         self.reset_connections(node, true);
@@ -203,9 +201,10 @@ impl World {
             (copies.slots.clone(), copies.source, self.now_ms + copies.duration_ms);
         (self.split, self.may_have_lost_majority) = (Some(Split { copies, end_ms }), true);
         for slot in slots {
-            let (node, build) =
-                (NodeId::ReplicaCopy(slot), self.get_replica(NodeId::Replica(slot)).build);
-            self.replicas.insert(node, ReplicaMachine::new(slot, build));
+            let (node, original) =
+                (NodeId::ReplicaCopy(slot), self.get_replica(NodeId::Replica(slot)));
+            let copy = ReplicaMachine::new(slot, original.build, original.store_set);
+            self.replicas.insert(node, copy);
             match source {
                 CopySource::Backup(backup) => self.restore_backup(node, backup),
                 CopySource::Disk(snapshot) => self.restore_disk(node, snapshot),
@@ -270,7 +269,10 @@ impl World {
         self.checker.causes.may_fork = true;
         let copy = &self.snapshots[snapshot].replicas[usize::from(slot.0)];
         let truth = ReplicaTruth { is_rolled_back: true, is_disk_failing: false, ..copy.truth };
-        self.replace_disk(node, copy.disk.deep_copy(), truth);
+        let (disk, store_set) = (copy.disk.deep_copy(), copy.store_set);
+        self.replace_disk(node, disk, truth);
+        // The configuration file is on that disk.
+        self.get_replica(node).store_set = store_set;
     }
 
     fn replace_disk(&mut self, node: NodeId, disk: MemoryFileSystem, truth: ReplicaTruth) {
@@ -279,15 +281,15 @@ impl World {
         replica.truth = ReplicaTruth {
             may_lack_vote: true,
             is_survivor: false,
-            resumed_id: None,
+            resumed_at_ms: None,
             lost_data_at_ms,
             ..truth
         };
     }
 
-    fn replace_object(&mut self, store_index: usize, object: Option<Bytes>) {
-        self.stores[store_index].object = object;
-        self.checker.records[store_index] = self.stores[store_index].read_record();
+    fn replace_objects(&mut self, store_index: usize, objects: StoredObjects) {
+        self.stores[store_index].objects = objects;
+        self.checker.stores.reload_store(store_index, &self.stores[store_index]);
         self.checker.causes.has_damaged_stores = true;
     }
 }

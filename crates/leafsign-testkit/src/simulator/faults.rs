@@ -78,6 +78,9 @@ pub enum Fault {
         store_indexes: Vec<usize>,
         trouble: StoreTrouble,
     },
+    /// Gives every machine a configuration with this set of stores, and runs `move-stores` until it
+    /// has finished.
+    MoveStores(usize),
     /// Copies the disk and the memory of every node, and every store.
     TakeSnapshot,
     /// Restarts the nodes on their disks of a snapshot, and rolls the stores among them back.
@@ -218,6 +221,7 @@ impl World {
             Fault::TroubleStores { store_indexes, trouble } => {
                 store_indexes.into_iter().for_each(|index| self.stores[index].trouble = trouble)
             }
+            Fault::MoveStores(store_set) => self.start_move(store_set),
             Fault::TakeSnapshot => self.take_snapshot(),
             Fault::RestoreDisks { nodes, snapshot } => {
                 nodes.into_iter().for_each(|node| self.restore_disk(node, snapshot))

@@ -1,13 +1,13 @@
-//! The tree of all entries that any replica ever logged, and the marks that each store has held.
+//! The tree of all entries that any replica ever logged.
 //!
-//! It is built from the entries' bytes and the stores' objects, never from a replica's state.
+//! It is built from the entries' bytes, never from a replica's state.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_ledger::consensus::{self, is_majority};
+use leafsign_ledger::consensus;
 use leafsign_ledger::state::{AdminEvent, Batch, Decision, EpochCause, Verdict};
 use leafsign_protocol::{Epoch, Mark, SessionId};
 
@@ -31,8 +31,6 @@ pub struct Outline {
     pub public_keys: Arc<Vec<Bytes>>,
     pub last_restore: Option<Epoch>,
     pub cold_start_count: u32,
-    /// The ledger's clock.
-    pub elapsed_us: u64,
     /// The indexes of the entries whose bindings a restore has voided.
     pub voided_indexes: Arc<Vec<Range<u64>>>,
     session_count: u64,
@@ -55,15 +53,9 @@ pub struct History {
     branches: Vec<(Option<Mark>, Mark)>,
     /// By request ID and leaf.
     bindings: BTreeMap<(String, u64), Vec<Binding>>,
-    /// For each store, every mark that it has held, with the time of the write.
-    stored_marks: Vec<Vec<(u64, Mark)>>,
 }
 
 impl History {
-    pub fn new(store_count: usize) -> Self {
-        Self { stored_marks: vec![Vec::new(); store_count], ..Self::default() }
-    }
-
     /// Adds a logged entry, and returns whether it is new.
     pub fn insert_entry(&mut self, now_ms: u64, entry: &consensus::Entry) -> bool {
         let (mark, index) = (entry.mark, entry.mark.position.index);
@@ -78,8 +70,7 @@ impl History {
             parent.map(|parent| self.get_entry(parent).outline.clone()).unwrap_or_default();
         let batch =
             Batch::decode(entry.get_payload(), u32::MAX).expect("a leader logs valid batches");
-        let Batch { elapsed_us, mut decisions, .. } = batch.unwrap_or_default();
-        outline.elapsed_us += elapsed_us;
+        let mut decisions = batch.unwrap_or_default().decisions;
         decisions.retain(|decision| {
             let has_effect = !outline.is_sealed || matches!(decision, Decision::StartEpoch(_));
             has_effect.then(|| self.record_decision(mark, decision, &mut outline)).is_some()
@@ -115,10 +106,6 @@ impl History {
         is_new
     }
 
-    pub fn record_stored_mark(&mut self, now_ms: u64, store_index: usize, mark: Mark) {
-        self.stored_marks[store_index].push((now_ms, mark));
-    }
-
     /// Returns an entry that has been logged.
     pub fn get_entry(&self, mark: Mark) -> &Entry {
         &self.entries[&mark]
@@ -147,28 +134,6 @@ impl History {
         ends.any(|end| {
             self.get_entry(end).branch == branch && ancestor.position.index <= end.position.index
         })
-    }
-
-    /// Returns the first entry of the history of `last` that the history of `other` lacks.
-    pub fn find_first_unshared(&self, last: Mark, other: Mark) -> Option<Mark> {
-        let ancestors = std::iter::successors(Some(last), |mark| self.get_entry(*mark).parent);
-        ancestors.take_while(|mark| !self.is_ancestor(*mark, other)).last()
-    }
-
-    /// Returns when a majority of the stores had first held a mark at or after `mark`.
-    pub fn find_acceptance_time_ms(&self, mark: Mark) -> Option<u64> {
-        let find_time_ms = |marks: &Vec<(u64, Mark)>| {
-            marks
-                .iter()
-                .find(|(_, stored)| self.is_ancestor(mark, *stored))
-                .map(|(at_ms, _)| *at_ms)
-        };
-        let mut times_ms: Vec<_> = self.stored_marks.iter().filter_map(find_time_ms).collect();
-        times_ms.sort_unstable();
-        (1..)
-            .zip(times_ms)
-            .find(|(count, _)| is_majority(*count, self.stored_marks.len()))
-            .map(|(_, at_ms)| at_ms)
     }
 
     fn record_decision(&mut self, mark: Mark, decision: &Decision, outline: &mut Outline) {

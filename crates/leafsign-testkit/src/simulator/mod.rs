@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `world`, `step` | the machines; advances time, and moves packets between them |
 //! | `replica`, `workers`, `signer`, `store`, `network`, `clock` | the machines and their links |
-//! | `workload`, `client`, `operator` | the clients and the operator |
+//! | `workload`, `client`, `operator`, `store_operator` | the clients and the operator |
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `copies`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
@@ -31,6 +31,7 @@ mod settings;
 mod signer;
 mod step;
 mod store;
+mod store_operator;
 mod trace;
 mod workers;
 mod workload;

@@ -9,9 +9,9 @@ use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::operator::{
     OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, Receipt,
-    RecoveryPlan, RestoreRequest, StoreState, StoresAssertion,
+    RecoveryPlan, RestoreRequest, StoresAssertion,
 };
-use leafsign_protocol::{Address, ConnectionId, Slot, decode, encode};
+use leafsign_protocol::{Address, Appended, ConnectionId, Slot, decode, encode};
 
 use super::clock::Clock;
 use super::report::{Property, Violation, ensure};
@@ -24,7 +24,7 @@ use super::world::World;
 const REPLY_TIMEOUT_MS: u64 = 30_000;
 const SETUP_TIMEOUT_MS: u64 = 10_000;
 /// A command repeats a request that is `Unavailable` for this long.
-const RETRY_TIMEOUT_MS: u64 = 6_000;
+const RETRY_TIMEOUT_MS: u64 = 9_000;
 const RETRY_INTERVAL_MS: u64 = 200;
 const MAX_BACKUP_COUNT: usize = 8;
 
@@ -34,12 +34,16 @@ pub type Reply = Result<OperatorReply, OperatorError>;
 #[derive(Default)]
 pub struct Operator {
     pub is_careless: bool,
+    /// Whether the operator accepts the loss of no key.
+    pub keeps_all_keys: bool,
     /// Whether commands go to the copies' side of a split.
     pub works_on_copies: bool,
     /// Set while a command with a true assertion runs; nothing is rolled back meanwhile.
     pub is_asserting: bool,
     /// A restore may have claimed the stores, and none has been committed since.
     pub has_unfinished_restore: bool,
+    /// Every set of stores that a configuration has named; the last is the current one.
+    pub store_sets: Vec<usize>,
     /// Oldest first.
     receipts: Vec<Receipt>,
     are_teams_suspended: bool,
@@ -49,6 +53,10 @@ pub struct Operator {
 }
 
 impl Operator {
+    pub fn new(store_set: usize) -> Self {
+        Self { store_sets: vec![store_set], ..Self::default() }
+    }
+
     pub fn receive_frame(&mut self, frame: &[u8]) {
         let frame: OperatorReplyFrame = decode(frame).expect("a replica sends valid frames");
         if frame.sequence == self.sequence {
@@ -69,6 +77,11 @@ impl World {
     /// Sends later commands to the copies' side of a split, or to the originals'.
     pub fn operate_copies(&mut self, works_on_copies: bool) {
         self.operator.works_on_copies = works_on_copies;
+    }
+
+    /// Makes the operator accept the loss of no key, or of every key that a refusal names.
+    pub fn keep_all_keys(&mut self, keeps_all_keys: bool) {
+        self.operator.keeps_all_keys = keeps_all_keys;
     }
 
     /// Continues the latest backup into a new one, and returns whether it is finished.
@@ -103,7 +116,7 @@ impl World {
 
     /// Runs `recover --nothing-lost`, whatever happened to the disks.
     pub fn recover_nothing_lost(&mut self) -> Result<Reply, Violation> {
-        Ok(self.call_coordinator(OperatorRequest::RecoverNothingLost { take_over: false })?.1)
+        self.confirm_nothing_lost(false)
     }
 
     /// Returns the arguments of `recover --restored` that are true.
@@ -144,8 +157,12 @@ impl World {
         let causes = &mut self.checker.causes;
         (causes.may_fork, self.operator.has_unfinished_restore) = (true, true);
         causes.has_asserted_store_loss |= request.stores == StoresAssertion::Lost;
-        let (coordinator, reply) =
-            self.call_coordinator(OperatorRequest::PrepareRestore(request))?;
+        let (coordinator, reply) = self.call_accepting_losses(|accepted_key_losses| {
+            OperatorRequest::PrepareRestore(RestoreRequest {
+                accepted_key_losses,
+                ..request.clone()
+            })
+        })?;
         Ok(reply.map(|reply| {
             let OperatorReply::RecoveryPlan(plan) = reply else {
                 panic!("a prepared restore has no plan: {reply:?}")
@@ -159,7 +176,16 @@ impl World {
     pub fn send_to_replica(&mut self, slot: Slot, request: OperatorRequest) {
         self.operator.sequence += 1;
         self.operator.reply = None;
-        let frame = encode(&OperatorFrame { sequence: self.operator.sequence, request });
+        self.send_operator_frame(slot, self.operator.sequence, request);
+    }
+
+    /// Sends `request` beside the command that is running, and ignores its reply.
+    pub(super) fn notify_replica(&mut self, slot: Slot, request: OperatorRequest) {
+        self.send_operator_frame(slot, 0, request);
+    }
+
+    fn send_operator_frame(&mut self, slot: Slot, sequence: u64, request: OperatorRequest) {
+        let frame = encode(&OperatorFrame { sequence, request });
         let node = self.find_operated_replica(slot).expect("the operator's side has the slot");
         self.get_replica(node).receive_frame(Address::Operator(ConnectionId::default()), &frame);
     }
@@ -213,7 +239,7 @@ impl World {
     /// Does what an operator would do now, during the faults.
     pub(super) fn take_operator_turn(&mut self) -> Result<(), Violation> {
         self.operator.works_on_copies = self.rng.bool();
-        self.refill_stores()?;
+        self.repair_stores()?;
         if self.find_seal().is_some() {
             return match self.operator.is_careless && self.rng.u8(..4) > 0 {
                 true => self.recover_carelessly(),
@@ -230,31 +256,17 @@ impl World {
         Ok(())
     }
 
-    /// Writes the record to the emptied stores of a ledger that commits.
-    pub(super) fn refill_stores(&mut self) -> Result<(), Violation> {
-        let has_empty_store = self
-            .list_statuses()
-            .flat_map(|status| &status.stores)
-            .any(|store| store.state == StoreState::Empty);
-        if let Some(leader) = self.find_leader().filter(|_| has_empty_store) {
-            let are_stores_lost = self.checker.causes.are_stores_lost;
-            self.operator.is_asserting = true;
-            if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
-            {
-                self.checker.causes.are_stores_lost = false;
-                self.checker.count_event("refills");
-            }
-            self.operator.is_asserting = false;
-        }
-        Ok(())
-    }
-
     /// Tries each allowed recovery of a sealed ledger once, the cheapest first, with true assertions.
     pub(super) fn recover_ledger(&mut self, may_restore: bool) -> Result<(), Violation> {
         self.operator.is_asserting = !self.operator.is_careless;
-        let is_refused = self.checker.causes.are_stores_lost
-            || matches!(self.recover_nothing_lost()?, Err(OperatorError::Refused(_)));
-        if is_refused && may_restore && self.provide_history() {
+        let needs_refill = self.checker.causes.are_stores_lost
+            || self.find_seal().is_some_and(|advice| advice.contains("refill-stores"));
+        let reply = match needs_refill {
+            true => self.refill_lost_stores()?,
+            false => self.recover_nothing_lost()?,
+        };
+        let is_refused = matches!(reply, Err(OperatorError::Refused(_)));
+        if is_refused && may_restore && self.configure_live_stores() && self.provide_history() {
             let request = self.create_restore_request();
             // After one `--stores-lost`, the record covers only that restore's descendants.
             let causes = self.checker.causes;
@@ -283,15 +295,18 @@ impl World {
         self.checker.count_event("careless_recoveries");
         let take_over = self.rng.bool();
         if self.rng.u8(..3) == 0 || !self.provide_history() {
-            return self
-                .call_coordinator(OperatorRequest::RecoverNothingLost { take_over })
-                .map(drop);
+            return self.confirm_nothing_lost(take_over).map(drop);
         }
         use StoresAssertion::{Intact, Lost, Unstated};
         let earlier_receipt =
             self.rng.choice(&self.operator.receipts).filter(|_| self.rng.bool()).cloned();
+        // With other stores in the configuration, `--stores-lost` would be the operator's word alone.
+        let has_live_stores = self.is_live_set_configured();
         let request = RestoreRequest {
-            stores: choose(&mut self.rng, &[Unstated, Intact, Intact, Intact, Lost]),
+            stores: choose(
+                &mut self.rng,
+                &[Unstated, Intact, Intact, Intact, if has_live_stores { Lost } else { Intact }],
+            ),
             take_over,
             no_earlier_restore: earlier_receipt.is_none(),
             earlier_receipt,
@@ -323,8 +338,39 @@ impl World {
         has_history
     }
 
+    fn confirm_nothing_lost(&mut self, take_over: bool) -> Result<Reply, Violation> {
+        let create_request = |accepted_key_losses| OperatorRequest::RecoverNothingLost {
+            take_over,
+            accepted_key_losses,
+        };
+        Ok(self.call_accepting_losses(create_request)?.1)
+    }
+
+    /// Sends a request again with the keys that its refusal names, unless the operator keeps all keys.
+    fn call_accepting_losses(
+        &mut self,
+        create_request: impl Fn(Appended<Vec<String>>) -> OperatorRequest,
+    ) -> Result<(Slot, Reply), Violation> {
+        let (slot, reply) = self.call_coordinator(create_request(Appended::default()))?;
+        match &reply {
+            Err(OperatorError::Refused(cause))
+                if !self.operator.keeps_all_keys
+                    && let Some((_, names)) = cause.split_once("--accept-key-loss ") =>
+            {
+                self.checker.count_event("accepted_key_losses");
+                self.call_coordinator(create_request(Appended(
+                    names.split(',').map(Into::into).collect(),
+                )))
+            }
+            _ => Ok((slot, reply)),
+        }
+    }
+
     /// Sends `request` to a replica, follows redirections, retries as the command does, and returns who replied.
-    fn call_coordinator(&mut self, request: OperatorRequest) -> Result<(Slot, Reply), Violation> {
+    pub(super) fn call_coordinator(
+        &mut self,
+        request: OperatorRequest,
+    ) -> Result<(Slot, Reply), Violation> {
         let (mut slot, deadline_ms) = (self.choose_running_slot(), self.now_ms + RETRY_TIMEOUT_MS);
         loop {
             slot = match self.call_replica(slot, request.clone())? {
@@ -340,7 +386,7 @@ impl World {
         }
     }
 
-    fn choose_running_slot(&mut self) -> Slot {
+    pub(super) fn choose_running_slot(&mut self) -> Slot {
         let slots: Vec<_> = self.list_statuses().map(|status| status.id.slot).collect();
         self.rng.choice(slots).unwrap_or_default()
     }

@@ -1,5 +1,6 @@
 //! Checks that the service recovers once the faults stop, by the cheapest way that is promised.
 
+use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
@@ -29,7 +30,10 @@ impl World {
         self.end_faults();
         let mut deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
         let mut remedy = Remedy::NoOperator;
-        while !(self.are_all_replicas_ready() && self.can_all_signers_sign()?) {
+        while !(self.are_all_replicas_ready()
+            && self.is_move_finished()
+            && self.can_all_signers_sign()?)
+        {
             if self.now_ms >= deadline_ms && self.replace_last_damaged_copy() {
                 deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
             }
@@ -37,7 +41,7 @@ impl World {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
             })?;
             self.run_for(POLL_INTERVAL_MS)?;
-            self.refill_stores()?;
+            self.repair_stores()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();
                 if remedy != Remedy::NoOperator {
@@ -66,16 +70,20 @@ impl World {
         self.call_signer(0, request, CALL_TIMEOUT_MS).map(drop)
     }
 
-    /// Checks that a cold start follows only the loss of most Raft IDs, or of some while other
-    /// voters may be unreachable. A partition alone never causes one.
+    /// Checks that a seal follows only a restart of most replicas, or of some while the others may be
+    /// unreachable. A partition alone never causes one.
     pub(super) fn check_seal_has_cause(&self) -> Result<(), Violation> {
+        let causes = self.checker.causes;
         let is_cold = self.find_seal().is_some()
             || self
                 .checker
                 .last_commit
                 .is_some_and(|mark| self.checker.history.get_outline(mark).cold_start_count > 0);
         ensure(
-            self.may_have_lost_majority || self.checker.causes.has_copied_memory || !is_cold,
+            self.may_have_lost_majority
+                || causes.has_copied_memory
+                || causes.has_damaged_stores
+                || !is_cold,
             Property::Progress,
             || {
                 format!(
@@ -152,7 +160,7 @@ impl World {
         if truths.clone().any(|truth| truth.is_rolled_back)
             || intact_truths.clone().count() < self.settings.get_majority_count()
             || self.checker.has_unrestored_branch
-            || self.checker.causes.are_stores_lost
+            || self.checker.causes.has_damaged_stores
             || self.operator.has_unfinished_restore
         {
             return Remedy::Restore;
@@ -169,7 +177,9 @@ impl World {
         };
         let has_survivor = intact_truths.clone().any(|truth| truth.is_survivor)
             || self.signers.iter().filter_map(|signer| signer.get_lasting_session()).any(is_open);
-        if has_survivor { Remedy::NoOperator } else { Remedy::NothingLost }
+        // Until the switch to heads, a replica that was never promoted has no vote.
+        let has_heads = self.list_statuses().any(|status| status.cluster_version >= HEADS_VERSION);
+        if has_survivor && has_heads { Remedy::NoOperator } else { Remedy::NothingLost }
     }
 }
 

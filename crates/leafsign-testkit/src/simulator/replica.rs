@@ -12,12 +12,13 @@ use leafsign_ledger::replica::{Action, Input, Now, Replica};
 use leafsign_ledger::reservations::{StoreRequest, StoreResponse};
 use leafsign_ledger::storage::{FileSystem, MemoryFileSystem};
 use leafsign_ledger::work::{ApplyTask, LogTask, Task};
-use leafsign_ledger::{ReplicaConfig, ReplicaError, STORE_TIMEOUT};
+use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Address, Mark, Priority, ReplicaId, Slot};
+use leafsign_protocol::{Address, Mark, Priority, Slot};
 
 use super::clock::Clock;
+use super::history::History;
 use super::settings::{Build, Settings};
 use super::workers::{AppliedState, Workers, WorkersImage};
 
@@ -30,6 +31,8 @@ pub struct ReplicaMachine {
     pub clock: Clock,
     /// What the next process runs.
     pub build: Build,
+    /// The stores in the next process's configuration.
+    pub store_set: usize,
     /// The process does not run, or start, before this time.
     pub suspended_until_ms: u64,
     pub truth: ReplicaTruth,
@@ -41,13 +44,13 @@ pub struct ReplicaMachine {
 /// What the simulation did to a machine. The checks rely on it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReplicaTruth {
-    /// The replica may have given up its Raft ID, and has not been ready since.
+    /// The replica has restarted or seen a clock gap, and has not been ready since.
     pub may_lack_vote: bool,
     /// The process has been ready, and has seen no clock gap since (S7).
     pub is_survivor: bool,
-    /// The disk went back in time, and the replica has not been ready under a new ID since.
+    /// The disk went back in time, and the replica has not been ready since.
     pub is_rolled_back: bool,
-    /// The disk may not hold its own promotion.
+    /// The disk may not have caught up since it was emptied.
     pub may_be_ineligible: bool,
     /// A file was damaged; a read may find it at any later time.
     pub is_corrupted: bool,
@@ -55,8 +58,8 @@ pub struct ReplicaTruth {
     pub is_altered: bool,
     /// Writes or syncs of the running process fail.
     pub is_disk_failing: bool,
-    /// The Raft ID of the memory image that the process resumed.
-    pub resumed_id: Option<ReplicaId>,
+    /// When the process resumed a memory image, until it has applied a later commit.
+    pub resumed_at_ms: Option<u64>,
     /// When the disk last lost data that it had synced.
     pub lost_data_at_ms: Option<u64>,
 }
@@ -75,8 +78,8 @@ pub struct Memory {
     pub replica: Replica,
     pub config: ReplicaConfig,
     inputs: Vec<Input>,
-    /// The store and the deadline of each operation in flight, by its sequence.
-    store_operations: BTreeMap<u64, (usize, Duration)>,
+    /// The deadline of each operation in flight, by its sequence.
+    store_operations: BTreeMap<u64, Duration>,
     is_terminating: bool,
     last_now: Now,
 }
@@ -99,12 +102,13 @@ pub struct StepOutput {
 }
 
 impl ReplicaMachine {
-    pub fn new(slot: Slot, build: Build) -> Self {
+    pub fn new(slot: Slot, build: Build, store_set: usize) -> Self {
         Self {
             slot,
             disk: MemoryFileSystem::new(),
             clock: Clock::default(),
             build,
+            store_set,
             suspended_until_ms: 0,
             truth: ReplicaTruth { may_be_ineligible: true, ..ReplicaTruth::default() },
             status: None,
@@ -118,7 +122,7 @@ impl ReplicaMachine {
         now_ms: u64,
         mut rng: Rng,
     ) -> Result<(), ReplicaError> {
-        let mut config = settings.create_replica_config(self.slot, self.build);
+        let mut config = settings.create_replica_config(self.slot, self.build, self.store_set);
         rng.fill(&mut config.storage.hash_seed);
         let disk: Arc<dyn FileSystem> = Arc::new(self.disk.clone());
         let Disk { metadata, state, archive, log_files, log } =
@@ -153,6 +157,7 @@ impl ReplicaMachine {
     pub fn resume_process(
         &mut self,
         settings: &Settings,
+        now_ms: u64,
         MemoryImage(memory, image): MemoryImage,
         mut rng: Rng,
     ) {
@@ -160,7 +165,7 @@ impl ReplicaMachine {
         let workers =
             Workers::resume(&memory.config, disk, image, rng.fork(), settings.max_job_delay_ms);
         let workers = workers.expect("an image's disk is intact");
-        self.truth.resumed_id = Some(memory.replica.get_raft().get_id());
+        self.truth.resumed_at_ms = Some(now_ms);
         self.process = Some(Process { id: rng.u64(..), memory, workers, rng });
     }
 
@@ -184,7 +189,7 @@ impl ReplicaMachine {
         self.truth = ReplicaTruth {
             is_altered: false,
             is_disk_failing: false,
-            resumed_id: None,
+            resumed_at_ms: None,
             may_lack_vote: true,
             is_survivor: false,
             ..self.truth
@@ -258,7 +263,7 @@ impl ReplicaMachine {
     }
 
     /// Updates `status`, and returns whether the replica is ready and was not known to vote.
-    pub fn poll_status(&mut self, now_ms: u64) -> bool {
+    pub fn poll_status(&mut self, now_ms: u64, history: &History) -> bool {
         let memory = self.process.as_ref().map(|process| &process.memory);
         // After a freeze, the status is old until the process has read its clocks.
         let memory = memory.filter(|memory| {
@@ -268,7 +273,9 @@ impl ReplicaMachine {
         self.status =
             memory.filter(|_| self.is_running(now_ms)).map(|memory| memory.replica.get_status());
         let is_ready = |status: &ReplicaStatus| {
-            status.readiness == Readiness::Ready && self.truth.resumed_id != Some(status.id)
+            let commit_time_ms =
+                status.applied.and_then(|mark| history.get_entry(mark).committed_at_ms);
+            status.readiness == Readiness::Ready && commit_time_ms > self.truth.resumed_at_ms
         };
         if !self.status.as_ref().is_some_and(is_ready)
             || memory.is_some_and(|memory| memory.is_terminating)
@@ -278,7 +285,7 @@ impl ReplicaMachine {
         self.truth = ReplicaTruth {
             is_rolled_back: false,
             may_be_ineligible: false,
-            resumed_id: None,
+            resumed_at_ms: None,
             is_survivor: true,
             ..self.truth
         };
@@ -296,6 +303,9 @@ impl Process {
                     Task::Log(LogTask::Append { entry, .. }) => {
                         output.logged_entries.push(entry.clone())
                     }
+                    Task::Log(LogTask::Replace { entries, .. }) => {
+                        output.logged_entries.extend(entries.iter().cloned())
+                    }
                     Task::Apply(ApplyTask::Apply(entries)) => {
                         output.committed_marks.extend(entries.iter().map(|entry| entry.mark))
                     }
@@ -305,10 +315,8 @@ impl Process {
                 self.workers.add_task(now_ms, task);
             }
             Action::Store(request) => {
-                let deadline = self.memory.last_now.monotonic + STORE_TIMEOUT;
-                self.memory
-                    .store_operations
-                    .insert(request.sequence, (request.store_index, deadline));
+                let deadline = self.memory.last_now.monotonic + request.timeout;
+                self.memory.store_operations.insert(request.sequence, deadline);
                 output.store_requests.push(request);
             }
             Action::Metrics(_) => {}
@@ -327,12 +335,9 @@ impl Memory {
     }
 
     fn expire_store_operations(&mut self, now: Duration) {
-        while let Some(entry) =
-            self.store_operations.first_entry().filter(|entry| entry.get().1 <= now)
-        {
-            let (sequence, (store_index, _)) = entry.remove_entry();
-            let result = Err(format!("no answer within {STORE_TIMEOUT:?}"));
-            self.inputs.push(Input::Store(StoreResponse { store_index, sequence, result }));
+        for (sequence, _) in self.store_operations.extract_if(.., |_, deadline| *deadline <= now) {
+            let result = Err("no answer within the timeout".into());
+            self.inputs.push(Input::Store(StoreResponse { sequence, result }));
         }
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use leafsign_ledger::Policy;
-use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
@@ -14,7 +13,7 @@ use super::copies::{Copies, CopySource};
 use super::faults::{AlteredState, Damage, Fault, Stop};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, choose};
-use super::store::StoreTrouble;
+use super::store::{STORE_SETS, StoreTrouble};
 use super::world::World;
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
@@ -65,7 +64,8 @@ const BENIGN_KINDS: &[Kind] = &[
     }),
     (35, Schedule::generate_store_trouble),
     (25, Schedule::generate_disk_failure),
-    (20, Schedule::generate_upgrade),
+    (30, Schedule::generate_upgrade),
+    (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..STORE_SETS.len())))),
     (25, |schedule, world| {
         let nodes = schedule.choose_signers(world);
         schedule.generate_revert(world, nodes)
@@ -247,8 +247,10 @@ impl Schedule {
             until_ms: world.now_ms + self.rng.u64(..12_000),
         };
         let count = choose(&mut self.rng, &[1, 1, 2, 3]);
+        let indexes = (0..world.stores.len())
+            .filter(|index| world.list_stores().contains(&NodeId::Store(*index)));
         Some(Fault::TroubleStores {
-            store_indexes: self.rng.choose_multiple(0..world.stores.len(), count),
+            store_indexes: self.rng.choose_multiple(indexes, count),
             trouble,
         })
     }
@@ -263,11 +265,11 @@ impl Schedule {
         let old_slot = world
             .replicas
             .values()
-            .find(|replica| replica.build.max_cluster_version == CLUSTER_VERSION);
+            .find(|replica| replica.build.max_cluster_version == world.settings.first_version);
         let slot = old_slot.map_or_else(|| self.choose_slot(world), |replica| replica.slot);
         Some(Fault::InstallBuild {
             slot,
-            build: Build { policy, max_cluster_version: CLUSTER_VERSION + 1 },
+            build: Build { policy, max_cluster_version: world.settings.first_version + 1 },
         })
     }
 

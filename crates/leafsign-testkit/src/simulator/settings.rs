@@ -5,9 +5,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_ledger::storage::StorageOptions;
-use leafsign_ledger::{KeyEncryptionKey, Policy, ReplicaConfig, Timing};
+use leafsign_ledger::{Policy, ReplicaConfig, Timing};
 use leafsign_protocol::Slot;
 use leafsign_signer::core::CoreConfig;
+
+use super::store::{KEY_ENCRYPTION_KEY, list_store_urls};
 
 /// Unix time in milliseconds at which every run starts.
 pub const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -19,8 +21,10 @@ const ARCHIVE_SEGMENT_LEN: u64 = 64 << 10;
 pub struct Settings {
     pub replica_count: u8,
     pub signer_count: usize,
-    /// One or three.
+    /// One or three, at the start.
     pub store_count: usize,
+    /// The highest cluster version of the first build. At 2, the run starts before the switch to heads.
+    pub first_version: u32,
     pub follower_commit: bool,
     pub timing: Timing,
     pub log_retention_len: u64,
@@ -62,6 +66,7 @@ impl Settings {
             replica_count: choose(rng, &[3, 3, 5]),
             signer_count: rng.usize(1..=3),
             store_count: choose(rng, &[1, 3, 3]),
+            first_version: if rng.u8(..8) == 0 { CLUSTER_VERSION - 1 } else { CLUSTER_VERSION },
             follower_commit: rng.u8(..3) > 0,
             timing: Timing {
                 max_pause_ms: choose(rng, &[1000, 2000]),
@@ -85,6 +90,11 @@ impl Settings {
         }
     }
 
+    /// Returns the index of the first configuration's stores in [`STORE_SETS`](super::store::STORE_SETS).
+    pub fn get_first_store_set(&self) -> usize {
+        usize::from(self.store_count == 1)
+    }
+
     pub fn get_majority_count(&self) -> usize {
         usize::from(self.replica_count / 2 + 1)
     }
@@ -94,13 +104,16 @@ impl Settings {
         self.timing.max_clock_error_ms as i64 / 4
     }
 
-    pub fn create_replica_config(&self, slot: Slot, build: Build) -> ReplicaConfig {
-        let mut config =
-            ReplicaConfig::new(slot, self.replica_count, KeyEncryptionKey::new(&[7; 32]));
+    pub fn create_replica_config(
+        &self,
+        slot: Slot,
+        build: Build,
+        store_set: usize,
+    ) -> ReplicaConfig {
+        let mut config = ReplicaConfig::new(slot, self.replica_count, KEY_ENCRYPTION_KEY.clone());
         config.timing = self.timing;
         (config.policy, config.max_cluster_version) = (build.policy, build.max_cluster_version);
-        config.reservation_stores =
-            (0..self.store_count).map(|index| format!("s3://store-{index}")).collect();
+        config.reservation_stores = list_store_urls(store_set);
         config.follower_commit = self.follower_commit;
         // The simulated disks are small, and a full one must stop its replica.
         (config.log_retention_len, config.min_free_bytes) = (self.log_retention_len, 0);

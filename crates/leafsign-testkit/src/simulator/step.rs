@@ -6,6 +6,7 @@ use bytes::Bytes;
 use leafsign_ledger::ReplicaError;
 use leafsign_ledger::replica::Input as ReplicaInput;
 use leafsign_ledger::reservations::{StoreRequest, StoreResponse, StoreResult};
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::signer::SignerMessage;
 use leafsign_protocol::{Address, ConnectionId, Priority, decode, encode};
 use leafsign_signer::core::{CallId, Input};
@@ -15,6 +16,7 @@ use super::network::{NodeId, Packet, Payload};
 use super::report::{Property, Violation, ensure};
 use super::settings::choose;
 use super::signer::SignerEvent;
+use super::store::parse_store_index;
 use super::trace;
 use super::workload::Request;
 use super::world::World;
@@ -125,23 +127,21 @@ impl World {
         process_id: u64,
         request: StoreRequest,
     ) -> Result<(), Violation> {
-        let StoreRequest { store_index, sequence, operation } = request;
+        let StoreRequest { address, sequence, operation, .. } = request;
+        let store_index = parse_store_index(&address.url);
         let (store, now_ms) = (&mut self.stores[store_index], self.now_ms);
         let (mut result, trouble) =
-            (store.run_operation(now_ms, operation), store.get_trouble(now_ms));
+            (store.run_operation(now_ms, address.name, operation), store.get_trouble(now_ms));
         if let Ok(StoreResult::Written { .. }) = result {
-            let record = store.read_record().expect("the store was just written");
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
-            tracing::debug!(?caller, owner = %record.owner, mark = ?record.mark.map(|recorded| recorded.mark.position.to_string()), ceilings = ?record.ceilings.values(), "write");
-            self.checker.check_record(now_ms, store_index, record)?;
+            tracing::debug!(?caller, "write {}", address.name);
+            self.checker.check_store_write(store_index, store.read_object(address.name))?;
         }
         if self.rng.u8(..100) < trouble.lost_reply_percent {
             result = Err("the connection was closed before the reply".into());
         }
-        let payload = Payload::StoreResponse {
-            process_id,
-            response: StoreResponse { store_index, sequence, result },
-        };
+        let payload =
+            Payload::StoreResponse { process_id, response: StoreResponse { sequence, result } };
         let sent_ms = now_ms + self.settings.step_ms + trouble.delay_ms;
         self.network
             .send_packet(sent_ms, Packet { from: NodeId::Store(store_index), to: caller, payload });
@@ -195,7 +195,7 @@ impl World {
             self.route_replica_frame(node, address, priority, frame)?;
         }
         for request in output.store_requests {
-            let to = NodeId::Store(request.store_index);
+            let to = NodeId::Store(parse_store_index(&request.address.url));
             let packet =
                 Packet { from: node, to, payload: Payload::StoreRequest { process_id, request } };
             self.network.send_packet(now_ms + self.settings.step_ms, packet);
@@ -267,6 +267,11 @@ impl World {
             })?;
             self.checker.count_event(&format!("replica_stopped_by_{}", cause.unwrap_or_default()));
             self.exit_errors.push((slot, error.to_string()));
+            // A cold start raises the version without waiting for every replica.
+            let build = &mut self.get_replica(node).build;
+            if cause == Some("its_version") {
+                build.max_cluster_version = build.max_cluster_version.max(CLUSTER_VERSION);
+            }
             // The next start quarantines the files.
             if error.is_corruption() && !truth.is_disk_failing {
                 let (now_ms, truth) = (self.now_ms, &mut self.get_replica(node).truth);
@@ -340,7 +345,7 @@ impl World {
 
     fn poll_statuses(&mut self) -> Result<(), Violation> {
         for (node, replica) in &mut self.replicas {
-            if replica.poll_status(self.now_ms) {
+            if replica.poll_status(self.now_ms, &self.checker.history) {
                 self.checker.count_event("promotions");
             }
             replica.status.iter().for_each(|status| {

@@ -1,16 +1,25 @@
-//! A reservation store: one object with compare-and-swap.
+//! A reservation store: named objects with compare-and-swap.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use leafsign_ledger::reservations::{HEAD_BYTES, Record, StoreOperation, StoreResult};
-use leafsign_protocol::{MessageDigest, decode};
+use leafsign_ledger::KeyEncryptionKey;
+use leafsign_ledger::reservations::{Content, ObjectName, Record, StoreOperation, StoreResult};
+use leafsign_protocol::MessageDigest;
 
-/// The record's magic and version precede its head, and an HMAC follows its ceilings.
-const HEADER_LEN: usize = 9;
-const TAG_LEN: usize = 32;
+pub const STORE_COUNT: usize = 6;
+/// The stores that a configuration can name. A move goes from any of these sets to any other.
+pub const STORE_SETS: [&[usize]; 5] = [&[0, 1, 2], &[0], &[3, 4, 5], &[0, 1, 3], &[4]];
+
+pub static KEY_ENCRYPTION_KEY: LazyLock<KeyEncryptionKey> =
+    LazyLock::new(|| KeyEncryptionKey::new(&[7; 32]));
+
+pub type StoredObjects = BTreeMap<ObjectName, Bytes>;
 
 #[derive(Clone, Default)]
 pub struct Store {
-    pub object: Option<Bytes>,
+    pub objects: StoredObjects,
     pub trouble: StoreTrouble,
 }
 
@@ -18,7 +27,6 @@ pub struct Store {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreTrouble {
     pub delay_ms: u64,
-    /// Reads succeed, so the record goes stale.
     pub refuses_writes: bool,
     /// The percentage of operations that take effect, and then report an error.
     pub lost_reply_percent: u8,
@@ -33,32 +41,44 @@ impl Store {
     pub fn run_operation(
         &mut self,
         now_ms: u64,
+        name: ObjectName,
         operation: StoreOperation,
     ) -> Result<StoreResult, String> {
-        let version = self.object.as_deref().map(compute_version);
+        let object = self.objects.get(&name).cloned();
+        let version = object.as_deref().map(compute_version);
         Ok(match operation {
-            StoreOperation::CheckConditions => StoreResult::Checked,
-            StoreOperation::ReadHead => StoreResult::Head(
-                self.object.as_ref().map(|bytes| bytes.slice(..HEAD_BYTES.min(bytes.len()))),
-            ),
-            StoreOperation::Read => StoreResult::Read(self.object.clone().zip(version)),
+            StoreOperation::Read => StoreResult::Read(object.zip(version)),
             StoreOperation::Write { .. } if self.get_trouble(now_ms).refuses_writes => {
                 return Err("the store refuses writes".into());
             }
             StoreOperation::Write { bytes, expected_version } if expected_version == version => {
-                StoreResult::Written { version: compute_version(self.object.insert(bytes)) }
+                let version = compute_version(&bytes);
+                self.objects.insert(name, bytes);
+                StoreResult::Written { version }
             }
             StoreOperation::Write { .. } => StoreResult::Conflict,
         })
     }
 
-    pub fn read_record(&self) -> Option<Record> {
-        let bytes = self.object.as_ref()?;
-        let head = decode(&bytes[HEADER_LEN..HEAD_BYTES]).expect("a replica writes valid heads");
-        let ceilings = decode(&bytes[HEAD_BYTES..bytes.len() - TAG_LEN])
-            .expect("a replica writes valid ceilings");
-        Some(Record { ceilings, ..head })
+    pub fn read_object(&self, name: ObjectName) -> Content {
+        let bytes = self.objects.get(&name);
+        bytes.map_or(Content::Missing, |bytes| KEY_ENCRYPTION_KEY.decode_object(name, bytes))
     }
+
+    pub fn read_record(&self) -> Option<Arc<Record>> {
+        match self.read_object(ObjectName::Record) {
+            Content::Record(record) => Some(record),
+            _ => None,
+        }
+    }
+}
+
+pub fn list_store_urls(store_set: usize) -> Vec<String> {
+    STORE_SETS[store_set].iter().map(|index| format!("s3://store-{index}")).collect()
+}
+
+pub fn parse_store_index(url: &str) -> usize {
+    url.strip_prefix("s3://store-").and_then(|index| index.parse().ok()).expect("a simulated URL")
 }
 
 /// As in S3, the version is a hash of the content, so an earlier content has its earlier version.

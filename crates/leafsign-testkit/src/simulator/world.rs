@@ -1,6 +1,6 @@
 //! The machines, the network and the clients, advanced together in steps of simulated time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hasher};
 
 use fastrand::Rng;
@@ -19,7 +19,7 @@ use super::report::{Counters, Report, Violation};
 use super::schedule::Schedule;
 use super::settings::{Build, Settings};
 use super::signer::{Answer, SignerMachine};
-use super::store::Store;
+use super::store::{STORE_COUNT, STORE_SETS, Store};
 use super::workload::{Request, Workload};
 
 pub struct World {
@@ -56,17 +56,19 @@ pub struct World {
 impl World {
     pub(super) fn new(seed: u64, settings: Settings) -> Self {
         let mut rng = Rng::with_seed(!seed);
+        let build = Build { max_cluster_version: settings.first_version, ..Build::default() };
+        let store_set = settings.get_first_store_set();
         let create_replica =
-            |slot| (NodeId::Replica(slot), ReplicaMachine::new(slot, Build::default()));
+            |slot| (NodeId::Replica(slot), ReplicaMachine::new(slot, build, store_set));
         Self {
             now_ms: 0,
             network: Network::new(rng.fork(), settings.max_latency_ms),
             rng,
             replicas: (0..settings.replica_count).map(Slot).map(create_replica).collect(),
             signers: (0..settings.signer_count).map(|_| SignerMachine::default()).collect(),
-            stores: vec![Store::default(); settings.store_count],
+            stores: vec![Store::default(); STORE_COUNT],
             workload: Workload::default(),
-            operator: Operator::default(),
+            operator: Operator::new(store_set),
             schedule: None,
             delayed_faults: Vec::new(),
             snapshots: Vec::new(),
@@ -161,8 +163,10 @@ impl World {
         self.replicas.keys().copied().chain((0..self.signers.len()).map(NodeId::Signer)).collect()
     }
 
+    /// Returns the stores of every configuration so far.
     pub fn list_stores(&self) -> Vec<NodeId> {
-        (0..self.stores.len()).map(NodeId::Store).collect()
+        let indexes = self.operator.store_sets.iter().flat_map(|store_set| STORE_SETS[*store_set]);
+        BTreeSet::from_iter(indexes).into_iter().map(|index| NodeId::Store(*index)).collect()
     }
 
     pub fn list_endpoints(&self) -> Vec<NodeId> {

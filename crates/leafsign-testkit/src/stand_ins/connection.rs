@@ -170,6 +170,7 @@ impl Connection {
             job_capacity: self.job_capacity,
             key_creations: self.operation_id.into_iter().collect(),
             release: leafsign_protocol::RELEASE.into(),
+            has_continuous_uptime: Default::default(),
         }));
         self.links.iter().for_each(|link| link.send(frame.clone(), Priority::Log));
     }

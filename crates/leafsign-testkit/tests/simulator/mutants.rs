@@ -95,40 +95,11 @@ fn catches_replies_matched_by_sequence_number() {
 }
 
 #[test]
-fn catches_a_reused_raft_id() {
-    assert_caught(Mutant::ReusesRaftId, Property::Progress, create_settings(), |world| {
-        // An erased replica counts as the voter that it was, so no cold start replaces the group.
-        let nodes = rank_replicas(world);
-        isolate(world, vec![nodes[2]], 1200);
-        sign(world, MAIN_KEY)?;
-        world.inject_fault(Fault::EraseDisks(vec![nodes[1]]));
-        kill(world, vec![nodes[0]], 5000);
-        world.run_for(5000)
-    });
-}
-
-#[test]
 fn catches_an_acknowledgement_before_the_fsync() {
     let settings =
         Settings { max_job_delay_ms: 60, durability_check_percent: 100, ..create_settings() };
     assert_caught(Mutant::AcknowledgesBeforeSync, Property::Durability, settings, |world| {
         (0..20).try_for_each(|_| sign(world, MAIN_KEY))
-    });
-}
-
-#[test]
-fn catches_an_emptied_disk_that_counts() {
-    assert_caught(Mutant::CountsEmptiedDisk, Property::Consensus, create_settings(), |world| {
-        // An erased disk and a lagging one are a majority that lacks a binding, which no store has marked.
-        keep_signing(world, 1500)?;
-        refuse_writes(world, vec![0, 1, 2], 500);
-        let nodes = rank_replicas(world);
-        kill(world, vec![nodes[2]], 2000);
-        sign(world, MAIN_KEY)?;
-        kill(world, vec![nodes[0]], 8000);
-        world.inject_fault(Fault::EraseDisks(vec![nodes[1], SIGNER]));
-        world.run_for(4500)?;
-        world.recover_nothing_lost().map(drop)
     });
 }
 
@@ -281,116 +252,6 @@ fn catches_a_certificate_above_the_ceiling() {
         restore_backup(world, 1)?;
         world.run_for(3000)
     });
-}
-
-#[test]
-fn catches_a_certificate_for_slices_that_the_stores_have_not_accepted() {
-    let settings = Settings { max_rate: 1000, ..create_settings() };
-    assert_caught(Mutant::CertifiesBeforeAcceptance, Property::LeafUniqueness, settings, |world| {
-        // The ceiling enters a tree that nobody has built yet. Then two unmarked histories build it.
-        world.inject_fault(Fault::WithholdTreeJobs { duration_ms: 60_000 });
-        create_key(world, "late", "h10w2/h5w2")?;
-        for _ in 0..40 {
-            let request = world.create_sign_request("late");
-            world.send_request(0, request);
-        }
-        world.run_for(2500)?;
-        // The tree is built between a write and its late reply, so the accepted mark is before it.
-        let trouble = StoreTrouble {
-            delay_ms: 2000,
-            until_ms: world.now_ms + 60_000,
-            ..StoreTrouble::default()
-        };
-        world.inject_fault(Fault::TroubleStores { store_indexes: vec![0, 1, 2], trouble });
-        let write_count = world.get_counters()["store_writes"];
-        world.run_until(5000, |world| world.get_counters()["store_writes"] > write_count)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        world.inject_fault(Fault::WithholdTreeJobs { duration_ms: 0 });
-        world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
-        world.run_for(2500)?;
-        drop_frames_in_flight(world)?;
-        world.inject_fault(Fault::TroubleStores {
-            store_indexes: vec![0, 1, 2],
-            trouble: StoreTrouble::default(),
-        });
-        world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
-        world.inject_fault(Fault::RevertMemory {
-            nodes: world.list_nodes(),
-            snapshot: 0,
-            lag_duration_ms: 60_000,
-        });
-        world.run_for(9000)
-    });
-}
-
-#[test]
-fn catches_an_overwritten_record_of_another_history() {
-    assert_caught(
-        Mutant::OverwritesForeignRecord,
-        Property::Reservation,
-        create_settings(),
-        |world| {
-            // The reverted history must first grow past the other one's mark, which it never lowers.
-            revert_everything(world)?;
-            world.start_workload();
-            world.run_for(30_000)
-        },
-    );
-}
-
-#[test]
-fn catches_an_answer_without_a_read_of_the_stores() {
-    assert_caught(
-        Mutant::AnswersWithoutStoreRead,
-        Property::LeafUniqueness,
-        create_settings(),
-        |world| {
-            sign_after_snapshot(world)?;
-            isolate(world, world.list_stores(), 3000);
-            world.inject_fault(Fault::RevertMemory {
-                nodes: world.list_nodes(),
-                snapshot: 0,
-                lag_duration_ms: 60_000,
-            });
-            try_sign(world, 0, MAIN_KEY, 3000).map(drop)
-        },
-    );
-}
-
-#[test]
-fn catches_an_answer_before_the_stores_have_the_term() {
-    assert_caught(
-        Mutant::AnswersBeforeTermIsAccepted,
-        Property::LeafUniqueness,
-        create_settings(),
-        |world| {
-            let request = replace_uncommitted_binding(world)?;
-            refuse_writes(world, vec![0, 1, 2], 1600);
-            try_sign(world, 0, MAIN_KEY, 1500)?;
-            retry_after_rollback(world, request)
-        },
-    );
-}
-
-#[test]
-fn catches_a_restore_that_replays_an_unaccepted_binding() {
-    assert_caught(
-        Mutant::KeepsUnacceptedBindings,
-        Property::LeafUniqueness,
-        create_settings(),
-        |world| {
-            let request = replace_uncommitted_binding(world)?;
-            keep_signing(world, 1500)?;
-            // After one more election, the stores' term no longer shows which entries were replaced.
-            assert!(
-                world.run_until(10_000, World::are_all_replicas_ready)?,
-                "the old leader did not rejoin"
-            );
-            kill(world, rank_replicas(world)[..1].to_vec(), 5000);
-            keep_signing(world, 2000)?;
-            retry_after_rollback(world, request)
-        },
-    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use leafsign_ledger::consensus::{Config, Entry, Log, Members, Raft};
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::RecoveryPlan;
@@ -32,6 +33,7 @@ pub fn create_settings() -> Settings {
         replica_count: 3,
         signer_count: 1,
         store_count: 3,
+        first_version: CLUSTER_VERSION,
         min_lease_len: 0,
         follower_commit: true,
         log_retention_len: 1 << 20,

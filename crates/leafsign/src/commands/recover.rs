@@ -1,25 +1,23 @@
 //! `leafsign recover`: the operator's two ways to unseal the ledger.
 
 use std::io::IsTerminal;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
 use leafsign_process::SystemClock;
-use leafsign_process::config::read_text;
-use leafsign_protocol::TokenHash;
-use leafsign_protocol::operator::{
-    OperatorRequest, Receipt, RecoveryPlan, RestoreRequest, StoresAssertion,
-};
+use leafsign_protocol::operator::{OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_protocol::{Appended, TokenHash};
 use serde_json::{Value, json};
 
 use crate::GlobalOptions;
 use crate::commands::cluster::status::{ClusterStatus, State};
-use crate::files::{PUBLIC_MODE, create_file, get_parent_directory};
+use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
+use crate::receipt_file::{load_receipt, save_receipt};
 use crate::secrets::generate_token;
 use crate::time::format_time;
 
@@ -46,6 +44,10 @@ pub struct Args {
     /// Skips by elapsed time, which can exhaust keys; needs --receipt or --no-earlier-restore
     #[arg(long, group = "stores", requires = "earlier")]
     stores_lost: bool,
+    /// Accept that these keys never sign again, because the data lacks them or the skip exhausts
+    /// them; the command names them first
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    accept_key_loss: Vec<String>,
     /// Go on although another copy of this ledger still writes to the stores, which seals that copy
     #[arg(long)]
     take_over: bool,
@@ -82,7 +84,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
         if args.restored {
             return recover_restored(&args, &operator, options).await;
         }
-        let plan = recover_nothing_lost(&operator, args.take_over).await?;
+        let plan = recover_nothing_lost(&operator, args.take_over, &args.accept_key_loss).await?;
         let mut document = describe_plan(&plan);
         document["recovered"] = "nothing_lost".into();
         print_result(options, &document, |_| {
@@ -95,18 +97,14 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
 pub async fn recover_nothing_lost(
     operator: &Operator,
     take_over: bool,
+    accepted_key_losses: &[String],
 ) -> anyhow::Result<Box<RecoveryPlan>> {
-    let (_, reply) =
-        operator.call_cluster(|| OperatorRequest::RecoverNothingLost { take_over }).await?;
+    let create_request = || OperatorRequest::RecoverNothingLost {
+        take_over,
+        accepted_key_losses: Appended(accepted_key_losses.to_vec()),
+    };
+    let (_, reply) = operator.call_cluster(create_request).await?;
     expect_reply!(reply, RecoveryPlan)
-}
-
-/// Writes `receipt` durably. An existing file is accepted only if it is the same receipt.
-pub fn save_receipt(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
-    if load_receipt(path).is_ok_and(|existing| existing == *receipt) {
-        return Ok(());
-    }
-    create_file(path, &(serde_json::to_string_pretty(receipt)? + "\n"), PUBLIC_MODE)
 }
 
 /// A node that is running but has not reconnected yet may hold the only evidence against the assertion.
@@ -143,6 +141,7 @@ async fn recover_restored(
         no_earlier_restore: args.no_earlier_restore,
         stopped_at_ms: args.stopped_at,
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
+        accepted_key_losses: Appended(args.accept_key_loss.clone()),
         ..RestoreRequest::default()
     };
     let stamp_request = || RestoreRequest {
@@ -156,6 +155,13 @@ async fn recover_restored(
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
+    let lost_keys = Vec::from_iter(shown_plan.list_key_losses().map(String::as_str));
+    ensure!(
+        lost_keys.iter().all(|name| args.accept_key_loss.iter().any(|accepted| accepted == name)),
+        "{}nothing was changed. To go on without these keys, add --accept-key-loss {}",
+        format_plan(&shown_plan),
+        lost_keys.join(",")
+    );
     if !args.yes {
         eprintln!("{}", format_plan(&shown_plan));
         ensure!(std::io::stdin().is_terminal(), "nothing was changed; pass --yes to accept this");
@@ -230,17 +236,14 @@ fn check_receipt_output(args: &Args) -> anyhow::Result<()> {
         })
 }
 
-fn load_receipt(path: &Path) -> anyhow::Result<Receipt> {
-    serde_json::from_str(&read_text(path)?)
-        .with_context(|| format!("{} is not a receipt from `leafsign recover`", path.display()))
-}
-
 fn describe_plan(plan: &RecoveryPlan) -> Value {
     json!({
         "last_entry_time_ms": plan.last_entry_time_ms,
         "record_time_ms": plan.record_time_ms,
         "voids_bindings": plan.voids_bindings,
         "losses": plan.losses,
+        "missing_keys": plan.missing_keys,
+        "lost_keys": Vec::from_iter(plan.list_key_losses()),
     })
 }
 
@@ -251,20 +254,32 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         let share = format!("{:.4}%", 100.0 * loss.skipped as f64 / loss.capacity as f64);
         [loss.name.clone(), loss.skipped.to_string(), share, loss.remaining_after.to_string()]
     });
-    let record = match plan.record_time_ms {
-        Some(time_ms) => format!("was last written at {}", format_time(time_ms)),
-        None => "is absent".into(),
+    let stores = match plan.record_time_ms {
+        Some(time_ms) => format!("were last written at {}", format_time(time_ms)),
+        None => "show no earlier history".into(),
     };
-    let retries = match plan.voids_bindings {
-        true => "Requests from the log's last seconds or later get new leaves when retried.",
-        false => "No entry is lost, so every retry returns its original signature.",
+    let retries = match (&plan.receipt, plan.voids_bindings) {
+        (_, true) => "Requests from the log's last seconds or later get new leaves when retried.",
+        (Some(_), false) => "Requests from after the log's end get new leaves when retried.",
+        (None, false) => "No entry is lost, so every retry returns its original signature.",
     };
-    format!(
-        "The latest log is on {} and ends at {}.\nThe record in the reservation stores {record}.\n{retries}\n{}",
+    let mut text = format!(
+        "The latest log is on {} and ends at {}.\nThe reservation stores {stores}.\n{retries}\n",
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
-        format_table_with_header(header, rows)
-    )
+    );
+    text += &match plan.losses.is_empty() {
+        true => "No leaf is skipped.\n".into(),
+        false => format_table_with_header(header, rows),
+    };
+    for name in plan.list_key_losses() {
+        let cause = match plan.missing_keys.0.contains(name) {
+            true => "the stores know it, but this data lacks it; a later backup may have it",
+            false => "the skip exhausts it",
+        };
+        text += &format!("Key {} can never sign again: {cause}.\n", name.escape_debug());
+    }
+    text
 }
 
 /// A time without a fraction stands for the end of its second, which only enlarges the skip.

@@ -23,7 +23,7 @@ use toml::{Table, Value};
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::spec::{Node, Spec};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
-use crate::node::{LedgerConfig, STORES_FIELD};
+use crate::node::{HEADS_FIELD, LedgerConfig, STORES_FIELD};
 use crate::operator::OperatorConfig;
 
 pub const OPERATOR_FILE: &str = "operator.toml";
@@ -163,6 +163,12 @@ fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
         table.insert("slot".into(), slot.0.into());
         table.insert("key_encryption_key_file".into(), KEY_ENCRYPTION_KEY_FILE.into());
         let urls: Vec<_> = spec.reservation_stores.iter().map(ToString::to_string).collect();
+        // Release 0.2.0 refuses the field, so it is left out where it says the default.
+        let mut head_stores = spec.head_stores.iter().enumerate();
+        if head_stores.any(|(slot, index)| slot % urls.len() != *index) {
+            let indexes = Vec::from_iter(spec.head_stores.iter().map(|index| *index as i64));
+            table.insert(HEADS_FIELD.into(), indexes.into());
+        }
         table.insert(STORES_FIELD.into(), urls.into());
     } else {
         table.insert("name".into(), node.name.as_str().into());

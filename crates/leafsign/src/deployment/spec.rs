@@ -15,7 +15,7 @@ use leafsign_transport::Role;
 use serde::Deserialize;
 use toml::{Table, Value};
 
-use crate::node::{STORES_FIELD, parse_store_urls};
+use crate::node::{HEADS_FIELD, STORES_FIELD, check_head_stores, parse_store_urls};
 
 const DEFAULT_LEDGER_PORT: u16 = 7100;
 const DEFAULT_SIGNER_PORT: u16 = 7101;
@@ -27,6 +27,8 @@ pub struct Spec {
     pub path: PathBuf,
     pub certificate_validity: Duration,
     pub reservation_stores: Vec<StoreUrl>,
+    /// By slot, the index of the store that holds its head.
+    pub head_stores: Vec<usize>,
     /// In slot order.
     pub ledgers: Vec<Node>,
     pub signers: Vec<Node>,
@@ -63,6 +65,7 @@ pub struct Region {
 struct SpecFile {
     #[serde(default)]
     reservation_stores: Vec<String>,
+    head_stores: Option<Vec<usize>>,
     certificate_days: Option<NonZeroU16>,
     data_root: Option<PathBuf>,
     #[serde(default)]
@@ -127,8 +130,19 @@ impl Spec {
         let certificate_validity = Duration::from_secs(u64::from(days) * 86_400);
         let reservation_stores = parse_stores(&file.reservation_stores, &ledgers)
             .with_context(|| format!("field `{STORES_FIELD}`"))?;
+        let head_stores = file.head_stores.unwrap_or_else(|| {
+            let regions = file.regions.iter().enumerate();
+            let indexes = regions.flat_map(|(index, region)| vec![index; region.ledgers.len()]);
+            match file.regions.len() == reservation_stores.len() {
+                true => indexes.collect(),
+                false => (0..ledger_count).map(|slot| slot % reservation_stores.len()).collect(),
+            }
+        });
+        check_head_stores(&reservation_stores, &head_stores, ledger_count)
+            .with_context(|| format!("field `{HEADS_FIELD}`"))?;
         let spec = Self {
             reservation_stores,
+            head_stores,
             path: path.into(),
             certificate_validity,
             ledgers,
@@ -174,10 +188,11 @@ impl Node {
         {
             bail!("`{field}` follows from the spec; remove it");
         }
-        ensure!(
-            !table.contains_key(STORES_FIELD),
-            "`{STORES_FIELD}` is a top-level field; move it to the first line of the spec"
-        );
+        if let Some(field) =
+            [STORES_FIELD, HEADS_FIELD].into_iter().find(|field| table.contains_key(*field))
+        {
+            bail!("`{field}` is a top-level field; move it to the first line of the spec");
+        }
         let fields: NodeFields = table.try_into().map_err(super::flatten_error)?;
         let (host, own_port) = parse_host(&fields.host)?;
         let default_port =

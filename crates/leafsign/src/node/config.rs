@@ -14,7 +14,9 @@ use leafsign_transport::TlsFiles;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
-use super::stores::{STORES_FIELD, check_stores_outside, parse_store_urls};
+use super::stores::{
+    HEADS_FIELD, STORES_FIELD, check_head_stores, check_stores_outside, parse_store_urls,
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +31,9 @@ pub struct LedgerConfig {
     /// One URL or three; see [`leafsign_store::StoreUrl`].
     #[serde(default)]
     pub reservation_stores: Vec<String>,
+    /// See [`ReplicaConfig::head_stores`].
+    #[serde(default)]
+    pub head_stores: Vec<usize>,
     pub tls: TlsFiles,
     #[serde(default)]
     pub timing: Timing,
@@ -51,9 +56,11 @@ impl LedgerConfig {
         resolve_path(path, &mut config.data_dir);
         resolve_path(path, &mut config.key_encryption_key_file);
         config.tls.resolve_paths(path);
-        parse_store_urls(&config.reservation_stores)
-            .and_then(|stores| check_stores_outside(&stores, &config.data_dir))
+        let stores = parse_store_urls(&config.reservation_stores)
+            .and_then(|stores| check_stores_outside(&stores, &config.data_dir).map(|()| stores))
             .map_err(|error| ConfigError::for_field(path, STORES_FIELD, error))?;
+        check_head_stores(&stores, &config.head_stores, config.ledgers.len())
+            .map_err(|error| ConfigError::for_field(path, HEADS_FIELD, error))?;
         Ok(config)
     }
 
@@ -64,6 +71,7 @@ impl LedgerConfig {
         let mut config = ReplicaConfig::new(self.slot, self.ledgers.len() as u8, key);
         config.timing = self.timing;
         config.reservation_stores.clone_from(&self.reservation_stores);
+        config.head_stores.clone_from(&self.head_stores);
         config.follower_commit = self.follower_commit.unwrap_or(config.follower_commit);
         config.log_retention_len = self.log_retention_len.unwrap_or(config.log_retention_len);
         config.min_free_bytes = self.min_free_bytes.unwrap_or(config.min_free_bytes);

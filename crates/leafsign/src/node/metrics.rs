@@ -26,7 +26,7 @@ const KEY_METRICS: [KeyMetric; 13] = [
     ("skipped_leaves", "Leaves that will never be used", |key| Some(key.skipped)),
     ("leased_leaves", "Unspent leaves that signers hold", |key| Some(key.leased)),
     ("remaining_leaves", "Leaves not spent, skipped or leased", |key| Some(key.remaining)),
-    ("reserved_leaves", "Unspent leaves that a cold start would skip", |key| Some(key.reserved)),
+    ("reserved_leaves", "Unspent leaves that a restore would skip", |key| Some(key.reserved)),
     ("built_leaves", "Unspent leaves in built trees", |key| Some(key.built_leaves)),
     ("tree_waits", "Requests that have waited for a tree", |key| Some(key.tree_waits)),
     ("max_rate", "Most leaves per second", |key| Some(key.max_rate)),
@@ -74,6 +74,11 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
         "Highest that this build supports",
         status.version.max_cluster_version.into(),
     );
+    if let Some(head) = &status.head.0 {
+        add_gauge("head_usable", "1 if it can write its head", head.error.is_none().into());
+        let latency_us = head.latency_us.unwrap_or(0);
+        add_gauge("head_write_microseconds", "Smoothed time of a write of its head", latency_us);
+    }
     add_gauge("diverged", "1 while its state differs from a peer's", status.is_diverged.into());
     add_gauge(
         "last_refused_index",

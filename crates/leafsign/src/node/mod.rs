@@ -16,7 +16,9 @@ use tracing_subscriber::prelude::*;
 pub use self::config::{LedgerConfig, read_key_encryption_key};
 pub use self::host::SystemHost;
 pub use self::metrics::render_metrics;
-pub use self::stores::{STORES_FIELD, check_stores_outside, parse_store_urls};
+pub use self::stores::{
+    HEADS_FIELD, STORES_FIELD, check_head_stores, check_stores_outside, parse_store_urls,
+};
 use crate::{GlobalOptions, UsageError};
 
 const LOG_FILTER_VARIABLE: &str = "LEAFSIGN_LOG";

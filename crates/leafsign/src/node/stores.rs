@@ -1,11 +1,13 @@
-//! The `reservation_stores` field of the spec and of a replica's configuration file.
+//! The fields `reservation_stores` and `head_stores` of the spec and of a replica's configuration file.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
+use leafsign_ledger::reservations::StoreLayout;
 use leafsign_store::StoreUrl;
 
 pub const STORES_FIELD: &str = "reservation_stores";
+pub const HEADS_FIELD: &str = "head_stores";
 
 /// Checks that `urls` names one store or three different ones.
 pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
@@ -28,6 +30,20 @@ pub fn parse_store_urls(urls: &[String]) -> anyhow::Result<Vec<StoreUrl>> {
         stores.push(store);
     }
     Ok(stores)
+}
+
+/// Checks that `head_stores` gives each replica a store that can hold its head.
+pub fn check_head_stores(
+    stores: &[StoreUrl],
+    head_stores: &[usize],
+    replica_count: usize,
+) -> anyhow::Result<()> {
+    let (urls, replica_count) =
+        (Vec::from_iter(stores.iter().map(ToString::to_string)), replica_count as u8);
+    StoreLayout::check_stores(&urls, head_stores, replica_count).map_err(anyhow::Error::msg)?;
+    let head_urls = StoreLayout::new(&urls, head_stores, replica_count).head_urls;
+    let mut head_stores = stores.iter().filter(|store| head_urls.contains(&store.to_string()));
+    Ok(head_stores.try_for_each(StoreUrl::can_hold_heads)?)
 }
 
 /// Refuses a directory store that a restore of `data_directory` would roll back too.

@@ -69,9 +69,6 @@ impl Leader {
                 .map(|event| self.decide_change(operation_id, Some(token_hash), event)),
         };
         let is_protective = is_protective && result.is_ok();
-        if is_protective {
-            self.request_acceptance();
-        }
         self.answer(origin, Answer::Admin { operation_id, result, is_protective });
     }
 
@@ -79,7 +76,9 @@ impl Leader {
     pub(super) fn decide_key_creation(&mut self, origin: Origin, creation: &KeyCreation) {
         let KeyCreation { operation_id, token_hash, spec, key } = creation;
         let mut result = check_key_request(&self.state, *operation_id, token_hash, spec);
-        if result == Ok(true) && self.state.key_ids.contains_key(&key.id) {
+        let is_taken =
+            self.state.key_ids.contains_key(&key.id) || self.state.is_key_lost(&key.public_key);
+        if result == Ok(true) && is_taken {
             result = Err(Refusal::AlreadyExists(format!("random key ID {}", key.id.0)));
         }
         if result == Ok(true) {
@@ -107,14 +106,13 @@ impl Leader {
                 Some(token_hash),
                 (AdminEvent::CreateKey(new_key), description),
             );
-            self.request_acceptance();
         }
         let answer = Answer::Admin {
             operation_id: *operation_id,
             result: result.map(drop),
             is_protective: false,
         };
-        self.answer(origin, answer);
+        self.answer_after_record_write(origin, answer);
     }
 
     /// `token_hash` is `None` for the operator.

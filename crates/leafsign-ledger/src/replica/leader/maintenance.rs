@@ -51,7 +51,7 @@ impl Leader {
     }
 
     pub fn log_digest(&mut self, digest: StateDigest) {
-        if self.sealing.is_none() && self.state.header.seal.is_none() {
+        if !self.is_sealing() {
             self.decide(Decision::CheckDigest(digest));
         }
     }
@@ -64,7 +64,7 @@ impl Leader {
         last_refused_index: Option<u64>,
         common_version: Option<u32>,
     ) {
-        if self.sealing.is_some() || self.state.header.seal.is_some() {
+        if self.is_sealing() {
             return;
         }
         self.plan_tree_jobs(context.summary);
@@ -84,8 +84,10 @@ impl Leader {
             self.decide(Decision::RemoveTokens { token_hashes });
         }
         self.schedule_checkpoint(context, last_refused_index);
+        let header = self.state.header;
+        // The switch to heads raises the version itself, after a write to the stores.
         if let Some(cluster_version) =
-            common_version.filter(|version| *version > self.state.header.cluster_version)
+            common_version.filter(|version| header.has_heads() && *version > header.cluster_version)
         {
             tracing::info!(cluster_version, "raising the cluster's version");
             self.decide(Decision::RaiseVersion { cluster_version });

@@ -5,6 +5,7 @@
 //! the entry that it is building. Replies never come from that state (D3).
 
 mod admin;
+mod certification;
 mod leases;
 mod logins;
 mod maintenance;
@@ -13,6 +14,7 @@ mod rule_index;
 mod sealing;
 mod signing;
 mod stages;
+mod store_commands;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -27,21 +29,25 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use leafsign_flow::{DelayWindow, Permit};
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignerCommand};
-use leafsign_protocol::{Ballot, TeamId};
+use leafsign_protocol::{Ballot, TeamId, is_mutant};
 
 pub use self::admin::check_key_request;
+use self::certification::Certification;
 use self::leases::LeaseUsage;
 use self::maintenance::Maintenance;
 use self::reserving::Reserving;
 use self::sealing::Sealing;
 pub use self::sealing::Suspicion;
+use self::store_commands::StoreCommand;
+pub use self::store_commands::UNFINISHED_UPGRADE;
 use self::trees::TreeWork;
 use self::uploads::Uploads;
 use super::inputs::Inputs;
 use super::io::{Action, Now};
-use super::messages::Request;
-use crate::consensus::{Log, Raft};
-use crate::reservations::Stores;
+use super::messages::{MAX_ENTRY_BYTES, Request};
+use super::migration;
+use super::stores::Stores;
+use crate::consensus::Raft;
 use crate::state::{
     Answer, Batch, Decision, Effects, KeyIndex, LedgerState, Lookup, Origin, Records, SignBatch,
     TokenBucket,
@@ -50,9 +56,6 @@ use crate::timing::{BATCH_INTERVAL, IDLE_ENTRY_INTERVAL};
 use crate::work::{ApplyTask, Summary, Task};
 use crate::{Policy, ReplicaConfig, ReplicaError};
 
-/// Bytes of requests in one entry, unless a single proposal is longer. An entry is applied only as
-/// a whole, so on a slow link a long one looks like a ledger that has stopped.
-pub const MAX_ENTRY_BYTES: usize = 64 << 10;
 /// Under full load, the applier looks one round up while this thread decides another.
 const MAX_ROUND_COUNT: usize = 3;
 /// Over 140 ms at 100 MB a second.
@@ -101,7 +104,9 @@ pub struct Leader {
     trees: TreeWork,
     uploads: Uploads,
     rule_index: rule_index::RuleIndex,
+    certification: Certification,
     reserving: Reserving,
+    store_command: Option<StoreCommand>,
     maintenance: Maintenance,
     sealing: Option<Sealing>,
 }
@@ -111,21 +116,6 @@ struct UnappliedEntry {
     index: u64,
     permit: Option<Permit>,
     bound_ids: Vec<u64>,
-}
-
-/// Returns `state` after the entries of `log` that it has not applied, and passes each batch to `visit`.
-pub fn speculate(
-    mut state: LedgerState,
-    log: &Log,
-    max_version: u32,
-    mut visit: impl FnMut(u64, &Batch),
-) -> Result<LedgerState, ReplicaError> {
-    for entry in log.iter_from(state.history.get_next_index()) {
-        let batch = Batch::decode(entry.get_payload(), max_version)?;
-        batch.iter().for_each(|batch| visit(entry.mark.position.index, batch));
-        state.apply_entry(entry, batch, &mut Records::Speculative, &mut Effects::default())?;
-    }
-    Ok(state)
 }
 
 impl Leader {
@@ -139,11 +129,13 @@ impl Leader {
         let (mut unapplied, mut inherited_origins) = (VecDeque::new(), BTreeSet::new());
         let last_refused_index = applied.header.last_refused_index;
         let max_version = context.config.max_cluster_version;
-        let mut state = speculate(applied, context.raft.get_log(), max_version, |index, batch| {
-            inherited_origins.extend(batch.decisions.iter().filter_map(Decision::get_origin));
-            let bound_ids = signing::list_bound_ids(&id_hasher, batch);
-            unapplied.push_back(UnappliedEntry { index, permit: None, bound_ids });
-        })?;
+        let log = context.raft.get_log();
+        let mut state =
+            applied.speculate(log, log.get_next_index(), max_version, |index, batch| {
+                inherited_origins.extend(batch.decisions.iter().filter_map(Decision::get_origin));
+                let bound_ids = signing::list_bound_ids(&id_hasher, batch);
+                unapplied.push_back(UnappliedEntry { index, permit: None, bound_ids });
+            })?;
         state.header.clock.index = context.raft.get_log().get_next_index();
         Ok(Self {
             ballot: context.raft.get_vote(),
@@ -166,7 +158,9 @@ impl Leader {
             trees: TreeWork::default(),
             uploads: Uploads::default(),
             rule_index: Default::default(),
-            reserving: Reserving::default(),
+            certification: Certification::new(&state),
+            reserving: Reserving::new(&state),
+            store_command: None,
             maintenance: Maintenance::new(now.monotonic),
             sealing: None,
             is_ledger_full: false,
@@ -213,7 +207,7 @@ impl Leader {
         context.inputs.remove_expired(now);
         while self.rounds.len() < MAX_ROUND_COUNT && self.window.get_available() > 0 {
             let is_full = context.inputs.get_byte_count() >= MAX_ENTRY_BYTES;
-            let is_sealing = self.sealing.is_some() || self.state.header.seal.is_some();
+            let is_sealing = self.is_sealing();
             // A change must not be logged before the requests that were authorized without it.
             if !self.rounds.is_empty()
                 && (is_sealing || !is_full || !context.inputs.is_next_signing())
@@ -227,8 +221,12 @@ impl Leader {
             let has_work = context.inputs.get_byte_count() > 0
                 || self.batch.is_some()
                 || self.uploads.can_send();
-            let due_at =
-                self.round_started_at + if has_work { BATCH_INTERVAL } else { IDLE_ENTRY_INTERVAL };
+            let interval = match has_work {
+                true => BATCH_INTERVAL,
+                false if self.state.header.has_heads() => IDLE_ENTRY_INTERVAL,
+                false => migration::IDLE_ENTRY_INTERVAL,
+            };
+            let due_at = self.round_started_at + interval;
             if now < due_at && !is_full {
                 return Some(due_at);
             }
@@ -266,11 +264,12 @@ impl Leader {
             && (self.rounds.is_empty() || context.inputs.is_next_signing())
             && let Some((origin, proposal, proposal_bytes)) = context.inputs.pop()
         {
-            let is_mark_missing = proposal.mark.is_some_and(|mark| {
+            // No input crosses a restore, or comes from a history that this one lacks (H6).
+            let is_foreign = proposal.mark.is_some_and(|mark| {
                 context.raft.get_log().contains(&mark) == Some(false)
-                    && !self.state.header.supersedes(mark.epoch())
+                    || (self.state.header.supersedes(mark.epoch()) && !is_mutant!(RecreatesLostKey))
             });
-            if is_mark_missing || self.inherited_origins.remove(&origin) {
+            if is_foreign || self.inherited_origins.remove(&origin) {
                 continue;
             }
             byte_count += proposal_bytes;
@@ -335,7 +334,10 @@ impl Leader {
             Request::RefillStores { are_stores_lost } => {
                 self.request_refill(context, origin, are_stores_lost)
             }
-            Request::MoveStores { urls } => self.request_move(origin, &urls),
+            Request::MoveStores { .. } => self.refuse_command(origin, UNFINISHED_UPGRADE),
+            Request::MoveLayout { destination, are_stores_lost } => {
+                self.request_move(context, origin, destination, are_stores_lost)
+            }
         }
     }
 

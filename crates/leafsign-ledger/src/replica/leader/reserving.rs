@@ -1,53 +1,65 @@
-//! Writes the record to the stores, and raises the ceilings ahead of demand (S1 to S3, S9).
+//! Raises the ceilings in the stores ahead of demand (S1, S2).
 //!
-//! One write is in progress at a time. It has a newly committed mark, reads a majority first, and
-//! ends with an `Accept` once a majority holds it.
+//! One write of the record is in progress at a time, and only if something has changed. Once a
+//! majority of the stores holds it, an `Accept` raises the ceilings in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use leafsign_protocol::Epoch;
+use leafsign_protocol::TeamId;
 
 use super::{Context, Leader};
-use crate::reservations::{Content, Record, RecordedMark, RecordedTerm, Stores, compute_store_ids};
-use crate::state::{AcceptedMark, Answer, CeilingId, Decision, Key, KeyIndex, Origin};
-use crate::timing::{OPERATOR_TIMEOUT, RECORD_INTERVAL};
+use crate::replica::migration;
+use crate::reservations::{
+    CreationRule, MoveStep, Record, RecordWrite, RecordedKey, StorePlacement,
+};
+use crate::state::{
+    AcceptedMark, Answer, CeilingId, Decision, HEADS_VERSION, Key, KeyIndex, LedgerState, Origin,
+};
 use crate::work::Summary;
 
-/// A cold start skips the reserve, which is between these fractions of a key's capacity.
+/// A restore skips the reserve, which is between these fractions of a key's capacity.
 const MIN_RESERVE_DIVISOR: u64 = 65_536;
 const MAX_RESERVE_DIVISOR: u64 = 256;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Reserving {
     /// The latest write. It goes on for the slower stores after its acceptance.
-    write: Option<RecordWrite>,
-    /// A write starts as soon as this many entries are applied.
-    urgent_count: Option<u64>,
+    write: Option<Write>,
+    is_write_due: bool,
+    /// The keys and ceilings of the latest write.
+    record: Record,
+    /// By key index; the record lacks the later keys.
+    ceiling_ids: Vec<CeilingId>,
+    /// The keys that have been used since the latest write began.
+    active_keys: BTreeSet<KeyIndex>,
     /// The hashed IDs of the requests that found no leaf.
-    waiting_ids: BTreeMap<KeyIndex, BTreeSet<u64>>,
+    waiting_ids: BTreeMap<KeyIndex, BTreeMap<TeamId, BTreeSet<u64>>>,
     /// Leaves that the leases of sessions with a `min_lease_len` lack.
     requested_counts: BTreeMap<KeyIndex, u64>,
-    command: Option<(Origin, StoreCommand, Duration)>,
+    /// They wait for the next write.
+    answers: Vec<(Origin, Answer)>,
+    /// Whether every replica has a head and supports the cluster version that needs one.
+    can_switch_to_heads: bool,
 }
 
 #[derive(Clone, Debug)]
-struct RecordWrite {
+struct Write {
+    record_write: RecordWrite,
     started_at: Duration,
-    read_sequence: u64,
-    mark: RecordedMark,
-    archive_len: u64,
-    ceilings: BTreeMap<CeilingId, u64>,
-    raised_ceilings: Vec<(KeyIndex, u64)>,
-    /// The operator's command that this write carries out.
-    command: Option<StoreCommand>,
-    is_accepted: bool,
+    placement: Option<StorePlacement>,
+    /// `None` once it is accepted.
+    effects: Option<WriteEffects>,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
-enum StoreCommand {
-    Refill,
-    Move(BTreeSet<u64>),
+/// What a write's acceptance allows.
+#[derive(Clone, Debug, Default)]
+struct WriteEffects {
+    ceilings: BTreeMap<KeyIndex, u64>,
+    answers: Vec<(Origin, Answer)>,
+    /// Only before heads.
+    mark: Option<AcceptedMark>,
+    switches_to_heads: bool,
 }
 
 pub(super) fn get_max_reserve(key: &Key) -> u64 {
@@ -55,112 +67,132 @@ pub(super) fn get_max_reserve(key: &Key) -> u64 {
 }
 
 impl Reserving {
+    pub fn new(state: &LedgerState) -> Self {
+        let keys = state.list_absent_keys().collect();
+        Self {
+            write: None,
+            is_write_due: true,
+            record: Record { keys, ..Record::default() },
+            ceiling_ids: Vec::new(),
+            active_keys: BTreeSet::new(),
+            waiting_ids: BTreeMap::new(),
+            requested_counts: BTreeMap::new(),
+            answers: Vec::new(),
+            can_switch_to_heads: false,
+        }
+    }
+
     /// Returns whether the request is among the `max_count` that may wait for the key.
-    pub fn add_waiting(&mut self, key_index: KeyIndex, id: u64, max_count: u64) -> bool {
-        let ids = self.waiting_ids.entry(key_index).or_default();
-        let is_admitted = ids.contains(&id) || (ids.len() as u64) < max_count;
-        if is_admitted {
+    pub fn add_waiting(
+        &mut self,
+        key_index: KeyIndex,
+        team_id: TeamId,
+        id: u64,
+        max_count: u64,
+    ) -> bool {
+        let teams = self.waiting_ids.entry(key_index).or_default();
+        let waiting_count: usize = teams.values().map(BTreeSet::len).sum();
+        let ids = teams.entry(team_id).or_default();
+        if (waiting_count as u64) < max_count {
             ids.insert(id);
         }
-        is_admitted
+        ids.contains(&id)
+    }
+
+    pub fn remove_waiting(&mut self, key_index: KeyIndex, team_id: TeamId, id: u64) {
+        let teams = self.waiting_ids.get_mut(&key_index);
+        if let Some(ids) = teams.and_then(|teams| teams.get_mut(&team_id)) {
+            ids.remove(&id);
+        }
     }
 
     pub fn set_requested_count(&mut self, key_index: KeyIndex, leaf_count: u64) {
         self.requested_counts.insert(key_index, leaf_count);
     }
 
-    pub fn remove_waiting(&mut self, key_index: KeyIndex, id: u64) {
-        self.waiting_ids.get_mut(&key_index).map(|ids| ids.remove(&id));
+    /// Returns whether every store holds the latest write.
+    pub fn is_complete(&self) -> bool {
+        self.write.as_ref().is_some_and(|write| write.record_write.is_complete())
+    }
+
+    /// Gives up the write in progress; the next one takes its effects over.
+    pub fn restart_write(&mut self) {
+        if let Some(effects) = self.write.take().and_then(|write| write.effects) {
+            self.active_keys.extend(effects.ceilings.into_keys());
+            self.answers.extend(effects.answers);
+        }
+        self.is_write_due = true;
     }
 }
 
 impl Leader {
-    /// Advances the write. No store may show another history.
-    pub fn write_record(&mut self, context: &mut Context<'_>) {
-        if self.sealing.is_some() || self.state.header.seal.is_some() {
+    /// Advances the write of the record, and the operator's command on the stores.
+    pub fn advance_reservations(&mut self, context: &mut Context<'_>) {
+        let summary = context.summary;
+        // The epoch and the placement that a write names must be committed.
+        let is_committed = summary.mark.is_some_and(|mark| mark.position.ballot() == self.ballot)
+            && summary.placement == self.state.extension.placement;
+        if self.is_sealing() || !is_committed {
             return;
         }
-        // A clone of a voter across a partition may soon elect a leader, which must find this mark.
-        if context.raft.has_newly_silent_follower(self.now.monotonic) {
-            self.reserving.urgent_count.get_or_insert(0);
+        let write = self.reserving.write.as_ref();
+        if write.is_some_and(|write| write.placement.as_ref() != summary.placement.as_deref()) {
+            self.reserving.restart_write();
         }
-        if let Some(origin) = context.summary.header.origin {
-            self.advance_write(context.stores, origin);
+        if self.is_write_due(summary) {
             self.start_write(context);
         }
+        if let Some(Write { record_write, effects, .. }) = &mut self.reserving.write {
+            record_write.advance_write(self.now.monotonic, context.stores.get_objects());
+            if let Some(effects) = effects.take_if(|_| record_write.is_accepted()) {
+                self.accept_write(context, effects);
+            }
+        }
+        self.advance_store_command(context);
     }
 
-    /// Has the stores accept the entry being built, without waiting for the next periodic write.
-    pub(super) fn request_acceptance(&mut self) {
-        self.open_batch();
-        self.reserving.urgent_count =
-            self.reserving.urgent_count.max(Some(self.state.header.clock.index + 1));
+    pub fn allow_switch_to_heads(&mut self, is_allowed: bool) {
+        let is_allowed = is_allowed && !self.state.header.has_heads();
+        self.reserving.is_write_due |= is_allowed && !self.reserving.can_switch_to_heads;
+        self.reserving.can_switch_to_heads = is_allowed;
     }
 
-    /// Requests a write if half of the key's reserve is used, or if a needed tree waits for one.
+    /// Answers once the stores know every key, so that a restore can name the ones that it lacks.
+    pub(super) fn answer_after_record_write(&mut self, origin: Origin, answer: Answer) {
+        self.reserving.answers.push((origin, answer));
+        self.reserving.is_write_due = true;
+    }
+
+    /// Requests a write if half of the key's reserve is used.
     pub(super) fn check_reserve(&mut self, summary: &Summary, key_index: KeyIndex) {
-        let (key, accepted_index) =
-            (self.state.get_key(key_index), self.state.header.accepted.position.index);
-        let (target, leaves) = (self.get_target_ceiling(summary, key_index), &key.leaves);
-        let is_low = target > leaves.ceiling
+        let target = self.get_target_ceiling(summary, key_index);
+        let leaves = &self.state.get_key(key_index).leaves;
+        self.reserving.is_write_due |= target > leaves.ceiling
             && 2 * leaves.ceiling.saturating_sub(leaves.frontier) < target - leaves.frontier;
-        let awaits_mark = key.list_uncertified_trees().next().is_some_and(|(tree_index, tree)| {
-            u64::from(tree_index) * key.get_tree_len() <= leaves.frontier
-                && tree.built_index > accepted_index
-        });
-        if is_low {
-            self.reserving.urgent_count.get_or_insert(0);
-        } else if awaits_mark && self.reserving.urgent_count.is_none() {
-            self.request_acceptance();
-        }
+        self.reserving.active_keys.insert(key_index);
     }
 
-    pub(super) fn request_refill(
-        &mut self,
-        context: &Context<'_>,
-        origin: Origin,
-        are_stores_lost: bool,
-    ) {
-        let stores = &*context.stores;
-        let record_count =
-            self.state.header.origin.map_or(0, |origin| stores.list_records(origin).count());
-        let is_destination = self.state.destination_store_ids == *stores.get_store_ids();
-        if !(stores.is_majority(record_count) || is_destination || are_stores_lost) {
-            let cause = "most stores have no record, so nothing shows that no other copy of this ledger has run \
-                 since they were lost. If none has, pass --stores-lost";
-            return self.answer(origin, Answer::Operator(Err(cause.into())));
-        }
-        self.request_command(origin, StoreCommand::Refill);
-    }
-
-    pub(super) fn request_move(&mut self, origin: Origin, urls: &[String]) {
-        self.request_command(origin, StoreCommand::Move(compute_store_ids(urls).collect()));
-    }
-
-    fn request_command(&mut self, origin: Origin, command: StoreCommand) {
-        // The destination is logged first: once the old stores name it, only it can be filled.
-        if let StoreCommand::Move(store_ids) = &command {
-            self.decide(Decision::SetDestinationStores { store_ids: store_ids.clone() });
-        }
-        self.reserving.command = Some((origin, command, self.now.monotonic + OPERATOR_TIMEOUT));
-        self.reserving.write = None;
-        self.request_acceptance();
-    }
-
-    /// Returns the ceiling that the key should have: seconds of its demand, and its waiting requests (S2).
-    fn get_target_ceiling(&self, summary: &Summary, key_index: KeyIndex) -> u64 {
+    /// Returns the ceiling that the key should have: seconds of its demand, and those of its waiting
+    /// requests that will be admitted (S2).
+    pub(super) fn get_target_ceiling(&self, summary: &Summary, key_index: KeyIndex) -> u64 {
         let key = self.state.get_key(key_index);
         let (leaves, max_reserve) = (&key.leaves, get_max_reserve(key));
         if key.is_frozen {
             return leaves.ceiling;
         }
+        let teams = self.reserving.waiting_ids.get(&key_index).into_iter().flatten();
+        let waiting_count: u64 = teams
+            .map(|(team_id, ids)| {
+                (ids.len() as u64).min(self.count_admissible(key_index, *team_id))
+            })
+            .sum();
         let waiting_count =
-            self.reserving.waiting_ids.get(&key_index).map_or(0, |ids| ids.len() as u64);
+            waiting_count.min(leaves.get_unspent().saturating_sub(key.policy.held_leaves));
         // Waiting requests are demand that the rate cannot show yet.
         let demand = (summary.rates.get_peak_rate(key_index, key) + waiting_count)
             * self.policy.reserved_seconds;
         let reserve = demand.max(leaves.capacity / MIN_RESERVE_DIVISOR);
-        // A cold start skips the leased leaves too, so they count toward the maximum.
+        // A restore skips the leased leaves too, so they count toward the maximum.
         let reserve =
             reserve.min(max_reserve.saturating_sub(leaves.count_unspent_below(leaves.frontier)));
         let requested_count = self.reserving.requested_counts.get(&key_index).copied().unwrap_or(0);
@@ -168,147 +200,117 @@ impl Leader {
             .min(leaves.get_paced_end(self.state.header.clock.elapsed_us))
     }
 
+    fn is_write_due(&mut self, summary: &Summary) -> bool {
+        match &self.reserving.write {
+            Some(write) if write.effects.is_some() => return false,
+            Some(write) if !self.state.header.has_heads() => {
+                self.reserving.is_write_due |=
+                    self.now.monotonic >= write.started_at + migration::MARK_INTERVAL;
+            }
+            _ => {}
+        }
+        for key_index in Vec::from_iter(self.reserving.waiting_ids.keys().copied()) {
+            self.check_reserve(summary, key_index);
+        }
+        if !self.reserving.is_write_due {
+            self.reserving.waiting_ids.retain(|_, teams| teams.values().any(|ids| !ids.is_empty()));
+        }
+        self.reserving.is_write_due
+    }
+
     fn start_write(&mut self, context: &mut Context<'_>) {
-        let (summary, now) = (context.summary, self.now.monotonic);
-        let waiting_keys: Vec<_> = self.reserving.waiting_ids.keys().copied().collect();
-        waiting_keys.into_iter().for_each(|key_index| self.check_reserve(summary, key_index));
-        self.reserving.command.take_if(|(.., deadline)| now > *deadline);
-        let is_urgent =
-            self.reserving.urgent_count.is_some_and(|count| summary.get_applied_count() >= count);
-        let is_due = self.reserving.write.as_ref().is_none_or(|write| {
-            let is_abandoned = write.command.is_some() && self.reserving.command.is_none();
-            (write.is_accepted || is_abandoned)
-                && (is_urgent || now >= write.started_at + RECORD_INTERVAL)
-        });
-        let is_new = |mark: &leafsign_protocol::Mark| {
-            mark.position.ballot() == self.ballot
-                && self.reserving.write.as_ref().is_none_or(|write| write.mark.mark < *mark)
+        let (summary, header) = (context.summary, self.state.header);
+        let placement = summary.placement.as_deref();
+        let pending_move = placement.and_then(|placement| placement.pending_move.as_ref());
+        let step = pending_move.map(|pending_move| pending_move.step);
+        let answers = std::mem::take(&mut self.reserving.answers);
+        let mut effects = WriteEffects { answers, ..WriteEffects::default() };
+        self.add_new_keys();
+        // Between the two sets of stores, no ceiling rises.
+        if matches!(step, None | Some(MoveStep::MovingHeads)) {
+            effects.ceilings = self.raise_recorded_ceilings(summary);
+        }
+        let mut record = Record {
+            origin: header.origin.expect("an epoch is committed"),
+            owner: header.epoch,
+            lost_epoch: header.stores_lost_epoch,
+            generation: placement.map_or(0, |placement| placement.generation),
+            successor_urls: pending_move
+                .filter(|_| step == Some(MoveStep::Retiring))
+                .map(|pending_move| pending_move.destination.record_urls.clone()),
+            ..self.reserving.record.clone()
         };
-        let Some(mark) = summary.mark.filter(|mark| is_due && is_new(mark)) else { return };
-        if self.reserving.command.is_some() && !is_urgent && self.reserving.urgent_count.is_some() {
-            return;
+        if !header.has_heads() {
+            effects.switches_to_heads = self.reserving.can_switch_to_heads;
+            effects.mark = Some(migration::add_mark(&mut record, summary));
+            record.is_format_1 = !effects.switches_to_heads;
         }
-        let (mut ceilings, mut raised_ceilings) =
-            ((*self.state.absent_ceilings).clone(), Vec::new());
-        for (key_index, key) in self.state.list_keys() {
-            let ceiling = self.get_target_ceiling(summary, key_index).max(key.leaves.ceiling);
-            raised_ceilings.extend((ceiling > key.leaves.ceiling).then_some((key_index, ceiling)));
-            let stored =
-                ceilings.entry(CeilingId::from_public_key(&key.identity.public_key)).or_default();
-            *stored = ceiling.max(*stored);
-        }
-        self.reserving.waiting_ids.clear();
-        self.reserving.requested_counts.clear();
-        self.reserving.urgent_count.take_if(|_| is_urgent);
-        let clock = summary.header.clock;
-        self.reserving.write = Some(RecordWrite {
-            started_at: now,
-            read_sequence: context.stores.request_reads(),
-            mark: RecordedMark {
-                mark,
-                elapsed_us: clock.elapsed_us,
-                wall_time_ms: clock.wall_time_ms,
-            },
-            archive_len: summary.archive_len,
-            ceilings,
-            raised_ceilings,
-            command: self.reserving.command.as_ref().map(|(_, command, _)| command.clone()),
-            is_accepted: false,
+        let creation_rule = match step {
+            Some(MoveStep::Filling) => CreationRule::Always,
+            _ => self.get_refill_rule(),
+        };
+        let record_write =
+            RecordWrite::new(context.stores.get_records().clone(), record, creation_rule);
+        self.reserving.is_write_due = false;
+        self.reserving.write = Some(Write {
+            record_write,
+            started_at: self.now.monotonic,
+            placement: placement.cloned(),
+            effects: Some(effects),
         });
     }
 
-    fn advance_write(&mut self, stores: &mut Stores, origin: Epoch) {
-        let Some(write) = &self.reserving.write else { return };
-        let store_ids = match &write.command {
-            Some(StoreCommand::Move(store_ids)) => store_ids.clone(),
-            _ => stores.get_store_ids().clone(),
-        };
-        let holds_write = |record: &Record| {
-            record.mark >= Some(write.mark)
-                && (record.owner, &record.store_ids) == (self.ballot.term.epoch, &store_ids)
-                && write
-                    .ceilings
-                    .iter()
-                    .all(|(id, ceiling)| record.ceilings.get(id) >= Some(ceiling))
-        };
-        let contents = stores.iter().filter_map(|store| store.get_content());
-        let fresh_contents = contents
-            .filter(|(sequence, _)| *sequence >= write.read_sequence)
-            .map(|(_, content)| content);
-        let (mut read_count, mut written_count, mut empty_count) = (0, 0, 0);
-        for content in fresh_contents {
-            match content {
-                Content::Record(record) | Content::Moved(record) if holds_write(record) => {
-                    written_count += 1
-                }
-                Content::Record(record) if record.origin == origin => read_count += 1,
-                Content::Empty => empty_count += 1,
-                _ => {}
-            }
-        }
-        let (is_refill, store_count) =
-            (write.command == Some(StoreCommand::Refill), stores.iter().len());
-        // An emptied store may have held a claim, which only all the others together can rule out.
-        let may_create =
-            is_refill && !write.is_accepted && written_count + empty_count == store_count;
-        if stores.is_majority(read_count + written_count + if is_refill { empty_count } else { 0 })
-        {
-            let empty = Record {
-                origin,
-                lost_epoch: self.state.header.stores_lost_epoch,
-                ..Record::default()
-            };
-            stores.update_records(|_, content| {
-                let mut record = match content {
-                    Content::Record(record) if record.origin == origin && !holds_write(record) => {
-                        (**record).clone()
-                    }
-                    Content::Empty if may_create => empty.clone(),
-                    _ => return None,
-                };
-                record.merge_ceilings(&write.ceilings);
-                let term = RecordedTerm { ballot: self.ballot, previous: write.mark.mark };
-                Some(Record {
-                    store_ids: store_ids.clone(),
-                    owner: self.ballot.term.epoch,
-                    // A clone of this leader may have written a later mark of this history.
-                    mark: record.mark.max(Some(write.mark)),
-                    term: record
-                        .term
-                        .filter(|recorded| recorded.ballot == self.ballot)
-                        .or(Some(term)),
-                    pending_restore: None,
-                    lost_epoch: record.lost_epoch.max(empty.lost_epoch),
-                    ..record
-                })
-            });
-        }
-        let is_complete = if is_refill {
-            written_count == store_count
-        } else {
-            stores.is_majority(written_count)
-        };
-        if is_complete && !write.is_accepted {
-            self.accept_write();
+    fn add_new_keys(&mut self) {
+        let Reserving { record, ceiling_ids, active_keys, .. } = &mut self.reserving;
+        let new_keys = self.state.list_keys().skip(ceiling_ids.len());
+        let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
+            let id = CeilingId::from_public_key(&key.identity.public_key);
+            ceiling_ids.push(id);
+            active_keys.insert(key_index);
+            RecordedKey { id, ceiling: key.leaves.ceiling, name: key.identity.name.clone() }
+        }));
+        if !new_keys.is_empty() {
+            record.merge_keys(new_keys);
         }
     }
 
-    fn accept_write(&mut self) {
-        let write = self.reserving.write.as_mut().expect("a write is in progress");
-        write.is_accepted = true;
-        let RecordedMark { mark, wall_time_ms, .. } = write.mark;
-        let mark =
-            AcceptedMark { position: mark.position, wall_time_ms, archive_len: write.archive_len };
-        let (ceilings, command) =
-            (std::mem::take(&mut write.raised_ceilings), write.command.clone());
-        self.decide(Decision::Accept { mark, ceilings });
-        if let Some((origin, command, _)) =
-            self.reserving.command.take_if(|(_, pending, _)| Some(&*pending) == command.as_ref())
-        {
-            if command == StoreCommand::Refill {
-                self.decide(Decision::SetDestinationStores { store_ids: BTreeSet::new() });
+    /// Returns the ceilings that exceed the log's.
+    fn raise_recorded_ceilings(&mut self, summary: &Summary) -> BTreeMap<KeyIndex, u64> {
+        let active_keys = std::mem::take(&mut self.reserving.active_keys).into_iter();
+        let ceilings: BTreeMap<_, _> = active_keys
+            .map(|key_index| (key_index, self.get_target_ceiling(summary, key_index)))
+            .filter(|(key_index, ceiling)| *ceiling > self.state.get_key(*key_index).leaves.ceiling)
+            .collect();
+        let Reserving { record, ceiling_ids, waiting_ids, requested_counts, .. } =
+            &mut self.reserving;
+        record.merge_keys(ceilings.iter().map(|(key_index, ceiling)| RecordedKey {
+            id: ceiling_ids[key_index.0 as usize],
+            ceiling: *ceiling,
+            name: "".into(),
+        }));
+        waiting_ids.clear();
+        requested_counts.clear();
+        ceilings
+    }
+
+    fn accept_write(&mut self, context: &Context<'_>, effects: WriteEffects) {
+        let WriteEffects { ceilings, answers, mark, switches_to_heads } = effects;
+        if !ceilings.is_empty() || mark.is_some() {
+            let entry_index = context.raft.get_log().get_next_index();
+            for key_index in ceilings.keys().copied() {
+                let earlier_ceiling = self.state.get_key(key_index).leaves.ceiling;
+                self.certification.add_raise(key_index, entry_index, earlier_ceiling);
             }
-            self.answer(origin, Answer::Operator(Ok(())));
+            let mark = mark.unwrap_or(self.state.header.accepted);
+            self.decide(Decision::Accept { mark, ceilings: Vec::from_iter(ceilings) });
         }
+        answers.into_iter().for_each(|(origin, answer)| self.answer(origin, answer));
+        if switches_to_heads {
+            tracing::info!("the stores now refuse release 0.2.0; raising the cluster's version");
+            let layout = context.config.get_store_layout();
+            self.decide(Decision::RaiseVersion { cluster_version: HEADS_VERSION });
+            self.place_stores(StorePlacement { layout, ..StorePlacement::default() });
+        }
+        self.finish_record_step(context.summary);
     }
 }

@@ -1,4 +1,4 @@
-//! Seals the ledger on evidence of a history that this one does not continue (S3).
+//! Seals the ledger on evidence of a history that this one does not continue (R1).
 //!
 //! A deposed leader sees such evidence too. So the leader first commits a new entry, which shows
 //! that a quorum still followed it after the evidence arrived.
@@ -10,8 +10,7 @@ use crate::state::{Decision, Seal};
 #[derive(Clone, Copy, Debug)]
 pub struct Suspicion {
     pub seal: Seal,
-    /// The other history has answered, and no skip covers it. If this history's answers passed the
-    /// stores too, both may have used the leaves that were spent from this wall time on.
+    /// The other history has answered, and no skip covers it. Both may have used the leaves that were spent from this wall time on.
     pub shared_since_ms: Option<u64>,
 }
 
@@ -23,9 +22,14 @@ pub(super) struct Sealing {
 }
 
 impl Leader {
+    /// Returns whether it decides nothing more.
+    pub(super) fn is_sealing(&self) -> bool {
+        self.sealing.is_some() || self.state.header.seal.is_some()
+    }
+
     /// Stops deciding.
     pub fn suspect_rollback(&mut self, suspicion: Suspicion) {
-        if self.state.header.seal.is_none() && self.sealing.is_none() {
+        if !self.is_sealing() {
             tracing::warn!(?suspicion, "the leader has evidence of another history");
             self.sealing = Some(Sealing { suspicion, checks: None });
         }
@@ -42,15 +46,14 @@ impl Leader {
     pub(super) fn advance_sealing(&mut self, context: &mut Context<'_>) {
         let Some(Sealing { suspicion, checks }) = self.sealing.clone() else { return };
         let Some((index, read_sequence)) = checks else {
-            let checks =
-                Some((context.raft.get_log().get_next_index(), context.stores.request_reads()));
+            let checks = Some((
+                context.raft.get_log().get_next_index(),
+                context.stores.request_record_reads(),
+            ));
             self.sealing = Some(Sealing { suspicion, checks });
             return self.append_entry(context);
         };
-        let contents = context.stores.iter().filter_map(|store| store.get_content());
-        let has_read = context
-            .stores
-            .is_majority(contents.filter(|(sequence, _)| *sequence >= read_sequence).count());
+        let has_read = context.stores.has_read_records(read_sequence);
         if context.summary.get_applied_count() <= index
             || (suspicion.shared_since_ms.is_some() && !has_read)
         {

@@ -173,27 +173,40 @@ impl Leader {
             return refuse(Refusal::TeamRateExceeded { rate_limit });
         }
         let Some(leaf) = self.find_leased_leaf(summary, item.key_index, session) else {
-            return Err(self.defer_request(item.key_index, id));
+            return Err(self.defer_request(item, id));
         };
-        self.reserving.remove_waiting(item.key_index, id);
+        self.reserving.remove_waiting(item.key_index, item.team_id, id);
         rate_limit
             .into_iter()
             .for_each(|rate| self.get_team_bucket(item.team_id, rate).withdraw(1, now_us));
         Ok(leaf)
     }
 
-    fn defer_request(&mut self, key_index: KeyIndex, id: u64) -> Verdict {
-        self.trees.record_key_use(key_index);
-        let key = self.state.get_key(key_index);
+    fn defer_request(&mut self, item: &SignItem, id: u64) -> Verdict {
+        self.trees.record_key_use(item.key_index);
+        let key = self.state.get_key(item.key_index);
         let allowed_count =
             key.leaves.get_paced_end(self.state.header.clock.elapsed_us) - key.leaves.frontier;
         let is_paced = allowed_count < key.leaves.capacity - key.leaves.frontier;
-        match self.reserving.add_waiting(key_index, id, allowed_count) {
+        match self.reserving.add_waiting(item.key_index, item.team_id, id, allowed_count) {
             false if is_paced => Verdict::Refuse(Box::new(Refusal::KeyRateExceeded {
                 max_rate: key.leaves.pacing.rate,
             })),
             _ => Verdict::Defer { awaits_tree: key.leaves.frontier >= key.get_built_end() },
         }
+    }
+
+    /// Returns how many more of a team's requests for a key the limits of [`Self::choose_leaf`] admit.
+    pub(super) fn count_admissible(&self, key_index: KeyIndex, team_id: TeamId) -> u64 {
+        let (key, team) = (self.state.get_key(key_index), self.state.teams.get(team_id));
+        let grant = key.grant_quotas.get(&team_id);
+        let limits = [
+            grant.map(|quota| quota.leaf_quota.saturating_sub(quota.spent)),
+            team.leaf_quota.map(|quota| quota.saturating_sub(self.state.teams.get_spent(team_id))),
+            team.rate_limit,
+        ];
+        let unheld_count = key.leaves.get_unspent().saturating_sub(key.policy.held_leaves);
+        limits.into_iter().flatten().fold(unheld_count, u64::min)
     }
 
     /// A new leader starts each team's bucket full, so a team can gain one second's leaves.

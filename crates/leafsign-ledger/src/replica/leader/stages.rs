@@ -10,6 +10,7 @@ impl Leader {
         let mut stages =
             vec![self.window.get_metrics("commit_bytes", input_count), self.uploads.get_metrics()];
         stages.extend(self.trees.list_metrics());
+        stages.push(self.certification.get_metrics());
         stages
     }
 }

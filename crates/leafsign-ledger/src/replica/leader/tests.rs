@@ -11,6 +11,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::KeyEncryptionKey;
+use crate::consensus::Log;
 use crate::state::Reply;
 use crate::state::tests::fixture::{ADMIN_TOKEN, BURST, Fixture, KEY, ORIGIN};
 
@@ -40,9 +41,11 @@ impl Harness {
             members: state.members.clone(),
             sessions: state.sessions.clone(),
             rates: Default::default(),
+            placement: None,
         };
         let config = ReplicaConfig {
             policy,
+            reservation_stores: vec!["store".into()],
             ..ReplicaConfig::new(Slot(0), 1, KeyEncryptionKey::new(&[0; 32]))
         };
         let log = Log::new(summary.mark, Default::default());
@@ -55,7 +58,7 @@ impl Harness {
                 Duration::ZERO,
             ),
             summary: &summary,
-            stores: &mut Stores::new(&[], config.key_encryption_key.get_record_key().clone()),
+            stores: &mut Stores::new(&config),
             inputs: &mut Inputs::default(),
             actions: &mut Vec::new(),
         };

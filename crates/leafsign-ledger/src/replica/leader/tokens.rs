@@ -15,7 +15,6 @@ const GENERATION_CLAIM: &str = "certificate_generation";
 const SERIAL_NUMBER_CLAIM: &str = "certificate_serial_number";
 
 impl Leader {
-    /// Every answer waits for the stores, which also shows that no restore has replaced this history.
     pub(super) fn decide_admin_token_change(
         &mut self,
         origin: Origin,
@@ -45,14 +44,13 @@ impl Leader {
         let result = event.map_or(Ok(()), |event| {
             event.map(|event| self.decide_change(operation_id, None, event))
         });
-        self.request_acceptance();
         self.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
     }
 
     /// Revokes the admin tokens that descend from a certificate in `revoked`.
     pub fn revoke_operator_tokens(&mut self, revoked: &RevokedCertificates) {
         let RevokedCertificates { generation, serial_numbers } = revoked;
-        let is_sealing = self.sealing.is_some() || self.state.header.seal.is_some();
+        let is_sealing = self.is_sealing();
         if is_sealing || *generation == 0 && serial_numbers.is_empty() {
             return;
         }
@@ -70,7 +68,6 @@ impl Leader {
             );
             let event = (AdminEvent::RevokeTokens { token_hashes }, description);
             self.decide_change(self.now.entropy.into(), None, event);
-            self.request_acceptance();
         }
     }
 

@@ -31,7 +31,6 @@ const MAX_JOBS_PER_HEARTBEAT: usize = 256;
 /// Bytes of results that may be outstanding. Trees that nobody needs yet must not delay urgent ones.
 const MAX_CLAIMED_BYTES: usize = 2 << 20;
 const MAX_URGENT_CLAIMED_BYTES: usize = 16 << 20;
-const MAX_CERTIFYING_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TreeWork {
@@ -47,9 +46,6 @@ pub(super) struct TreeWork {
     active_keys: BTreeSet<KeyIndex>,
     /// The keys from this index on have not been planned yet.
     planned_key_count: usize,
-    certifying: BTreeSet<TreeId>,
-    /// The accepted mark for which trees were last searched to certify, unless some were left.
-    certified_for_index: Option<u64>,
 }
 
 /// A slice that a signer is building, or whose result is on its way into the log.
@@ -72,7 +68,7 @@ impl TreeWork {
         self.active_keys.insert(key_index);
     }
 
-    pub fn list_metrics(&self) -> [StageMetrics; 2] {
+    pub fn list_metrics(&self) -> [StageMetrics; 1] {
         let create_metrics = |name, queued_count, in_flight, limit| StageMetrics {
             name,
             queued_count,
@@ -80,15 +76,12 @@ impl TreeWork {
             limit,
             ..StageMetrics::default()
         };
-        [
-            create_metrics(
-                "build_bytes",
-                self.queue.len(),
-                self.claimed_bytes,
-                MAX_URGENT_CLAIMED_BYTES,
-            ),
-            create_metrics("certify_trees", 0, self.certifying.len(), MAX_CERTIFYING_COUNT),
-        ]
+        [create_metrics(
+            "build_bytes",
+            self.queue.len(),
+            self.claimed_bytes,
+            MAX_URGENT_CLAIMED_BYTES,
+        )]
     }
 }
 
@@ -166,43 +159,6 @@ impl Leader {
                 claim.slice_index,
                 upload,
             );
-        }
-    }
-
-    /// Returns the trees to certify, once the applied state has a new accepted mark.
-    pub fn list_trees_to_certify(&mut self, summary: &Summary) -> Vec<TreeId> {
-        let (accepted, work) = (summary.header.accepted.position, &mut self.trees);
-        let is_current = accepted == self.state.header.accepted.position;
-        if !is_current || work.certified_for_index.replace(accepted.index) == Some(accepted.index) {
-            return Vec::new();
-        }
-        let candidates = self.state.keys.iter().flat_map(|key| {
-            let trees = key.list_uncertified_trees().filter(|(index, _)| {
-                key.is_certifiable(*index, summary.header.get_accepted_index())
-            });
-            trees.map(|(tree_index, _)| TreeId { key_id: key.identity.id, tree_index })
-        });
-        let max_count = MAX_CERTIFYING_COUNT - work.certifying.len();
-        let tree_ids: Vec<_> = candidates
-            .filter(|tree_id| !work.certifying.contains(tree_id))
-            .take(max_count)
-            .collect();
-        work.certifying.extend(&tree_ids);
-        tree_ids
-    }
-
-    pub fn store_certificates(&mut self, certificates: Vec<(TreeId, Option<Bytes>)>) {
-        self.trees.certified_for_index = None;
-        for (tree_id @ TreeId { key_id, tree_index }, certificate) in certificates {
-            let accepted_index = self.state.header.get_accepted_index();
-            if let Some(certificate) =
-                certificate.filter(|_| self.trees.certifying.contains(&tree_id))
-                && let Some(&key_index) = self.state.key_ids.get(&key_id)
-                && self.state.get_key(key_index).is_certifiable(tree_index, accepted_index)
-            {
-                self.decide(Decision::StoreCertificate { key_index, tree_index, certificate });
-            }
-            self.trees.certifying.remove(&tree_id);
         }
     }
 

@@ -121,6 +121,7 @@ impl Leader {
                 }
                 Some((Subject::Slice { key_index, tree_index, slice_index }, _)) => {
                     self.decide(Decision::StoreSlice { key_index, tree_index, slice_index });
+                    self.certification.add_key(key_index);
                     self.check_reserve(context.summary, key_index);
                 }
                 None => {}

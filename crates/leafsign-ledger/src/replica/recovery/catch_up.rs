@@ -15,7 +15,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::{Mark, Slot};
 
 use crate::storage::get_whole_records_len;
-use crate::timing::{RECORD_INTERVAL, STATUS_INTERVAL, STEP_TIMEOUT};
+use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL, STEP_TIMEOUT};
 
 /// Requested and unappended bytes: over 140 ms at 100 MB a second.
 const MAX_WINDOW_BYTES: usize = 16 << 20;
@@ -127,7 +127,7 @@ impl CatchUp {
         }
         // Without a copy to resume, the leader's next append shows whether one is still needed.
         let is_empty = self.archive_len == self.applied.1;
-        if now > self.advanced_at + if is_empty { RECORD_INTERVAL } else { 2 * STEP_TIMEOUT } {
+        if now > self.advanced_at + if is_empty { NODE_TIMEOUT } else { 2 * STEP_TIMEOUT } {
             return self.events.push(CatchUpEvent::Abandon);
         }
         let has_failed = |slot: &Slot| *slot == self.source && self.advanced_at < now;
@@ -194,7 +194,7 @@ impl CatchUp {
             next: (Part::State, checkpoint.state.len() as u64),
             archive_offset: offset,
             checkpoint,
-            window: DelayWindow::new(RECORD_INTERVAL, 2 * MAX_CHUNK_LEN..=MAX_WINDOW_BYTES),
+            window: DelayWindow::new(NODE_TIMEOUT, 2 * MAX_CHUNK_LEN..=MAX_WINDOW_BYTES),
             chunks: BTreeMap::new(),
             records: BytesMut::new(),
             deadline: now + STEP_TIMEOUT,

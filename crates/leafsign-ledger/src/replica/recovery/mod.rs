@@ -1,13 +1,17 @@
-//! How a replica gets back into a group: by copying a peer's state, or by a cold start.
+//! How a replica gets back into a group: by copying a peer's state, or by an operator's cold start.
 
 mod catch_up;
+mod claims;
 mod cold_start;
+mod diagnosis;
 mod plan;
 #[cfg(test)]
 mod plan_tests;
 mod receipt;
-mod survey;
+mod report;
 
 pub use self::catch_up::{CatchUp, CatchUpEvent};
-pub use self::cold_start::ColdStart;
+pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
+pub use self::diagnosis::{Diagnosis, diagnose_group};
 pub use self::plan::Recovery;
+pub use self::report::NodeReport;

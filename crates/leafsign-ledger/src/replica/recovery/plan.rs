@@ -1,42 +1,52 @@
-//! Whether a cold start may proceed, and which leaves it skips (S5 to S8, S10). Pure functions.
+//! Whether a cold start may proceed, and which leaves it skips (H6, S7, S8). Pure functions.
 
 use std::collections::BTreeMap;
 
 use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Epoch, TokenHash, is_mutant};
+use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
 
 use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
-use super::survey::Survey;
+use super::report::{ClusterReport, are_heads_behind};
+use crate::ReplicaConfig;
 use crate::consensus::is_majority;
-use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::Record;
-use crate::state::{CeilingId, EpochCause, EpochStart, Key, LedgerState};
-use crate::timing::RECORD_SILENCE;
+use crate::replica::seal_cause::SealCause;
+use crate::reservations::{Record, RecordedKey, StorePlacement};
+use crate::state::{CeilingId, Decision, EpochCause, EpochStart, HEADS_VERSION, LedgerState};
 
 #[derive(Clone, Debug)]
 pub enum Recovery {
-    Bootstrap { admin_token_hash: TokenHash },
-    Automatic,
-    NothingLost { take_over: bool },
-    Restore { request: RestoreRequest, is_dry_run: bool },
+    Bootstrap {
+        admin_token_hash: TokenHash,
+    },
+    /// Goes on from intact disks of a release without heads, and skips to the ceilings.
+    Upgrade {
+        take_over: bool,
+        accepted_key_losses: Vec<String>,
+    },
+    /// Goes on from intact disks whose stores were lost, and skips nothing.
+    Refill,
+    Restore {
+        request: RestoreRequest,
+        is_dry_run: bool,
+    },
 }
 
 /// Why a cold start is refused.
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum Obstacle {
+pub enum RecoveryError {
     #[error(transparent)]
     Sealed(#[from] SealCause),
     #[error(transparent)]
     TimeSkip(#[from] TimeSkipError),
     #[error("{0} already holds data; bootstrap needs empty replicas")]
-    ReplicaHasData(leafsign_protocol::Slot),
+    ReplicaHasData(Slot),
     #[error(
         "a reservation store holds the record of cluster {0}; a new cluster needs stores of its own"
     )]
     StoreHasRecord(Epoch),
     #[error(
         "every reservation store must answer, and be empty or hold this cluster's record; \
-         `leafsign cluster status` shows each"
+         `leafsign cluster status` shows each."
     )]
     NeedsAllStores,
     #[error(
@@ -44,14 +54,41 @@ pub enum Obstacle {
          Pass --stores-intact if they were not, and --stores-lost if they were"
     )]
     NeedsStoresAssertion,
+    #[error("the record has moved to other stores. Put their URLs in `reservation_stores`: {0:?}")]
+    StoresMovedTo(Vec<String>),
+    #[error(
+        "the heads in the reservation stores still change, so another copy of this ledger is running. \
+         Stop it, or pass --take-over to seal it and go on from these disks"
+    )]
+    OtherCopyRuns,
+    #[error(
+        "release 0.1.0 wrote these disks, but a later release has used the reservation stores. Release \
+         0.1.0 ignores them, so only `leafsign recover --restored --stores-lost` covers what it signed"
+    )]
+    StoresUsedSinceUpgrade,
+    #[error(
+        "every process has restarted since the stores were lost, so nothing shows that the disks are intact. \
+         {}",
+        SealCause::StoresRolledBack
+    )]
+    NeedsContinuousUptime,
+    #[error(
+        "these keys could never sign again, because the data lacks them or the skip exhausts them: {0}. \
+         Restore later data, or accept that with --accept-key-loss {0}"
+    )]
+    UnacceptedKeyLoss(String),
 }
 
 #[derive(Clone, Debug)]
 pub struct Plan {
-    pub start: EpochStart,
+    /// The epoch's first entry, and its version.
+    pub decisions: Vec<Decision>,
+    pub version: u32,
     pub description: RecoveryPlan,
-    /// What the claim writes to a store without a record, if it may.
-    pub new_record: Option<Record>,
+    /// See [`Claim`](super::claims::Claim).
+    pub record: Record,
+    pub creates_records: bool,
+    pub needs_all_stores: bool,
 }
 
 impl Recovery {
@@ -59,293 +96,336 @@ impl Recovery {
         matches!(self, Self::Restore { .. })
     }
 
-    /// Returns whether it must wait until no leader writes the record (S7).
-    pub fn needs_silent_record(&self) -> bool {
+    /// Returns whether it goes ahead although another copy of the ledger writes to the stores.
+    pub fn takes_over(&self) -> bool {
         match self {
-            Self::NothingLost { take_over }
-            | Self::Restore { request: RestoreRequest { take_over, .. }, is_dry_run: false } => {
-                !take_over
-            }
-            _ => false,
+            Self::Upgrade { take_over, .. } => *take_over,
+            Self::Restore { request, .. } => request.take_over,
+            Self::Bootstrap { .. } => true,
+            Self::Refill => false,
+        }
+    }
+
+    /// Returns `None` for a dry run, which accepts any loss.
+    fn find_accepted_losses(&self) -> Option<&[String]> {
+        match self {
+            Self::Upgrade { accepted_key_losses, .. } => Some(accepted_key_losses),
+            Self::Restore { is_dry_run: true, .. } => None,
+            Self::Restore { request, .. } => Some(&request.accepted_key_losses.0),
+            Self::Bootstrap { .. } | Self::Refill => Some(&[]),
         }
     }
 }
 
-/// Returns the start of `epoch` from `state`, the state at the end of the coordinator's log.
+/// Returns the start of `epoch` from `state`, the state after the entries that it keeps.
 pub fn plan_recovery(
-    survey: &Survey,
+    report: &ClusterReport,
     state: &LedgerState,
     recovery: &Recovery,
     epoch: Epoch,
-    key_fingerprint: [u8; 32],
-) -> Result<Plan, Obstacle> {
-    let (header, stores) = (&state.header, &survey.stores);
+    config: &ReplicaConfig,
+) -> Result<Plan, RecoveryError> {
+    let (header, ClusterReport { nodes, stores }) = (&state.header, report);
+    let trusts_stores = check_recovery(report, state, recovery)?;
     let restore = match recovery {
-        Recovery::Bootstrap { admin_token_hash } => {
-            return plan_bootstrap(survey, epoch, *admin_token_hash, key_fingerprint);
-        }
         Recovery::Restore { request, .. } => Some(request),
         _ => None,
     };
-    let origin = header.origin.ok_or(SealCause::NoHistory)?;
-    // Stores that no release has written yet cannot cover a restore of release 0.1.0's data.
-    let is_upgrade =
-        header.is_provisional() && stores.records.iter().all(|record| record.term.is_none());
-    let are_stores_lost =
-        restore.is_some_and(|request| request.stores == StoresAssertion::Lost || is_upgrade);
-    if restore.is_none() {
-        check_disks(survey, state)?;
-    }
-    let covered_until_ms = check_stores(survey, state, epoch, are_stores_lost, is_upgrade)?;
-    let are_stores_proven =
-        survey.is_loss_stored || (survey.has_survivor && is_record_final(survey, state));
-    match (recovery, survey.loss) {
-        (Recovery::Restore { request, .. }, _)
-            if !are_stores_proven
-                && !are_stores_lost
-                && request.stores == StoresAssertion::Unstated =>
-        {
-            return Err(Obstacle::NeedsStoresAssertion);
-        }
-        (Recovery::Restore { .. }, _) => {}
-        (_, Some(loss)) => return Err(SealCause::RolledBack(loss).into()),
-        (Recovery::Automatic, _) if header.is_provisional() => {
-            return Err(SealCause::UpgradePending.into());
-        }
-        (Recovery::Automatic, _) if !survey.has_survivor || is_mutant!(IgnoresSurvivors) => {
-            return Err(SealCause::NoSurvivor.into());
-        }
-        _ => {}
-    }
+    let is_time_skip = restore.is_some() && !trusts_stores;
 
-    let mut stored = Record { ceilings: (*state.absent_ceilings).clone(), ..Record::default() };
-    stores
-        .records
-        .iter()
-        .filter(|_| !is_mutant!(IgnoresStoredCeilings))
-        .for_each(|record| stored.merge_ceilings(&record.ceilings));
-    let voids_bindings = survey.loss.is_some() || are_stores_lost;
-    let (mut bounds, mut losses, mut time_skip) = (Vec::new(), Vec::new(), None);
-    for key in &state.keys {
-        let stored_ceiling =
-            stored.ceilings.get(&CeilingId::from_public_key(&key.identity.public_key)).copied();
-        let mut bound =
-            stored_ceiling.unwrap_or(0).max(key.leaves.ceiling).max(key.leaves.frontier);
-        // A key that the upgraded history lacks was used without a ceiling (S10).
-        if let Some(request) = restore
-            .filter(|_| are_stores_lost || (header.is_provisional() && stored_ceiling.is_none()))
-        {
-            let time_skip = match &time_skip {
-                Some(time_skip) => time_skip,
-                None => time_skip.insert(TimeSkip::new(survey, state, request)?),
-            };
-            bound = bound.max(time_skip.compute_bound(key));
-        } else if restore.is_some() && header.is_provisional() {
-            bound = skip_trees_certified_ahead(key, bound);
-        }
-        let bound = if voids_bindings {
-            key.round_restore_bound(bound)
-        } else {
-            bound.min(key.leaves.capacity)
-        };
-        let (name, capacity) = (key.identity.name.to_string(), key.leaves.capacity);
-        losses.push(KeyLoss {
-            name,
-            capacity,
-            skipped: key.leaves.count_unspent_below(bound),
-            remaining_after: capacity - bound,
-        });
-        bounds.push(bound);
-    }
-    if let Some(request) = restore.filter(|_| are_stores_lost && time_skip.is_none()) {
-        TimeSkip::new(survey, state, request)?;
-    }
-    for key in &state.keys {
-        stored.ceilings.remove(&CeilingId::from_public_key(&key.identity.public_key));
-    }
-    losses.sort_by(|first, second| first.name.cmp(&second.name));
-    let receipt = restore
-        .map(|request| create_receipt(survey, state, request, epoch, &bounds, &stored.ceilings))
-        .transpose()?;
-    let (cause, actor, action) = match (restore, &receipt) {
-        (Some(request), Some(receipt)) => {
-            let (receipt, new_admin_token_hash) = (receipt.clone(), request.new_admin_token_hash);
-            let action = if are_stores_lost {
-                "recover --restored --stores-lost"
-            } else {
-                "recover --restored"
-            };
-            (
-                EpochCause::Restored {
-                    receipt,
-                    new_admin_token_hash,
-                    voids_bindings,
-                    are_stores_lost,
-                },
-                "operator",
-                action,
-            )
-        }
-        _ if matches!(recovery, Recovery::Automatic) => {
-            (EpochCause::Automatic, "ledger", "automatic cold start")
-        }
-        _ => (EpochCause::NothingLost, "operator", "recover --nothing-lost"),
+    let mut record = collect_ceilings(report, state);
+    let bounds = match recovery {
+        Recovery::Refill => Vec::new(),
+        _ => compute_bounds(report, state, &record, restore, is_time_skip)?,
     };
-    let new_record =
-        (are_stores_lost || is_upgrade).then(|| create_first_record(state, origin, &bounds));
+    let absent_keys = add_state_keys(&mut record, state, &bounds);
+    let absent_ceilings: BTreeMap<_, _> =
+        absent_keys.iter().map(|key| (key.id, key.ceiling)).collect();
+    let missing_keys = absent_keys
+        .iter()
+        .filter(|key| restore.is_some() && !state.absent_ceilings.contains_key(&key.id));
     let description = RecoveryPlan {
         epoch,
-        chosen_slot: survey.slot,
+        chosen_slot: nodes.slot,
         last_entry_time_ms: header.clock.wall_time_ms,
-        record_time_ms: stores.get_written_time_ms(),
-        voids_bindings,
-        losses,
-        receipt,
+        record_time_ms: stores.find_written_time_ms(),
+        voids_bindings: restore.is_some() && !header.has_heads(),
+        losses: list_losses(state, &bounds),
+        receipt: restore
+            .map(|request| create_receipt(nodes, state, request, epoch, &bounds, &absent_ceilings))
+            .transpose()?,
+        missing_keys: Appended(missing_keys.map(RecordedKey::format_name).collect()),
+    };
+    check_key_losses(&description, recovery)?;
+
+    let (cause, action) = describe_cause(recovery, &description, is_time_skip, config);
+    let covered_time_ms = match recovery {
+        Recovery::Refill => 0,
+        _ if trusts_stores => description.record_time_ms.unwrap_or(0),
+        _ => nodes.wall_time_ms,
     };
     let start = EpochStart {
         epoch,
         cause,
         bounds,
-        absent_ceilings: stored.ceilings,
-        covered_until_ms,
-        actor: actor.into(),
+        absent_ceilings,
+        covered_until_ms: header
+            .covered_until_ms
+            .max(covered_time_ms + nodes.timing.get_answer_margin_ms()),
+        actor: "operator".into(),
         description: format!("{action} (epoch {epoch})"),
     };
-    Ok(Plan { start, description, new_record })
-}
-
-/// Release 0.1.0 certified every built tree that started less than `burst` leaves above the frontier,
-/// which `ceiling` bounds. An earlier state of that release must not certify one of them again, so
-/// it skips them all unless it holds their certificates itself (S10).
-fn skip_trees_certified_ahead(key: &Key, ceiling: u64) -> u64 {
-    let end = (ceiling + key.leaves.pacing.burst).min(key.leaves.capacity);
-    if end <= key.get_certified_end() { ceiling } else { end.next_multiple_of(key.get_tree_len()) }
-}
-
-/// Missing state never triggers initialization (R5): only this explicit request does.
-fn plan_bootstrap(
-    survey: &Survey,
-    epoch: Epoch,
-    admin_token_hash: TokenHash,
-    key_fingerprint: [u8; 32],
-) -> Result<Plan, Obstacle> {
-    if let Some(report) =
-        survey.participants.iter().find(|report| report.last.is_some() || report.is_quarantined)
-    {
-        return Err(Obstacle::ReplicaHasData(report.id.slot));
-    }
-    // An interrupted bootstrap leaves a record without a mark.
-    if let Some(record) = survey
-        .stores
-        .records
-        .iter()
-        .find(|record| record.mark.is_some() || !record.ceilings.is_empty())
-    {
-        return Err(Obstacle::StoreHasRecord(record.origin));
-    }
-    if survey.stores.records.len() + survey.stores.empty_count < survey.stores.store_count {
-        return Err(Obstacle::NeedsAllStores);
-    }
-    let start = EpochStart {
-        epoch,
-        cause: EpochCause::Bootstrap { admin_token_hash, key_fingerprint },
-        bounds: Vec::new(),
-        absent_ceilings: BTreeMap::new(),
-        covered_until_ms: survey.wall_time_ms + survey.timing.get_answer_margin_ms(),
-        actor: "operator".into(),
-        description: format!("bootstrap (epoch {epoch})"),
+    let generation = match stores.records.first() {
+        Some(record) => record.generation,
+        None => state.extension.placement.as_ref().map_or(0, |placement| placement.generation + 1),
     };
-    let description = RecoveryPlan {
-        epoch,
-        chosen_slot: survey.slot,
-        last_entry_time_ms: 0,
-        record_time_ms: None,
-        voids_bindings: false,
-        losses: Vec::new(),
-        receipt: None,
-    };
-    Ok(Plan { start, description, new_record: Some(Record { origin: epoch, ..Record::default() }) })
-}
-
-/// Checks that the log has every committed entry, unless a disk went back in time.
-fn check_disks(survey: &Survey, state: &LedgerState) -> Result<(), SealCause> {
-    let eligible_count =
-        survey.participants.iter().filter(|report| report.is_quorum_eligible).count();
-    if state.header.seal.is_none() && !is_majority(eligible_count, survey.replica_count) {
-        return Err(SealCause::TooFewDisks {
-            eligible_count: eligible_count as u8,
-            replica_count: survey.replica_count,
-        });
+    let mut decisions = vec![Decision::StartEpoch(Box::new(start))];
+    let version = header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
+    if version >= HEADS_VERSION {
+        let placement =
+            StorePlacement { layout: config.get_store_layout(), generation, pending_move: None };
+        decisions.push(Decision::RaiseVersion { cluster_version: version });
+        decisions.push(Decision::PlaceStores(Box::new(placement)));
+        let has_all_marks = stores.records.iter().all(|record| !record.is_format_1)
+            && stores.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
+        let covered_position =
+            stores.find_highest_mark().filter(|_| trusts_stores && has_all_marks);
+        decisions.extend(restore.map(|_| Decision::SetCoveredPosition(covered_position)));
     }
-    Ok(())
+    let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
+    let record = Record {
+        origin: header.origin.unwrap_or(epoch),
+        owner: epoch,
+        pending_restore: restore.map(|_| epoch),
+        lost_epoch: is_time_skip.then_some(epoch).or(header.stores_lost_epoch),
+        generation,
+        resumed_epoch: (restore.is_none() && !is_bootstrap).then_some(header.epoch),
+        ..record
+    };
+    let (creates_records, needs_all_stores) = (!trusts_stores, restore.is_none());
+    Ok(Plan { decisions, version, description, record, creates_records, needs_all_stores })
 }
 
-/// Returns whether no node knows of an answer after the time at which the record's next write was
-/// due. That holds after a crash, and for a continuous backup, which can be as new as the record.
-fn is_record_final(survey: &Survey, state: &LedgerState) -> bool {
-    let Some(loss) = survey.loss else { return true };
-    let continues_log = state.header.seal.is_none()
-        && matches!(loss, Loss::MissingEntry(position) if position.term.epoch == state.header.epoch);
-    let times_ms = survey.lost_answer_time_ms.zip(survey.stores.get_written_time_ms());
-    continues_log
-        && times_ms.is_some_and(|(answer_ms, record_ms)| {
-            answer_ms <= record_ms + RECORD_SILENCE.as_millis() as u64
-        })
-}
-
-/// Checks that the records cover every history, and returns the wall time until which they do.
-fn check_stores(
-    survey: &Survey,
+/// Checks the conditions of `recovery`, and returns whether it relies on the stores' ceilings.
+fn check_recovery(
+    report: &ClusterReport,
     state: &LedgerState,
-    epoch: Epoch,
-    are_stores_lost: bool,
-    is_upgrade: bool,
-) -> Result<u64, Obstacle> {
-    let (header, stores, margin_ms) =
-        (&state.header, &survey.stores, survey.timing.get_answer_margin_ms());
-    let usable_count = stores.records.len() + stores.empty_count;
-    if stores.moved_count > 0 && (are_stores_lost || !stores.is_majority(stores.records.len())) {
-        return Err(SealCause::StoresMoved.into());
+    recovery: &Recovery,
+) -> Result<bool, RecoveryError> {
+    let (header, ClusterReport { nodes, stores }) = (&state.header, report);
+    let has_marks = stores.find_written_time_ms().is_some();
+    let trusts_stores = match recovery {
+        Recovery::Bootstrap { .. } => return check_bootstrap(report).map(|()| false),
+        _ if header.origin.is_none() => return Err(SealCause::NoHistory.into()),
+        Recovery::Upgrade { .. } if header.is_provisional() && has_marks => {
+            return Err(RecoveryError::StoresUsedSinceUpgrade);
+        }
+        // Release 0.1.0 signs without the stores, and may have run at any time.
+        _ if header.is_provisional() => false,
+        Recovery::Upgrade { .. } => true,
+        Recovery::Refill => false,
+        Recovery::Restore { request, .. } => request.stores != StoresAssertion::Lost,
+    };
+    check_stores(report, state, trusts_stores, !recovery.is_restore())?;
+    let loss = stores.loss.or(nodes.loss);
+    let eligible_count = nodes.count_eligible_disks();
+    match recovery {
+        Recovery::Restore { request, .. } => {
+            let is_proven = stores.loss.is_some() || nodes.has_continuous_uptime;
+            if trusts_stores && !is_proven && request.stores == StoresAssertion::Unstated {
+                return Err(RecoveryError::NeedsStoresAssertion);
+            }
+        }
+        _ if let Some(loss) = loss => return Err(SealCause::RolledBack(loss).into()),
+        _ if !is_majority(eligible_count, nodes.replica_count) => {
+            let (eligible_count, replica_count) = (eligible_count as u8, nodes.replica_count);
+            return Err(SealCause::TooFewDisks { eligible_count, replica_count }.into());
+        }
+        Recovery::Refill if !header.has_heads() => return Err(SealCause::StoresRolledBack.into()),
+        Recovery::Refill if !nodes.has_continuous_uptime => {
+            return Err(RecoveryError::NeedsContinuousUptime);
+        }
+        _ => {}
     }
-    if !stores.is_majority(usable_count) {
+    Ok(trusts_stores)
+}
+
+/// Missing state never triggers initialization: only this explicit request does.
+fn check_bootstrap(ClusterReport { nodes, stores }: &ClusterReport) -> Result<(), RecoveryError> {
+    if let Some(report) =
+        nodes.participants.iter().find(|report| report.last.is_some() || report.is_quarantined)
+    {
+        return Err(RecoveryError::ReplicaHasData(report.id.slot));
+    }
+    // An interrupted bootstrap leaves records without keys, and heads without marks.
+    let records = stores.records.iter().chain(&stores.moved_records);
+    let used_records = records.filter(|record| record.mark.is_some() || !record.keys.is_empty());
+    let used_heads = stores.list_heads().filter(|head| head.mark.is_some());
+    match used_records.map(|record| record.origin).chain(used_heads.map(|head| head.origin)).next()
+    {
+        Some(origin) => Err(RecoveryError::StoreHasRecord(origin)),
+        None if stores.records.len() + stores.empty_count < stores.store_count
+            || stores.heads.len() < nodes.replica_count.into() =>
+        {
+            Err(RecoveryError::NeedsAllStores)
+        }
+        None => Ok(()),
+    }
+}
+
+/// Checks that enough stores answer and, if they are trusted, that they cover every known history.
+fn check_stores(
+    ClusterReport { nodes, stores }: &ClusterReport,
+    state: &LedgerState,
+    trusts_stores: bool,
+    needs_all_stores: bool,
+) -> Result<(), RecoveryError> {
+    let (header, usable_count) = (&state.header, stores.records.len() + stores.empty_count);
+    let has_valid_majority = stores.is_majority(stores.records.len());
+    if let Some(record) =
+        stores.moved_records.first().filter(|_| !trusts_stores || !has_valid_majority)
+    {
+        return Err(record
+            .successor_urls
+            .clone()
+            .map_or(SealCause::StoresMoved.into(), RecoveryError::StoresMovedTo));
+    }
+    if !stores.is_majority(usable_count) || !is_majority(stores.heads.len(), nodes.replica_count) {
         return Err(SealCause::StoresUnavailable.into());
     }
-    if is_upgrade && usable_count < stores.store_count {
-        return Err(Obstacle::NeedsAllStores);
+    let record_count = if trusts_stores { stores.records.len() } else { usable_count };
+    if trusts_stores && !has_valid_majority {
+        let is_empty = stores.is_majority(stores.empty_count);
+        return Err(
+            if is_empty { SealCause::StoresEmpty } else { SealCause::StoresUnavailable }.into()
+        );
     }
-    if are_stores_lost || is_upgrade {
-        return Ok(header.covered_until_ms.max(survey.wall_time_ms + margin_ms));
+    let lacks_record = !trusts_stores && record_count < stores.store_count;
+    if needs_all_stores && (lacks_record || stores.heads.len() < nodes.replica_count.into()) {
+        return Err(RecoveryError::NeedsAllStores);
     }
-    if !stores.is_majority(stores.records.len()) {
-        return Err(SealCause::StoresEmpty.into());
+    let lost_epoch = stores.records.iter().filter_map(|record| record.lost_epoch).max();
+    let are_stores_behind = match stores.records.iter().all(|record| record.is_format_1) {
+        true => {
+            let position =
+                stores.records.iter().filter_map(|record| Some(record.mark?.mark.position)).max();
+            let written_time_ms = stores.find_written_time_ms().unwrap_or(0);
+            let covered_until_ms =
+                header.covered_until_ms.max(written_time_ms + nodes.timing.get_answer_margin_ms());
+            // Stores need not hold a mark from before their loss.
+            let is_behind_log = header.accepted.position > position.unwrap_or_default()
+                && lost_epoch <= Some(header.accepted.position.term.epoch);
+            header.has_heads()
+                || is_behind_log
+                || nodes.lost_answer_time_ms > Some(covered_until_ms)
+        }
+        false => are_heads_behind(stores.list_heads(), nodes.replica_count, nodes.highest_commit),
+    };
+    match trusts_stores && (are_stores_behind || lost_epoch > Some(header.epoch)) {
+        true => Err(SealCause::StoresRolledBack.into()),
+        false => Ok(()),
     }
-    let covered_until_ms =
-        header.covered_until_ms.max(stores.get_written_time_ms().unwrap_or(0) + margin_ms);
-    let recorded_position =
-        stores.records.iter().filter_map(|record| Some(record.mark?.mark.position)).max();
-    let lost_epoch = stores
-        .records
-        .iter()
-        .filter_map(|record| record.lost_epoch)
-        .filter(|lost| *lost != epoch)
-        .max();
-    // Stores need not hold a mark from before their loss.
-    let is_behind_log = header.accepted.position > recorded_position.unwrap_or_default()
-        && lost_epoch <= Some(header.accepted.position.term.epoch);
-    if is_behind_log
-        || lost_epoch > Some(header.epoch)
-        || survey.lost_answer_time_ms > Some(covered_until_ms)
-    {
-        return Err(SealCause::StoresRolledBack.into());
-    }
-    Ok(covered_until_ms)
 }
 
-/// Returns a record with an explicit ceiling for each key of `state`, even one of 0.
-fn create_first_record(state: &LedgerState, origin: Epoch, bounds: &[u64]) -> Record {
-    let ids: Vec<_> =
-        state.keys.iter().map(|key| CeilingId::from_public_key(&key.identity.public_key)).collect();
-    let mut record = Record { origin, ..Record::default() };
-    record.merge_ceilings(ids.iter().zip(bounds));
+/// Returns a record with the highest ceiling that the stores, or an earlier restore, give each key.
+fn collect_ceilings(report: &ClusterReport, state: &LedgerState) -> Record {
+    let mut record = Record::default();
+    record.merge_keys(state.list_absent_keys());
+    for stored in report.stores.records.iter().filter(|_| !is_mutant!(IgnoresStoredCeilings)) {
+        record.merge_keys(stored.keys.iter().cloned());
+    }
     record
+}
+
+/// Returns for each key the leaf below which every unspent one is skipped.
+fn compute_bounds(
+    report: &ClusterReport,
+    state: &LedgerState,
+    record: &Record,
+    restore: Option<&RestoreRequest>,
+    is_time_skip: bool,
+) -> Result<Vec<u64>, TimeSkipError> {
+    let request = restore.filter(|_| is_time_skip);
+    let time_skip =
+        request.map(|request| TimeSkip::new(&report.nodes, state, request)).transpose()?;
+    let bounds = state.list_keys().map(|(_, key)| {
+        let stored_ceiling =
+            record.find_ceiling(CeilingId::from_public_key(&key.identity.public_key));
+        let time_bound = time_skip.as_ref().map(|time_skip| time_skip.compute_bound(key));
+        let bound = [stored_ceiling, time_bound, Some(key.leaves.ceiling)].into_iter().flatten();
+        let bound = bound.fold(key.leaves.frontier, u64::max).min(key.leaves.capacity);
+        if restore.is_some() { key.round_restore_bound(bound) } else { bound }
+    });
+    Ok(bounds.collect())
+}
+
+/// Adds the keys of `state` to `record`, and returns the keys that only `record` has.
+fn add_state_keys(record: &mut Record, state: &LedgerState, bounds: &[u64]) -> Vec<RecordedKey> {
+    let mut own = Record::default();
+    own.merge_keys(state.list_keys().map(|(key_index, key)| RecordedKey {
+        id: CeilingId::from_public_key(&key.identity.public_key),
+        ceiling: bounds.get(key_index.0 as usize).copied().unwrap_or(key.leaves.ceiling),
+        name: key.identity.name.clone(),
+    }));
+    let absent_keys =
+        record.keys.iter().filter(|key| own.find_ceiling(key.id).is_none()).cloned().collect();
+    record.merge_keys(own.keys);
+    absent_keys
+}
+
+fn list_losses(state: &LedgerState, bounds: &[u64]) -> Vec<KeyLoss> {
+    let describe_loss = |((_, key), bound): ((_, &crate::state::Key), &u64)| KeyLoss {
+        name: key.identity.name.to_string(),
+        capacity: key.leaves.capacity,
+        skipped: key.leaves.count_unspent_below(*bound),
+        remaining_after: key.leaves.capacity - bound,
+    };
+    let mut losses: Vec<_> = state.list_keys().zip(bounds).map(describe_loss).collect();
+    losses.sort_by(|first, second| first.name.cmp(&second.name));
+    losses
+}
+
+fn check_key_losses(description: &RecoveryPlan, recovery: &Recovery) -> Result<(), RecoveryError> {
+    let Some(accepted) = recovery.find_accepted_losses() else { return Ok(()) };
+    let names = Vec::from_iter(description.list_key_losses().map(String::as_str));
+    match names.iter().all(|name| accepted.iter().any(|other| other == name)) {
+        true => Ok(()),
+        false => Err(RecoveryError::UnacceptedKeyLoss(names.join(","))),
+    }
+}
+
+/// Returns the cause for the log, and the command for the audit record.
+fn describe_cause(
+    recovery: &Recovery,
+    description: &RecoveryPlan,
+    are_stores_lost: bool,
+    config: &ReplicaConfig,
+) -> (EpochCause, &'static str) {
+    match recovery {
+        Recovery::Bootstrap { admin_token_hash } => {
+            let key_fingerprint = config.key_encryption_key.get_fingerprint();
+            (
+                EpochCause::Bootstrap { admin_token_hash: *admin_token_hash, key_fingerprint },
+                "bootstrap",
+            )
+        }
+        Recovery::Upgrade { .. } => (EpochCause::NothingLost, "recover --nothing-lost"),
+        Recovery::Refill => (EpochCause::NothingLost, "cluster refill-stores --stores-lost"),
+        Recovery::Restore { request, .. } => {
+            let cause = EpochCause::Restored {
+                receipt: description.receipt.clone().expect("a restore has a receipt"),
+                new_admin_token_hash: request.new_admin_token_hash,
+                voids_bindings: description.voids_bindings,
+                are_stores_lost,
+            };
+            (
+                cause,
+                if are_stores_lost {
+                    "recover --restored --stores-lost"
+                } else {
+                    "recover --restored"
+                },
+            )
+        }
+    }
 }

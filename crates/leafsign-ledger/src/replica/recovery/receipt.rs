@@ -6,11 +6,11 @@ use leafsign_protocol::operator::{RECEIPT_VERSION, Receipt, ReceiptLine, Restore
 use leafsign_protocol::{Epoch, Slot, encode, is_mutant};
 use sha2::{Digest, Sha256};
 
-use super::survey::Survey;
+use super::report::NodeReport;
 use crate::state::{CeilingId, Key, LedgerState, Seal};
 
 /// The clock margin is this many times `max_clock_error_ms`: once for the clock that stamped the
-/// accepted mark, once for the clocks of the restore, and once for the lost history's own.
+/// last entry, once for the clocks of the restore, and once for the lost history's own.
 const MARGIN_FACTOR: u64 = 3;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -68,14 +68,14 @@ pub struct TimeSkip<'a> {
 
 impl<'a> TimeSkip<'a> {
     pub fn new(
-        survey: &Survey,
+        nodes: &NodeReport,
         state: &LedgerState,
         request: &'a RestoreRequest,
     ) -> Result<Self, TimeSkipError> {
         let (header, receipt) = (&state.header, request.earlier_receipt.as_ref());
         check_receipt(state, receipt)?;
-        let known = survey
-            .evidence
+        let known = nodes
+            .observed
             .last_restore
             .max(header.last_restore)
             .filter(|known| Some(*known) >= header.origin);
@@ -89,7 +89,7 @@ impl<'a> TimeSkip<'a> {
         }
         let lines = receipt.iter().flat_map(|receipt| &receipt.keys);
         check_clocks(
-            survey,
+            nodes,
             request,
             lines.clone().map(|line| line.wall_time_ms).fold(header.clock.wall_time_ms, u64::max),
         )?;
@@ -97,18 +97,22 @@ impl<'a> TimeSkip<'a> {
         let is_lacking = header.last_restore != receipt.map(|receipt| receipt.epoch)
             && !is_mutant!(IgnoresReceipt);
         let stop_time_ms =
-            request.stopped_at_ms.unwrap_or(survey.wall_time_ms).min(survey.wall_time_ms);
+            request.stopped_at_ms.unwrap_or(nodes.wall_time_ms).min(nodes.wall_time_ms);
         // A history of an earlier epoch branched off before the cold start that read the stores.
+        let branch_time_ms = match header.has_heads() {
+            true => header.clock.wall_time_ms,
+            false => header.accepted.wall_time_ms,
+        };
         let accepted_time_ms = match header.seal {
             Some(Seal::MissingMark(mark)) if mark.epoch() < header.epoch => {
-                let margin_ms = survey.timing.get_answer_margin_ms();
-                header.accepted.wall_time_ms.min(header.covered_until_ms.saturating_sub(margin_ms))
+                let margin_ms = nodes.timing.get_answer_margin_ms();
+                branch_time_ms.min(header.covered_until_ms.saturating_sub(margin_ms))
             }
-            _ => header.accepted.wall_time_ms,
+            _ => branch_time_ms,
         };
         Ok(Self {
             accepted_time_ms,
-            horizon_ms: stop_time_ms + MARGIN_FACTOR * survey.timing.max_clock_error_ms,
+            horizon_ms: stop_time_ms + MARGIN_FACTOR * nodes.timing.max_clock_error_ms,
             lines: lines
                 .filter(|_| is_lacking)
                 .map(|line| (line.public_key.as_str(), line))
@@ -116,7 +120,8 @@ impl<'a> TimeSkip<'a> {
         })
     }
 
-    /// A lost history may have branched off at any entry after the last accepted mark. The frontier
+    /// A lost history may have branched off at the last committed entry, or before heads at any
+    /// entry after the last accepted mark. The frontier
     /// only grows, so its last value with that mark's time covers them all (R2).
     pub fn compute_bound(&self, key: &Key) -> u64 {
         let pacing = &key.leaves.pacing;
@@ -136,7 +141,7 @@ impl<'a> TimeSkip<'a> {
 
 /// Returns the receipt of a restore to `bounds`. It carries forward the keys that `state` lacks (R4).
 pub fn create_receipt(
-    survey: &Survey,
+    nodes: &NodeReport,
     state: &LedgerState,
     request: &RestoreRequest,
     epoch: Epoch,
@@ -153,7 +158,7 @@ pub fn create_receipt(
     let earlier_lines = earlier_lines.filter(|_| !is_mutant!(DropsAbsentKeysFromReceipt));
     let mut lines: BTreeMap<_, _> =
         earlier_lines.map(|line| (line.public_key.clone(), line.clone())).collect();
-    let wall_time_ms = survey.wall_time_ms;
+    let wall_time_ms = nodes.wall_time_ms;
     for (id, ceiling) in absent_ceilings.iter().filter(|_| !is_mutant!(DropsAbsentKeysFromReceipt))
     {
         let public_key = hex::encode(id.0);
@@ -199,30 +204,30 @@ fn check_receipt(state: &LedgerState, receipt: Option<&Receipt>) -> Result<(), T
 }
 
 fn check_clocks(
-    survey: &Survey,
+    nodes: &NodeReport,
     request: &RestoreRequest,
     last_known_time_ms: u64,
 ) -> Result<(), TimeSkipError> {
-    let (now_ms, tolerance_ms) = (survey.wall_time_ms, survey.timing.max_clock_error_ms);
-    if let Some(&slot) = survey.delayed_replicas.first() {
+    let (now_ms, tolerance_ms) = (nodes.wall_time_ms, nodes.timing.max_clock_error_ms);
+    if let Some(&slot) = nodes.delayed_replicas.first() {
         return Err(TimeSkipError::ReplicaDelayed(slot));
     }
-    if let Some(&slot) = survey.skewed_replicas.first() {
+    if let Some(&slot) = nodes.skewed_replicas.first() {
         return Err(TimeSkipError::ReplicaClock { slot, tolerance_ms });
     }
-    if survey.timing.is_clock_skewed(now_ms, request.operator_wall_time_ms) {
+    if nodes.timing.is_clock_skewed(now_ms, request.operator_wall_time_ms) {
         return Err(TimeSkipError::OperatorClock {
             offset_ms: now_ms.abs_diff(request.operator_wall_time_ms),
             tolerance_ms,
         });
     }
-    if !survey.has_signer {
+    if !nodes.has_signer {
         return Err(TimeSkipError::SignerClock { tolerance_ms });
     }
     if now_ms < last_known_time_ms {
         return Err(TimeSkipError::ClockBehind(last_known_time_ms - now_ms));
     }
-    let activity_time_ms = survey.evidence.activity_time_ms.max(last_known_time_ms);
+    let activity_time_ms = nodes.observed.activity_time_ms.max(last_known_time_ms);
     match request.stopped_at_ms {
         Some(stopped_at_ms) if stopped_at_ms < activity_time_ms => {
             Err(TimeSkipError::LaterActivity(activity_time_ms - stopped_at_ms))

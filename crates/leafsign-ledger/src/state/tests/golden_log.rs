@@ -169,6 +169,8 @@ fn create_log() -> Vec<Entry> {
         Decision::RecordBackup { index: 4, wall_time_ms: 5 },
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
+        Decision::PlaceStores(Box::default()),
+        Decision::SetCoveredPosition(Some(fixture.get_mark().position)),
         Decision::Checkpoint,
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
         Decision::CloseSession { session_id: SessionId(1) },

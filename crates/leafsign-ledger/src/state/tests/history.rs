@@ -79,5 +79,5 @@ fn restarted_replica_keeps_its_committed_entries_after_the_checkpoint() {
     let config =
         ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[0; 32])).get_consensus_config();
     let raft = Raft::new(config, ReplicaId::default(), disk.log, Default::default());
-    assert_eq!(raft.get_kept_mark(), Some(committed));
+    assert_eq!(raft.get_commit_mark(), Some(committed));
 }

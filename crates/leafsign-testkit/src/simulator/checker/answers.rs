@@ -2,16 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::state::CeilingId;
 use leafsign_lms::{HssPublicKey, HssSignature, SignError, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{Mark, MessageDigest};
 use leafsign_signer::jobs::{SignJobError, Signature};
 
-use super::forks::Observation;
-use super::{Checker, ReturnedSignature};
+use super::{Checker, Observation, ReturnedSignature};
 use crate::simulator::report::{Property, Violation, ensure};
 use crate::simulator::signer::Answer;
 use crate::simulator::workload::{Call, Request};
@@ -91,46 +88,24 @@ impl Checker {
         let parsed_key = HssPublicKey::parse(public_key).expect("the signature verified");
         let parsed = HssSignature::parse(&parsed_key, &signature.bytes).expect("it verified");
         let leaf = parsed.compute_key_leaf_index().expect("a simulated key is small");
-        record.returned_leaves.entry(leaf).or_insert((now_ms, observation));
-        let reserving_count = self
-            .records
-            .iter()
-            .flatten()
-            .filter(|record| {
-                record.ceilings.get(&CeilingId::from_public_key(public_key)) > Some(&leaf)
-            })
-            .count();
-        let level_count = parsed.levels().len();
+        record.returned_leaves.entry(leaf).or_insert(now_ms);
         for (level_index, level) in parsed.levels().iter().enumerate() {
             let (leaf_index, digest) = (
                 level.signature.leaf_index(),
                 MessageDigest::from_message(level.signature.as_bytes()),
             );
             let entry = self.leaf_signatures.entry((level.public_key.identifier(), leaf_index));
-            let signatures = entry.or_default();
-            // A retry returns bytes that were judged when they first appeared.
-            if signatures.iter().any(|(earlier, _)| *earlier == digest) {
-                continue;
-            }
-            let earlier_signatures = signatures.clone();
-            signatures.push((digest, observation));
-            for (_, first) in earlier_signatures {
-                // No limit covers a top leaf.
-                let limit = self
-                    .find_reuse_limit(first, observation)
-                    .filter(|_| level_index + 1 == level_count);
-                ensure(limit.is_some(), Property::LeafUniqueness, || {
-                    format!(
-                        "{request_id} reuses leaf {leaf_index} at level {level_index} of key {key_name} (key leaf {leaf}): {first:?}, {observation:?}"
-                    )
-                })?;
-                self.count_event(&format!("exemption.LeafReused.{}", limit.unwrap_or_default()));
-            }
+            let (first_digest, first) = *entry.or_insert((digest, observation));
+            ensure(first_digest == digest, Property::LeafUniqueness, || {
+                format!(
+                    "{request_id} reuses leaf {leaf_index} at level {level_index} of key {key_name} (key leaf {leaf}): {first:?}, {observation:?}"
+                )
+            })?;
         }
         let is_reserved =
-            is_majority(reserving_count, self.records.len()) || self.causes.has_damaged_stores;
+            self.stores.is_reserved(public_key, leaf) || self.causes.has_damaged_stores;
         ensure(is_reserved, Property::Reservation, || {
-            format!("only {reserving_count} stores reserve leaf {leaf} of key {key_name}")
+            format!("no majority of the stores reserves leaf {leaf} of key {key_name}")
         })?;
         Ok(leaf)
     }
@@ -202,13 +177,10 @@ impl Checker {
                 .any(|indexes| indexes.contains(&older.binding.position.index))
                 .then_some("VoidedByRestore");
         }
-        match self.is_separated_by_restore(first.observation.mark, second.observation.mark) {
-            true => Some("LostInRestore"),
-            false => self.find_fork_limit(first.observation, second.observation),
-        }
+        self.is_separated_by_restore(first.binding, second.binding).then_some("LostInRestore")
     }
 
-    /// A revocation is acknowledged once the stores hold its mark, so only a restore can undo it.
+    /// A revocation is acknowledged once it is committed, so only a restore can undo it.
     fn check_token(
         &mut self,
         request: &SignRequest,
@@ -239,7 +211,7 @@ impl Checker {
         self.count_event("status_reads");
         let public_key = hex::decode(&status.public_key).expect("a public key is hexadecimal");
         let returned_leaves = self.keys[&public_key[..]].returned_leaves.values();
-        let used = returned_leaves.filter(|(at_ms, _)| *at_ms <= observation.started_at_ms);
+        let used = returned_leaves.filter(|at_ms| **at_ms <= observation.started_at_ms);
         let KeyStatus {
             capacity,
             spent,
@@ -250,15 +222,11 @@ impl Checker {
             skipped_by_faulty_tree,
             ..
         } = *status;
-        let mut used_count = used.clone().count() as u64;
-        if used_count > spent + skipped_by_restore {
-            // Until its next checkpoint, a replica with altered counters reports them.
-            let is_known = |earlier| {
-                !self.causes.has_altered_state
-                    && self.find_reuse_limit(earlier, observation).is_none()
-            };
-            used_count = used.filter(|(_, earlier)| is_known(*earlier)).count() as u64;
-            self.count_event("exemption.RemainingOverstated");
+        let mut used_count = used.count() as u64;
+        // Until its next checkpoint, a replica with altered counters reports them.
+        if used_count > spent + skipped_by_restore && self.causes.has_altered_state {
+            used_count = 0;
+            self.count_event("exemption.RemainingOverstatedByAlteredState");
         }
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
         let is_correct = spent + skipped + leased + remaining == capacity

@@ -1,14 +1,12 @@
-//! Checks the entries that replicas log and commit, and the records that they write to the stores.
+//! Checks the entries that replicas log and commit.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
-use leafsign_ledger::reservations::Record;
 use leafsign_ledger::state::{AdminEvent, Decision, EpochCause, EpochStart, KeyIndex, Verdict};
 use leafsign_protocol::{Mark, MessageDigest};
 
-use super::forks::Observation;
 use super::{Checker, KeyRecord};
 use crate::simulator::report::{Limit, Property, Violation, ensure};
 use crate::simulator::workers::AppliedState;
@@ -83,8 +81,15 @@ impl Checker {
         self.count_event("entries");
         let entry = self.history.get_entry(mark);
         self.max_session_count = self.max_session_count.max(entry.outline.sessions.len() as u64);
-        let is_fork = entry.parent != self.last_commit.replace(mark);
-        ensure(!is_fork || self.causes.may_fork, Property::Consensus, || {
+        self.check_commit_is_stored(mark)?;
+        let earlier = self.last_commit.replace(mark);
+        let is_fork = entry.parent != earlier;
+        let is_explained =
+            !is_fork || earlier.is_some_and(|earlier| self.is_separated_by_restore(earlier, mark));
+        if !is_explained && self.causes.has_rolled_back_stores {
+            self.limit = Some(Limit::UnreportedStoreRollback);
+        }
+        ensure(is_explained || self.causes.has_rolled_back_stores, Property::Consensus, || {
             format!(
                 "the committed history forks at {} although nothing was restored",
                 mark.position
@@ -97,7 +102,7 @@ impl Checker {
             match decision {
                 Decision::StartEpoch(start) => {
                     is_restore = matches!(start.cause, EpochCause::Restored { .. });
-                    self.check_epoch_start(now_ms, mark, &start)?;
+                    self.check_epoch_start(mark, &start)?;
                 }
                 Decision::Lease { key_index, leaves, .. } => {
                     let key = self.get_key(mark, key_index);
@@ -113,7 +118,14 @@ impl Checker {
                     }
                 }
                 Decision::CloseSession { .. } => self.count_event("closed_sessions"),
-                Decision::RaiseVersion { .. } => self.count_event("raised_versions"),
+                Decision::RaiseVersion { .. } if mark.position.index > 0 => {
+                    self.count_event("raised_versions")
+                }
+                Decision::PlaceStores(ref placement)
+                    if let Some(pending_move) = &placement.pending_move =>
+                {
+                    self.count_event(&format!("move.{:?}", pending_move.step))
+                }
                 Decision::Seal { suspect_keys, description, .. } => {
                     self.check_seal(!suspect_keys.is_empty(), &description)?
                 }
@@ -153,57 +165,22 @@ impl Checker {
             .unwrap_or(false)
     }
 
-    /// Checks that a write lowers neither the owner nor a ceiling, and continues its epoch's mark (S3).
-    pub fn check_record(
-        &mut self,
-        now_ms: u64,
-        store_index: usize,
-        record: Record,
-    ) -> Result<(), Violation> {
-        self.count_event("store_writes");
-        let get_mark = |record: &Record| record.mark.map(|recorded| recorded.mark);
-        get_mark(&record)
-            .into_iter()
-            .for_each(|mark| self.history.record_stored_mark(now_ms, store_index, mark));
-        let Some(earlier) = self.records[store_index].replace(record.clone()) else {
-            return Ok(());
-        };
-        let continues_mark = get_mark(&earlier).is_none_or(|earlier| {
-            get_mark(&record).is_some_and(|mark| {
-                earlier.epoch() < mark.epoch() || self.history.is_ancestor(earlier, mark)
-            })
-        });
-        let keeps_ceilings = earlier
-            .ceilings
-            .iter()
-            .all(|(public_key, ceiling)| record.ceilings.get(public_key) >= Some(ceiling));
-        ensure(
-            earlier.owner <= record.owner && keeps_ceilings && continues_mark,
-            Property::Reservation,
-            || format!("store {store_index} went from {earlier:?} to {record:?}"),
-        )
-    }
-
     fn check_seal(&mut self, has_suspect_keys: bool, description: &str) -> Result<(), Violation> {
         self.count_event(if has_suspect_keys { "seals_with_suspect_keys" } else { "seals" });
         self.has_unrestored_branch = true;
         let causes = self.causes;
-        let may_suspect = causes.has_copied_memory || causes.has_damaged_stores;
+        let may_suspect = causes.has_damaged_stores;
         ensure(causes.may_fork && (may_suspect || !has_suspect_keys), Property::Progress, || {
             format!("without a cause: {description}")
         })
     }
 
-    fn check_epoch_start(
-        &mut self,
-        now_ms: u64,
-        mark: Mark,
-        start: &EpochStart,
-    ) -> Result<(), Violation> {
+    fn check_epoch_start(&mut self, mark: Mark, start: &EpochStart) -> Result<(), Violation> {
         let name = match start.cause {
             EpochCause::Bootstrap { .. } => "cold_start.bootstrap",
             EpochCause::Automatic => "cold_start.automatic",
-            EpochCause::NothingLost => "cold_start.nothing_lost",
+            EpochCause::NothingLost if start.bounds.is_empty() => "cold_start.refill",
+            EpochCause::NothingLost => "cold_start.upgrade",
             EpochCause::Restored { are_stores_lost: true, .. } => "cold_start.stores_lost",
             EpochCause::Restored { .. } => "cold_start.restored",
         };
@@ -225,7 +202,7 @@ impl Checker {
             self.has_unrestored_branch = false;
             return Ok(());
         }
-        self.check_signatures_survive(Observation { mark, started_at_ms: now_ms })
+        self.check_signatures_survive(mark)
     }
 
     /// Checks that a cold start skips every leaf that any history has leased, and few others (P4, T8).
@@ -250,7 +227,7 @@ impl Checker {
         let waiting_count =
             self.request_ids.get(name).map_or(0, BTreeSet::len).saturating_sub(key.bound_ids.len())
                 as u64;
-        let is_rounded = matches!(start.cause, EpochCause::Restored { voids_bindings: true, .. });
+        let is_rounded = matches!(start.cause, EpochCause::Restored { .. });
         let max_count = key.capacity / MAX_LOSS_DIVISOR
             + waiting_count
             + self.requested_count * self.max_session_count
@@ -267,32 +244,16 @@ impl Checker {
     }
 
     /// Checks that a cold start without a restore has the entry of every returned signature (P2).
-    fn check_signatures_survive(&mut self, start: Observation) -> Result<(), Violation> {
-        let last_restore = self.history.get_outline(start.mark).last_restore;
-        let is_lost = |signature: &&super::ReturnedSignature| {
+    fn check_signatures_survive(&self, start: Mark) -> Result<(), Violation> {
+        let last_restore = self.history.get_outline(start).last_restore;
+        let lost = self.signatures.values().flatten().find(|signature| {
             Some(signature.observation.mark.epoch()) >= last_restore
-                && !self.history.is_ancestor(signature.binding, start.mark)
-        };
-        let lost = self
-            .signatures
-            .values()
-            .flatten()
-            .filter(is_lost)
-            .map(|signature| signature.observation);
-        for observation in Vec::from_iter(lost) {
-            ensure(
-                self.find_fork_limit(observation, start).is_some(),
-                Property::Durability,
-                || {
-                    format!(
-                        "the cold start at {} lost a signature's entry at {}",
-                        start.mark.position, observation.mark.position
-                    )
-                },
-            )?;
-            self.count_event("exemption.BindingLost.UnmarkedHistory");
-        }
-        Ok(())
+                && !self.history.is_ancestor(signature.binding, start)
+        });
+        ensure(lost.is_none(), Property::Durability, || {
+            let position = lost.map(|signature| signature.binding.position);
+            format!("the cold start at {} lost a signature's entry at {position:?}", start.position)
+        })
     }
 
     fn get_key(&mut self, mark: Mark, key_index: KeyIndex) -> &mut KeyRecord {
@@ -302,5 +263,9 @@ impl Checker {
 }
 
 fn are_stores_distrusted(start: &EpochStart) -> bool {
-    matches!(start.cause, EpochCause::Restored { are_stores_lost: true, .. })
+    match start.cause {
+        EpochCause::Restored { are_stores_lost, .. } => are_stores_lost,
+        EpochCause::NothingLost => start.bounds.is_empty(),
+        _ => false,
+    }
 }

@@ -3,20 +3,19 @@
 //! | module | checks |
 //! |---|---|
 //! | `answers` | signatures, retries, revocations and counters (P1 to P5) |
-//! | `log` | entries, cold starts, seals and the stores' records |
-//! | `forks` | decides whether two histories fall under a stated limit |
+//! | `log` | entries, commits, cold starts and seals |
+//! | `stores` | every write of a head or a record |
 
 mod answers;
-mod forks;
 mod log;
+mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use leafsign_ledger::reservations::Record;
 use leafsign_protocol::{Epoch, Mark, MessageDigest};
 
-use self::forks::Observation;
+use self::stores::StoreContents;
 use super::history::History;
 use super::report::{Counters, Limit, increment_counter};
 use super::settings::Settings;
@@ -34,8 +33,7 @@ pub struct Checker {
     pub has_unrestored_branch: bool,
     /// The entry that was committed last.
     pub last_commit: Option<Mark>,
-    /// What each store holds.
-    pub records: Vec<Option<Record>>,
+    pub stores: StoreContents,
     /// Leaves per key that a session leases whatever its demand, by its `min_lease_len`.
     requested_count: u64,
     /// The most sessions that were open at once.
@@ -43,8 +41,8 @@ pub struct Checker {
     highest_epoch: Epoch,
     /// By public key. A name has several keys if a rollback lost one and its order was repeated.
     keys: BTreeMap<Bytes, KeyRecord>,
-    /// A hash of each distinct signature by each leaf, at every level.
-    leaf_signatures: BTreeMap<TreeLeaf, Vec<(MessageDigest, Observation)>>,
+    /// A hash of the signature by each leaf, at every level.
+    leaf_signatures: BTreeMap<TreeLeaf, (MessageDigest, Observation)>,
     /// The distinct signatures of each request ID.
     signatures: BTreeMap<String, Vec<ReturnedSignature>>,
     /// Each acknowledged revocation: the token's ID, the time of the reply, and its entry.
@@ -89,7 +87,14 @@ struct KeyRecord {
     /// A hash of the certificate of each lower tree.
     certificates: BTreeMap<u32, MessageDigest>,
     /// When each leaf was first returned.
-    returned_leaves: BTreeMap<u64, (u64, Observation)>,
+    returned_leaves: BTreeMap<u64, u64>,
+}
+
+/// An answer from the history that ends at `mark`, to a call that started at `started_at_ms`.
+#[derive(Clone, Copy, Debug)]
+struct Observation {
+    mark: Mark,
+    started_at_ms: u64,
 }
 
 struct ReturnedSignature {
@@ -100,14 +105,18 @@ struct ReturnedSignature {
 }
 
 impl Checker {
-    pub fn new(&Settings { store_count, min_lease_len, .. }: &Settings) -> Self {
-        let requested_count = min_lease_len * 5 / 4;
-        Self {
-            history: History::new(store_count),
-            records: vec![None; store_count],
-            requested_count,
-            ..Self::default()
-        }
+    pub fn new(settings: &Settings) -> Self {
+        let (stores, requested_count) =
+            (StoreContents::new(settings.replica_count), settings.min_lease_len * 5 / 4);
+        Self { stores, requested_count, ..Self::default() }
+    }
+
+    /// Returns whether the entries are on different branches, with a restore since their fork.
+    fn is_separated_by_restore(&self, first: Mark, second: Mark) -> bool {
+        let history = &self.history;
+        !history.is_ancestor(first, second)
+            && !history.is_ancestor(second, first)
+            && history.get_outline(first).last_restore != history.get_outline(second).last_restore
     }
 
     pub fn count_event(&mut self, name: &str) {

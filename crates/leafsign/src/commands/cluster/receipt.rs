@@ -6,9 +6,9 @@ use anyhow::Context;
 use leafsign_protocol::operator::OperatorRequest;
 
 use crate::GlobalOptions;
-use crate::commands::recover::save_receipt;
 use crate::operator::{OperatorOptions, expect_reply};
 use crate::output::{is_standard_output, print_result};
+use crate::receipt_file::save_receipt;
 
 #[derive(clap::Args)]
 pub struct Args {

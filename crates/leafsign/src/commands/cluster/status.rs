@@ -205,6 +205,9 @@ fn assess_cluster(
     let slots = (0..replicas.len() as u8).map(Slot);
     let idle: Vec<_> = slots.filter(|slot| !is_voting(slot)).map(|slot| slot.to_string()).collect();
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
+        if let Some(advice) = describe_store_fault(stores).or(describe_head_fault(statuses)) {
+            return (State::Degraded, Some(advice));
+        }
         if !idle.is_empty() {
             let advice = format!(
                 "not voting: {}. A replica that is started rejoins by itself; for a lost machine, \
@@ -213,7 +216,7 @@ fn assess_cluster(
             );
             return (State::Degraded, Some(advice));
         }
-        if let Some(advice) = describe_store_fault(stores).or(describe_full_disks(statuses)) {
+        if let Some(advice) = describe_full_disks(statuses).or(describe_move(statuses)) {
             return (State::Degraded, Some(advice));
         }
         if !signers.iter().any(|signer| signer.is_connected && signer.has_session) {
@@ -229,8 +232,9 @@ fn assess_cluster(
     if let Some((_, _, cause)) = seals.max() {
         return (State::Sealed, Some(cause.clone()));
     }
-    let has_leader = statuses.iter().any(|status| status.leader.is_some());
-    let advice = match describe_store_fault(stores).filter(|_| has_leader) {
+    let fault = describe_store_fault(stores).or(describe_head_fault(statuses));
+    let has_history = statuses.iter().any(|status| status.last_log.is_some());
+    let advice = match fault.filter(|_| has_history && 2 * statuses.len() > replicas.len()) {
         Some(advice) => format!("signing needs a majority of the reservation stores; {advice}"),
         None if 2 * statuses.len() > replicas.len() => {
             "the replicas are starting, electing a leader, or cannot reach each other; check again.".into()
@@ -243,15 +247,42 @@ fn assess_cluster(
     (State::Unavailable, Some(advice))
 }
 
-/// Returns what to do about the first store that is not current.
+fn describe_head_fault(statuses: &[&ReplicaStatus]) -> Option<String> {
+    statuses.iter().find_map(|status| {
+        let head = status.head.0.as_ref()?;
+        // The error can quote the store's response.
+        let error = head.error.as_ref()?.replace(char::is_control, " ");
+        Some(format!("{} cannot vote with its head in {}: {error}.", status.id.slot, head.url))
+    })
+}
+
+fn describe_move(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let urls = statuses.first()?.head.0.as_ref()?.destination_urls.as_ref()?;
+    Some(format!("the ledger is moving to the stores {}; it needs every replica.", urls.join(", ")))
+}
+
+/// Returns what to do about the store with the gravest fault.
 fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
-    stores.iter().find_map(|store| {
+    let empty_count = stores.iter().filter(|store| store.state == StoreState::Empty).count();
+    if 2 * empty_count > stores.len() {
+        let empty = stores.iter().filter(|store| store.state == StoreState::Empty);
+        return Some(format!(
+            "these stores have no record: {}. Do not restart any node. If they were emptied, and no \
+             other copy of this ledger has run since, run `leafsign cluster refill-stores \
+             --operator-config operator.toml --stores-lost`, which skips no leaf.",
+            Vec::from_iter(empty.map(|store| store.url.as_str())).join(", ")
+        ));
+    }
+    // A record gets old when the others fail, so it is named last.
+    let (stale, others): (Vec<_>, Vec<_>) =
+        stores.iter().partition(|store| store.state == StoreState::Stale);
+    others.into_iter().chain(stale).find_map(|store| {
         let fault = match store.state {
             StoreState::Current => return None,
             StoreState::Stale => "holds an old record; check that it accepts writes",
             StoreState::Ahead => "shows a history that this ledger lacks, so the ledger will seal itself",
             StoreState::Empty => "has no record; run `leafsign cluster refill-stores --operator-config operator.toml`",
-            StoreState::Moved => "names other stores; finish `leafsign cluster move-stores`, or correct `reservation_stores`",
+            StoreState::Moved => "is retired by a move; unless that is in progress, correct `reservation_stores`",
             StoreState::Unavailable => "is unavailable; repair it",
         };
         Some(format!("store {} {fault}.", store.url))
@@ -310,6 +341,12 @@ fn list_warnings(
             warnings.push(format!(
                 "at the last minute's rate, the disk of {slot} is full in {} minutes; enlarge it.",
                 seconds / 60
+            ));
+        }
+        if status.head.0.as_ref().is_some_and(|head| head.has_other_configuration) {
+            warnings.push(format!(
+                "the configuration of {slot} names other stores than the ledger uses, which a restore would \
+                 rely on. Run `leafsign cluster move-stores`, or restart it with the current config.toml."
             ));
         }
         if status.is_diverged {
@@ -398,6 +435,7 @@ mod tests {
             is_diverged: false,
             last_refused_index: None,
             suspect_keys: Vec::new(),
+            head: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {

@@ -104,7 +104,7 @@ fn describe_store(store: &StoreStatus) -> String {
     text.extend(
         store
             .latency_us
-            .map(|latency_us| format!(", read in {:.1} ms", latency_us as f64 / 1000.0)),
+            .map(|latency_us| format!(", answers in {:.1} ms", latency_us as f64 / 1000.0)),
     );
     text
 }

@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
-use leafsign_protocol::operator::{OperatorRequest, ReplicaStatus, StoreState};
+use anyhow::ensure;
+use leafsign_protocol::Appended;
+use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, StoreState};
+use leafsign_store::StoreUrl;
 
-use super::status::{ClusterStatus, State};
+use super::status::ClusterStatus;
 use crate::GlobalOptions;
 use crate::deployment::Spec;
 use crate::operator::{Operator, OperatorOptions};
@@ -13,7 +15,8 @@ use crate::output::print_result;
 
 #[derive(clap::Args)]
 pub struct RefillArgs {
-    /// Most stores have no record; assert that no other copy of this ledger has run since they lost it
+    /// Most stores were emptied or rolled back; assert that no disk was restored, and that no other
+    /// copy of this ledger has run since
     #[arg(long)]
     stores_lost: bool,
     #[command(flatten)]
@@ -22,87 +25,75 @@ pub struct RefillArgs {
 
 #[derive(clap::Args)]
 pub struct MoveArgs {
-    /// The spec with the new `reservation_stores`. First rerun `cluster init`, and copy the ledgers'
-    /// directories to their machines
+    /// The spec with the new `reservation_stores`
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
+    /// Most of the current stores are gone permanently, so they cannot be retired; assert that no
+    /// other copy of this ledger runs
+    #[arg(long)]
+    stores_lost: bool,
     #[command(flatten)]
     operator: OperatorOptions,
 }
 
 pub async fn run_refill(args: RefillArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    refill_stores(&args.operator.connect().await?, args.stores_lost, options).await
-}
-
-/// Continues an interrupted move, since the replicas' own URLs show how far it got.
-pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    let urls: Vec<_> =
-        Spec::load(&args.spec)?.reservation_stores.iter().map(ToString::to_string).collect();
     let operator = args.operator.connect().await?;
-    let has_moved = |status: &ReplicaStatus| status.stores.iter().map(|store| &store.url).eq(&urls);
-    let status = wait_for_voters(&operator, |_| true).await?;
-    let is_started = status.replicas.iter().flat_map(|row| &row.status).any(has_moved)
-        || status.stores.iter().any(|store| store.state == StoreState::Moved);
-    if !is_started {
-        operator.call_cluster(|| OperatorRequest::MoveStores { urls: urls.clone() }).await?;
-        eprintln!("The old stores are retired. Nothing is signed until this command has finished.");
-    }
-    for row in &status.replicas {
-        if !row.status.as_ref().is_some_and(has_moved) {
-            eprintln!("Restart {} now, with its new config.toml.", row.name);
-            let is_restarted = |status: &ReplicaStatus| {
-                status.id.slot.to_string() != row.name || has_moved(status)
-            };
-            wait_for_voters(&operator, is_restarted).await?;
-        }
-    }
-    refill_stores(&operator, false, options).await
+    let are_stores_lost = args.stores_lost;
+    operator.call_cluster(|| OperatorRequest::RefillStores { are_stores_lost }).await?;
+    print_stores(&operator, "", options).await
 }
 
-/// Waits until every replica votes and `is_expected`. Unlike readiness, that needs no store.
-async fn wait_for_voters(
-    operator: &Operator,
-    is_expected: impl Fn(&ReplicaStatus) -> bool,
-) -> anyhow::Result<ClusterStatus> {
-    let is_complete = |status: &ClusterStatus| {
-        status.replicas.iter().all(|row| {
-            row.status.as_ref().is_some_and(|status| status.is_voter && is_expected(status))
-        })
+/// The leaders carry the move out, so running the command again only waits for it.
+pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+    let Spec { reservation_stores, head_stores, .. } = Spec::load(&args.spec)?;
+    let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
+    let move_options = Appended(MoveOptions { head_stores, are_stores_lost: args.stores_lost });
+    let operator = args.operator.connect().await?;
+    let create_request =
+        || OperatorRequest::MoveStores { urls: urls.clone(), options: move_options.clone() };
+    operator.call_cluster(create_request).await?;
+    let is_destination = |url: &str| {
+        StoreUrl::parse(url)
+            .is_ok_and(|url| reservation_stores.iter().any(|store| store.is_same_store(&url)))
     };
-    let status = ClusterStatus::wait_until(operator, operator.timeout, is_complete).await;
+    let has_moved = |status: &ReplicaStatus| {
+        let head = status.head.0.as_ref().filter(|head| head.destination_urls.is_none());
+        head.is_some_and(|head| is_destination(&head.url))
+            && status.stores.len() == urls.len()
+            && status.stores.iter().all(|store| is_destination(&store.url))
+            && status.is_voter
+    };
+    let is_finished = |status: &ClusterStatus| {
+        status.replicas.iter().all(|row| row.status.as_ref().is_some_and(has_moved))
+    };
+    let status = ClusterStatus::wait_until(&operator, operator.timeout, is_finished).await;
     ensure!(
-        is_complete(&status),
-        "after {:?}, not every replica votes with the expected `reservation_stores`; run the command again to go on\n{status}",
+        is_finished(&status),
+        "after {:?}, not every replica votes with a head in the new stores. The move goes on by \
+         itself; run the command again to wait for it\n{status}",
         operator.timeout
     );
-    Ok(status)
+    let advice = "\nThe old stores are retired; keep their records. A restore uses the configured stores, so \
+         give each replica the config.toml of this spec, and restart one after another.";
+    print_stores(&operator, advice, options).await
 }
 
-async fn refill_stores(
+/// Waits until every store holds the record, and lists them.
+async fn print_stores(
     operator: &Operator,
-    are_stores_lost: bool,
+    advice: &str,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let is_reachable = |status: &ClusterStatus| {
+    let is_filled = |status: &ClusterStatus| {
         !status.stores.is_empty()
-            && status.stores.iter().all(|store| store.state != StoreState::Unavailable)
+            && status.stores.iter().all(|store| store.state == StoreState::Current)
     };
-    let is_decided = |status: &ClusterStatus| status.state == State::Sealed || is_reachable(status);
-    let status = ClusterStatus::wait_until(operator, operator.timeout, is_decided).await;
-    ensure!(status.state != State::Sealed, "a sealed ledger cannot refill a store\n{status}");
-    ensure!(is_reachable(&status), "every reservation store must answer\n{status}");
-    if let Some(store) = status.stores.iter().find(|store| store.state == StoreState::Moved) {
-        bail!(
-            "the record in {} names other stores. If that store missed a move, or was used before \
-             one, delete its object `record`, and run `leafsign cluster refill-stores`",
-            store.url
-        );
-    }
-    operator.call_cluster(|| OperatorRequest::RefillStores { are_stores_lost }).await?;
+    let status = ClusterStatus::wait_until(operator, operator.timeout, is_filled).await;
+    ensure!(is_filled(&status), "not every reservation store holds the record\n{status}");
     let urls: Vec<_> = status.stores.iter().map(|store| store.url.as_str()).collect();
     let document = serde_json::json!({ "reservation_stores": urls });
     print_result(options, &document, |_| {
-        format!("The record is in every store:\n  {}", urls.join("\n  "))
+        format!("The record is in every store:\n  {}{advice}", urls.join("\n  "))
     })?;
     Ok(())
 }

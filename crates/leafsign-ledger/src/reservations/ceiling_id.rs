@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-/// The start of the SHA-256 of an HSS public key. It is so short that a record of 1,000 keys fits
-/// TCP's initial window: MinIO blocks reads of an object while a conditional write of it arrives.
+/// The start of the SHA-256 of an HSS public key.
 /// Keys that collide share the higher ceiling, which reuses no leaf.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct CeilingId(pub [u8; 7]);

@@ -1,0 +1,84 @@
+//! Chooses the lower trees to certify: those whose slices and ceiling are committed (H7).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use leafsign_flow::StageMetrics;
+use leafsign_protocol::TreeId;
+
+use super::Leader;
+use crate::state::{Decision, KeyIndex, LedgerState};
+use crate::work::Summary;
+
+const MAX_CERTIFYING_COUNT: usize = 256;
+
+#[derive(Clone, Debug)]
+pub(super) struct Certification {
+    /// The keys that may have a built tree below their ceiling without a certificate.
+    keys: BTreeMap<KeyIndex, Option<CeilingRaise>>,
+    running: BTreeSet<TreeId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct CeilingRaise {
+    entry_index: u64,
+    earlier_ceiling: u64,
+}
+
+impl Certification {
+    pub fn new(state: &LedgerState) -> Self {
+        let keys = state.list_keys().map(|(key_index, _)| (key_index, None)).collect();
+        Self { keys, running: BTreeSet::new() }
+    }
+
+    pub fn get_metrics(&self) -> StageMetrics {
+        let (in_flight, limit) = (self.running.len(), MAX_CERTIFYING_COUNT);
+        StageMetrics { name: "certify_trees", in_flight, limit, ..StageMetrics::default() }
+    }
+
+    pub fn add_key(&mut self, key_index: KeyIndex) {
+        self.keys.entry(key_index).or_default();
+    }
+
+    /// Notes that the entry at `entry_index` raises the key's ceiling from `earlier_ceiling`.
+    pub fn add_raise(&mut self, key_index: KeyIndex, entry_index: u64, earlier_ceiling: u64) {
+        self.keys.insert(key_index, Some(CeilingRaise { entry_index, earlier_ceiling }));
+    }
+}
+
+impl Leader {
+    /// The applier checks each tree again, against the committed state.
+    pub fn list_trees_to_certify(&mut self, summary: &Summary) -> Vec<TreeId> {
+        let applied_index = summary.mark.map(|mark| mark.position.index);
+        let max_index = applied_index.min(summary.header.get_accepted_index());
+        let (Certification { keys, running }, mut tree_ids) = (&mut self.certification, Vec::new());
+        keys.retain(|key_index, raise| {
+            let key = self.state.get_key(*key_index);
+            raise.take_if(|raise| Some(raise.entry_index) <= applied_index);
+            let ceiling = raise.map_or(key.leaves.ceiling, |raise| raise.earlier_ceiling);
+            for (tree_index, tree) in key.list_uncertified_trees() {
+                let tree_id = TreeId { key_id: key.identity.id, tree_index };
+                let is_committed = Some(tree.built_index) <= max_index
+                    && u64::from(tree_index) * key.get_tree_len() < ceiling;
+                if is_committed && running.len() < MAX_CERTIFYING_COUNT && running.insert(tree_id) {
+                    tree_ids.push(tree_id);
+                }
+            }
+            key.list_uncertified_trees().next().is_some()
+        });
+        tree_ids
+    }
+
+    pub fn store_certificates(&mut self, certificates: Vec<(TreeId, Option<Bytes>)>) {
+        for (tree_id @ TreeId { key_id, tree_index }, certificate) in certificates {
+            let accepted_index = self.state.header.get_accepted_index();
+            if self.certification.running.remove(&tree_id)
+                && let Some(certificate) = certificate
+                && let Some(&key_index) = self.state.key_ids.get(&key_id)
+                && self.state.get_key(key_index).is_certifiable(tree_index, accepted_index)
+            {
+                self.decide(Decision::StoreCertificate { key_index, tree_index, certificate });
+            }
+        }
+    }
+}

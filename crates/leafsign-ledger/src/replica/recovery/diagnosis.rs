@@ -1,0 +1,98 @@
+//! Why replicas that hear each other elect no leader. A pure function of their reports.
+
+use leafsign_protocol::{ReplicaId, Slot};
+
+use super::report::{NodeReport, are_heads_behind};
+use crate::consensus::{Log, is_majority};
+use crate::replica::messages::{HeadAccess, PeerStatus};
+use crate::replica::seal_cause::{Loss, SealCause};
+use crate::reservations::Head;
+use crate::state::Header;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Diagnosis {
+    /// This replica can be elected.
+    Electable,
+    /// A quorum needs a store that fails, or a replica that fell silent just now.
+    Unavailable,
+    Sealed(SealCause),
+}
+
+/// `statuses` are those of the replicas that answer; the first is that of `log`'s owner.
+/// `delayed_slots` may answer again at any moment.
+pub fn diagnose_group(
+    header: &Header,
+    log: &Log,
+    statuses: &[&PeerStatus],
+    delayed_slots: &[Slot],
+    nodes: &NodeReport,
+    may_campaign: bool,
+) -> Diagnosis {
+    let (members, epoch) = (log.get_members(), log.get_last_ballot().term.epoch);
+    let find_status = |id: ReplicaId| statuses.iter().find(|status| status.disk.id.slot == id.slot);
+    let accepts_log = |head: &Head| head.vote.term.epoch <= epoch && log.passes(head.mark);
+    let can_vote = |id: ReplicaId| {
+        find_status(id).is_some_and(|status| match status.head.0.map(|report| report.access) {
+            _ if status.disk.seal.is_some() => false,
+            Some(HeadAccess::Owned(head)) => head.id == id && accepts_log(&head),
+            Some(_) => false,
+            None => status.disk.id == id && status.disk.last <= statuses[0].disk.last,
+        })
+    };
+    let may_vote_soon = |id: ReplicaId| match find_status(id) {
+        Some(status) => match status.head.0.map(|report| report.access) {
+            Some(HeadAccess::Unavailable) => true,
+            Some(HeadAccess::Contested(head)) => head.id == id && accepts_log(&head),
+            _ => can_vote(id),
+        },
+        None => delayed_slots.contains(&id.slot),
+    };
+    let heads = statuses.iter().filter_map(|status| match &status.head.0.as_ref()?.access {
+        HeadAccess::Owned(head) | HeadAccess::Contested(head) => Some(head),
+        _ => None,
+    });
+    let describe_loss = |loss| {
+        let are_stores_behind = header.has_heads()
+            && are_heads_behind(heads.clone(), nodes.replica_count, nodes.highest_commit);
+        if are_stores_behind { SealCause::StoresRolledBack } else { SealCause::RolledBack(loss) }
+    };
+    let too_few_disks = |eligible_count: usize| SealCause::TooFewDisks {
+        eligible_count: eligible_count as u8,
+        replica_count: nodes.replica_count,
+    };
+    let own = statuses[0];
+    let is_candidate = members.is_voter(own.disk.id)
+        && own.find_owned_head().is_some_and(|head| accepts_log(&head));
+    let cause = if log.get_last().is_none() {
+        SealCause::NoHistory
+    } else if let Some(seal) = own.disk.seal {
+        describe_loss(seal.into())
+    } else if members.has_quorum(can_vote) && may_campaign {
+        return if is_candidate { Diagnosis::Electable } else { Diagnosis::Unavailable };
+    } else if members.has_quorum(can_vote) {
+        nodes.loss.map_or(SealCause::NoSurvivor, describe_loss)
+    } else if members.has_quorum(may_vote_soon) {
+        return Diagnosis::Unavailable;
+    } else if members.has_quorum(|id| find_status(id).is_none() || may_vote_soon(id)) {
+        too_few_disks(statuses.iter().filter(|status| can_vote(status.disk.id)).count())
+    } else if let Some(loss) = nodes.loss.or(heads.clone().find_map(|head| find_loss(log, head))) {
+        describe_loss(loss)
+    } else if !is_majority(nodes.count_eligible_disks(), nodes.replica_count) {
+        too_few_disks(nodes.count_eligible_disks())
+    } else if !header.has_heads() {
+        SealCause::UpgradePending
+    } else if let Some(claim) =
+        heads.clone().find(|head| members.is_voter(head.id) && !accepts_log(head))
+    {
+        SealCause::RolledBack(Loss::LaterEpoch(claim.vote.term.epoch))
+    } else {
+        SealCause::StoresEmpty
+    };
+    Diagnosis::Sealed(cause)
+}
+
+/// Returns the mark of `head` if `log` does not pass it.
+pub fn find_loss(log: &Log, head: &Head) -> Option<Loss> {
+    let mark = head.mark.filter(|_| !log.passes(head.mark))?;
+    Some(Loss::MissingEntry(mark.position))
+}

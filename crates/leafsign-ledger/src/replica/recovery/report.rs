@@ -1,0 +1,146 @@
+//! What the nodes and the stores show about one replica's log.
+
+use std::sync::Arc;
+
+use leafsign_protocol::{Epoch, LogPosition, Slot};
+
+use crate::Timing;
+use crate::consensus::is_majority;
+use crate::replica::messages::{DiskReport, ObservedMarks};
+use crate::replica::seal_cause::Loss;
+use crate::reservations::{Content, Head, Record, RecordSet, RecordState, compute_store_ids};
+
+/// Everything that the coordinator of a cold start knows when it decides.
+#[derive(Clone, Debug)]
+pub struct ClusterReport {
+    pub nodes: NodeReport,
+    pub stores: StoresReport,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeReport {
+    pub replica_count: u8,
+    pub timing: Timing,
+    pub slot: Slot,
+    pub wall_time_ms: u64,
+    /// The replicas of this release that answer, the reporting one included.
+    pub participants: Vec<DiskReport>,
+    pub skewed_replicas: Vec<Slot>,
+    /// Replicas whose frames are too old to confirm their clocks.
+    pub delayed_replicas: Vec<Slot>,
+    pub observed: ObservedMarks,
+    /// Whether a connected signer's clock agrees.
+    pub has_signer: bool,
+    /// Whether a node's process has served, and has seen no clock gap since (S7).
+    pub has_continuous_uptime: bool,
+    pub loss: Option<Loss>,
+    /// The count of the log's entries that some node knows to be committed.
+    pub commit_count: u64,
+    /// The highest entry that some node knows to be committed, in any history.
+    pub highest_commit: Option<LogPosition>,
+    /// The latest time at which a history that this log lacks answered.
+    pub lost_answer_time_ms: Option<u64>,
+}
+
+/// The stores that answer, by what they hold.
+#[derive(Clone, Debug, Default)]
+pub struct StoresReport {
+    pub store_count: usize,
+    /// Of this cluster, or of any cluster if the log has no history. All have one generation.
+    pub records: Vec<Arc<Record>>,
+    pub empty_count: usize,
+    pub moved_records: Vec<Arc<Record>>,
+    /// For each slot whose store answers, its head unless that is missing.
+    pub heads: Vec<Option<Head>>,
+    /// A mark in a head or a record that the log lacks.
+    pub loss: Option<Loss>,
+}
+
+impl NodeReport {
+    /// Counts the disks that have caught up, and were not replaced since.
+    pub fn count_eligible_disks(&self) -> usize {
+        self.participants.iter().filter(|report| report.is_quorum_eligible).count()
+    }
+}
+
+impl StoresReport {
+    /// `contents` has the ID and the record of each store that answers.
+    pub fn new<'a>(
+        set: &RecordSet,
+        origin: Option<Epoch>,
+        contents: impl Iterator<Item = (u64, &'a Content)> + Clone,
+    ) -> Self {
+        let classify = |(store_id, content), generation| {
+            classify_for_claim(set, store_id, content, origin, generation)
+        };
+        let generations = contents.clone().filter_map(|content| match classify(content, 0) {
+            RecordState::Valid(record) => Some(record.generation),
+            _ => None,
+        });
+        let generation = generations.max().unwrap_or(0);
+        let mut report = Self { store_count: set.get_store_count(), ..Self::default() };
+        for content in contents {
+            match classify(content, generation) {
+                RecordState::Valid(record) => report.records.push(record.clone()),
+                RecordState::Moved(record) => report.moved_records.push(record.clone()),
+                RecordState::Empty => report.empty_count += 1,
+                RecordState::Unusable => {}
+            }
+        }
+        report
+    }
+
+    pub fn is_majority(&self, count: usize) -> bool {
+        is_majority(count, self.store_count)
+    }
+
+    pub fn list_heads(&self) -> impl Iterator<Item = &Head> + Clone {
+        self.heads.iter().flatten()
+    }
+
+    pub fn find_highest_mark(&self) -> Option<LogPosition> {
+        self.list_heads().filter_map(|head| Some(head.mark?.position)).max()
+    }
+
+    /// Returns the highest epoch that has claimed a record or a head.
+    pub fn find_highest_epoch(&self) -> Option<Epoch> {
+        let owners = self.records.iter().chain(&self.moved_records).map(|record| record.owner);
+        owners.chain(self.list_heads().map(|head| head.vote.term.epoch)).max()
+    }
+
+    /// Returns when a ledger last wrote a mark to the stores.
+    pub fn find_written_time_ms(&self) -> Option<u64> {
+        let heads = self.list_heads().filter(|head| head.mark.is_some());
+        let records = self.records.iter().filter_map(|record| Some(record.mark?.wall_time_ms));
+        heads.map(|head| head.marked_at_ms).chain(records).max()
+    }
+}
+
+/// Returns whether `heads` prove that their stores were rolled back: a majority has held `commit`.
+pub fn are_heads_behind<'a>(
+    heads: impl Iterator<Item = &'a Head>,
+    replica_count: u8,
+    commit: Option<LogPosition>,
+) -> bool {
+    let positions = Vec::from_iter(heads.filter_map(|head| Some(head.mark?.position)));
+    is_majority(positions.len(), replica_count) && positions.into_iter().max() < commit
+}
+
+/// A record that was retired in favour of `set` itself is still to be filled, and so is empty.
+pub fn classify_for_claim<'a>(
+    set: &RecordSet,
+    store_id: u64,
+    content: &'a Content,
+    origin: Option<Epoch>,
+    generation: u64,
+) -> RecordState<'a> {
+    match set.classify_record(store_id, Some(content), origin, generation) {
+        RecordState::Moved(record)
+            if record.successor_urls.as_deref().map(compute_store_ids).as_ref()
+                == Some(set.get_store_ids()) =>
+        {
+            RecordState::Empty
+        }
+        state => state,
+    }
+}

@@ -1,0 +1,362 @@
+//! Notices that no group commits, says why, and routes the operator's recoveries.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
+use leafsign_protocol::{Epoch, Slot, is_mutant};
+
+use super::marks::Relation;
+use super::messages::{DiskReport, PeerStatus};
+use super::recovery::{
+    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, NewEpoch, NodeReport, Recovery,
+    diagnose_group,
+};
+use super::seal_cause::{Loss, SealCause};
+use super::{Action, Phase, Replica};
+use crate::consensus::{Members, is_majority};
+use crate::state::Batch;
+use crate::work::{ApplyTask, Caller, Task};
+
+impl Replica {
+    /// Updates whether this replica may campaign (S7), and why no group commits if none does.
+    pub(super) fn check_group(&mut self) {
+        if self.is_committing() || !self.is_replicating() {
+            (self.may_campaign, self.diagnosis) = (self.has_continuous_uptime, None);
+            return self.set_group_lost(false);
+        }
+        let Some(nodes) = self.create_node_report() else { return };
+        let (now, own) = (self.now.monotonic, self.get_peer_status());
+        let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
+        let is_confirmed =
+            statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
+        let is_vouched =
+            is_confirmed || (nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors));
+        self.may_campaign = self.has_continuous_uptime || (is_vouched && nodes.loss.is_none());
+        let is_lost = is_majority(statuses.len(), self.config.replica_count)
+            && !statuses.iter().any(|status| status.is_committing);
+        let (header, log, delayed_slots) =
+            (&self.summary.header, self.raft.get_log(), self.list_delayed_slots());
+        let diagnosis = is_lost.then(|| {
+            diagnose_group(header, log, &statuses, &delayed_slots, &nodes, self.may_campaign)
+        });
+        let earlier_cause = self.find_own_seal_cause();
+        self.diagnosis = diagnosis;
+        self.set_group_lost(is_lost);
+        if let Phase::Recovering(cold_start) = &mut self.phase {
+            cold_start.watch_stores(now, self.stores.get_objects());
+        }
+        if let Some(cause) =
+            self.find_own_seal_cause().filter(|cause| earlier_cause != Some(*cause))
+        {
+            tracing::warn!("the ledger is sealed: {cause}");
+        }
+    }
+
+    /// Returns why the ledger is sealed, if this replica has the highest log.
+    pub(super) fn find_own_seal_cause(&self) -> Option<SealCause> {
+        let Some(Diagnosis::Sealed(cause)) = self.diagnosis else { return None };
+        let mut peers = self.peers.list_answering(self.now.monotonic);
+        let may_change = peers.any(|peer| {
+            peer.is_delayed || peer.get_status().head.0.is_some_and(|head| head.is_electable)
+        });
+        (self.has_waited_for_election()
+            && !may_change
+            && self.choose_coordinator() == self.config.slot)
+            .then_some(cause)
+    }
+
+    /// Returns why the ledger is sealed, as the replica with the highest log sees it.
+    pub(super) fn find_seal_cause(&self) -> Option<SealCause> {
+        let coordinator = self.diagnosis.map(|_| self.choose_coordinator());
+        let mut statuses = self.peers.list_statuses(self.now.monotonic);
+        let status = statuses.find(|status| Some(status.disk.id.slot) == coordinator);
+        self.find_own_seal_cause().or(status.and_then(|status| status.seal_cause))
+    }
+
+    /// Handles `recover --nothing-lost`: with heads it only lets the replicas elect a leader.
+    pub(super) fn confirm_nothing_lost(
+        &mut self,
+        caller: Caller,
+        upgrade: Recovery,
+        actions: &mut Vec<Action>,
+    ) {
+        let error = match (self.check_coordinator(false), self.find_own_seal_cause()) {
+            (Err(error), _) => error,
+            (Ok(()), Some(SealCause::NoSurvivor)) => {
+                self.is_confirmed = true;
+                let epoch = self.raft.get_log().get_last_ballot().term.epoch;
+                let plan = RecoveryPlan {
+                    epoch,
+                    chosen_slot: self.config.slot,
+                    last_entry_time_ms: self.summary.header.clock.wall_time_ms,
+                    record_time_ms: self
+                        .get_peer_status()
+                        .find_owned_head()
+                        .map(|head| head.marked_at_ms),
+                    ..RecoveryPlan::default()
+                };
+                return self.answer_when_serving(
+                    caller,
+                    epoch,
+                    OperatorReply::RecoveryPlan(Box::new(plan)),
+                );
+            }
+            (Ok(()), Some(SealCause::UpgradePending)) => {
+                return self.request_recovery(caller, upgrade, actions);
+            }
+            (Ok(()), Some(cause)) => {
+                OperatorError::Refused(format!("{cause}{}", self.describe_missing_replicas()))
+            }
+            (Ok(()), None) => {
+                self.create_unavailable("is waiting for an election, a replica or a store")
+            }
+        };
+        self.answer_caller(caller, Err(error), actions);
+    }
+
+    pub(super) fn request_recovery(
+        &mut self,
+        caller: Caller,
+        recovery: Recovery,
+        actions: &mut Vec<Action>,
+    ) {
+        let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
+        let result = self.check_coordinator(is_bootstrap).and_then(|()| match &mut self.phase {
+            Phase::Recovering(cold_start) => cold_start.start_attempt(
+                self.now.monotonic,
+                self.stores.get_objects(),
+                caller,
+                recovery,
+            ),
+            _ => unreachable!("a coordinator is recovering"),
+        });
+        match result {
+            Ok(()) => actions.push(Action::Run(Task::Apply(ApplyTask::TakeSnapshot))),
+            Err(error) => self.answer_caller(caller, Err(error), actions),
+        }
+    }
+
+    pub(super) fn commit_restore(
+        &mut self,
+        caller: Caller,
+        epoch: Epoch,
+        actions: &mut Vec<Action>,
+    ) {
+        if let Phase::Recovering(cold_start) = &mut self.phase
+            && let Some(new_epoch) = cold_start.take_prepared(epoch)
+        {
+            self.start_epoch(new_epoch);
+        }
+        if self.raft.get_log().get_last_ballot().term.epoch == epoch {
+            return self.answer_when_serving(caller, epoch, OperatorReply::Done);
+        }
+        let advice = "the prepared restore has expired; run the command again";
+        self.answer_caller(caller, Err(OperatorError::Refused(advice.into())), actions);
+    }
+
+    pub(super) fn advance_cold_start(&mut self, actions: &mut Vec<Action>) {
+        if !matches!(&self.phase, Phase::Recovering(cold_start) if cold_start.has_attempt()) {
+            return;
+        }
+        let Some(nodes) = self.create_node_report() else { return };
+        let Self { phase: Phase::Recovering(cold_start), config, raft, marks, stores, now, .. } =
+            self
+        else {
+            return;
+        };
+        let (log, objects) = (raft.get_log(), stores.get_objects());
+        match cold_start.advance_attempt(ColdStartContext {
+            now: *now,
+            config,
+            log,
+            marks,
+            objects,
+            nodes,
+        }) {
+            Some(ColdStartEvent::Answer(caller, result)) => {
+                self.answer_caller(caller, result, actions)
+            }
+            Some(ColdStartEvent::Start(caller, reply, new_epoch)) => {
+                let epoch = new_epoch.vote.term.epoch;
+                match self.start_epoch(new_epoch) {
+                    Some(()) => self.answer_when_serving(caller, epoch, reply),
+                    None => {
+                        let error = self.create_unavailable("was interrupted in its cold start");
+                        self.answer_caller(caller, Err(error), actions)
+                    }
+                }
+            }
+            Some(ColdStartEvent::Failed(error)) => self.stop(Err(error), actions),
+            None => {}
+        }
+    }
+
+    /// Returns `None` if the log or the head has changed since the epoch was planned.
+    fn start_epoch(&mut self, new_epoch: NewEpoch) -> Option<()> {
+        let NewEpoch { vote, voters, previous, version, decisions } = new_epoch;
+        let kept_count = previous.map_or(0, |mark| mark.position.index + 1);
+        let is_planned = self.raft.get_log().can_continue(previous)
+            && self.raft.get_commit_count() <= kept_count
+            && self.raft.get_vote() <= vote
+            && voters.contains(&vote.leader);
+        let head = is_planned.then(|| self.stores.adopt_claim(vote))??;
+        tracing::warn!(epoch = %vote.term.epoch, "starting a new epoch");
+        let batch =
+            Batch { version, wall_time_ms: self.now.wall_time_ms, elapsed_us: 0, decisions };
+        let members = Members::new(voters.into_iter().collect());
+        self.is_confirmed = true;
+        self.raft.start_epoch(self.now.monotonic, head, kept_count, members, &batch.encode());
+        Some(())
+    }
+
+    /// Checks that no group commits, and that this replica should handle the recovery.
+    fn check_coordinator(&self, is_bootstrap: bool) -> Result<(), OperatorError> {
+        let (participants, missing_replicas) =
+            (self.list_participants(), self.describe_missing_replicas());
+        let has_data = |report: &&DiskReport| report.last.is_some() || report.is_quarantined;
+        if let Some(report) = participants.iter().find(has_data).filter(|_| is_bootstrap) {
+            let slot = report.id.slot;
+            return Err(OperatorError::Refused(format!(
+                "{slot} already holds data; bootstrap needs empty replicas"
+            )));
+        }
+        if self.is_committing() {
+            return Err(OperatorError::Refused(
+                "the ledger is not sealed, so there is nothing to recover".into(),
+            ));
+        }
+        let cause = if is_bootstrap && participants.len() < self.config.replica_count.into() {
+            format!("bootstrap needs every replica.{missing_replicas}")
+        } else if !is_majority(participants.len(), self.config.replica_count) {
+            format!(
+                "a majority of the replicas must answer, and run this release.{missing_replicas}"
+            )
+        } else if !matches!(self.phase, Phase::Recovering(_))
+            || !(is_bootstrap || self.has_waited_for_election())
+        {
+            "the replicas may still elect a leader by themselves".into()
+        } else if self.choose_coordinator() != self.config.slot {
+            return Err(OperatorError::Redirect(self.choose_coordinator()));
+        } else {
+            return Ok(());
+        };
+        Err(OperatorError::Unavailable(cause))
+    }
+
+    /// Replicas and signers that have just started get this long to show what they know.
+    fn has_waited_for_election(&self) -> bool {
+        matches!(&self.phase, Phase::Recovering(cold_start)
+            if self.now.monotonic >= cold_start.get_lost_since() + self.config.timing.get_commit_timeout())
+    }
+
+    /// Returns the participant with the highest log; the lowest slot wins a tie.
+    fn choose_coordinator(&self) -> Slot {
+        let participants = self.list_participants().into_iter();
+        let best = participants.max_by_key(|report| (report.last, Reverse(report.id.slot)));
+        best.expect("this replica takes part").id.slot
+    }
+
+    fn list_participants(&self) -> Vec<DiskReport> {
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        let peers =
+            statuses.filter(|status| status.head.0.is_some()).map(|status| status.disk.clone());
+        peers.chain([self.get_disk_report()]).collect()
+    }
+
+    /// Returns the replicas that have been silent for less than `max_pause_ms`.
+    fn list_delayed_slots(&self) -> Vec<Slot> {
+        let (now, max_pause) =
+            (self.now.monotonic, Duration::from_millis(self.config.timing.max_pause_ms));
+        let (mut slots, skewed_slots) =
+            (self.list_missing_replicas(), self.peers.list_ignored_slots(now, false));
+        slots.retain(|slot| {
+            self.peers.get_idle_duration(now, *slot) < max_pause && !skewed_slots.contains(slot)
+        });
+        slots
+    }
+
+    /// Compares the marks of all nodes with the log. Returns `None` while one is being looked up.
+    fn create_node_report(&mut self) -> Option<NodeReport> {
+        let (now, header, participants) =
+            (self.now.monotonic, self.summary.header, self.list_participants());
+        let known = self
+            .peers
+            .list_known()
+            .map(|peer| peer.get_status())
+            .map(|status: &PeerStatus| status.disk.clone());
+        let mut reports: Vec<_> = known.chain([self.get_disk_report()]).collect();
+        reports.retain(|report| report.origin.is_none_or(|origin| Some(origin) == header.origin));
+        let answered = self.list_answered_marks(&reports).into_iter();
+        let mut marks: Vec<_> =
+            answered.map(|answered| (answered.mark, Some(answered.wall_time_ms))).collect();
+        for report in &reports {
+            marks.extend(
+                report
+                    .kept
+                    .filter(|_| !self.is_history_replaced(&header, report))
+                    .map(|mark| (mark, None)),
+            );
+        }
+        marks.retain(|(mark, _)| Some(mark.epoch()) >= header.origin);
+        // An epoch in the log's tail has judged the earlier histories already.
+        let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
+        let is_superseded =
+            |epoch| header.supersedes(epoch) || (log_epoch > header.epoch && epoch < log_epoch);
+        let (mut loss, mut lost_answer_time_ms) = (self.get_seal().map(Loss::from), None);
+        let mut commit_count = self.raft.get_commit_count();
+        for (mark, answer_time_ms) in marks.iter().copied() {
+            match self.marks.classify(self.raft.get_log(), &mark) {
+                Relation::Pending => return None,
+                Relation::Unknown => {}
+                Relation::Contained => commit_count = commit_count.max(mark.position.index + 1),
+                Relation::Missing => {
+                    lost_answer_time_ms = lost_answer_time_ms.max(answer_time_ms);
+                    loss = loss
+                        .or((!is_superseded(mark.epoch()))
+                            .then_some(Loss::MissingEntry(mark.position)));
+                }
+            }
+        }
+        let observed = self.merge_observed_marks();
+        let later_restore = observed.last_restore.filter(|epoch| *epoch > log_epoch);
+        let signers = Vec::from_iter(
+            self.signers.list_connected().filter(|signer| signer.clock_offset_ms.is_none()),
+        );
+        let has_served = |signer: &&super::signers::Connection| {
+            signer.has_continuous_uptime
+                || self.summary.sessions.find(signer.evidence.session_id).is_some()
+        };
+        Some(NodeReport {
+            replica_count: self.config.replica_count,
+            timing: self.config.timing,
+            slot: self.config.slot,
+            wall_time_ms: self.now.wall_time_ms,
+            skewed_replicas: self.peers.list_ignored_slots(now, false),
+            delayed_replicas: self.peers.list_ignored_slots(now, true),
+            observed,
+            has_signer: !signers.is_empty(),
+            has_continuous_uptime: self.has_continuous_uptime
+                || self.peers.list_statuses(now).any(|status| status.disk.has_continuous_uptime)
+                || signers.iter().any(has_served),
+            participants,
+            loss: loss.or(later_restore.map(Loss::LaterEpoch)),
+            commit_count,
+            highest_commit: marks.iter().map(|(mark, _)| mark.position).max(),
+            lost_answer_time_ms,
+        })
+    }
+
+    fn set_group_lost(&mut self, is_lost: bool) {
+        match &self.phase {
+            Phase::Following if is_lost => {
+                let cold_start = ColdStart::new(self.now.monotonic, &self.config);
+                self.enter_phase(Phase::Recovering(Box::new(cold_start)));
+            }
+            Phase::Recovering(cold_start) if !is_lost && !cold_start.has_attempt() => {
+                self.enter_phase(Phase::Following)
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Routes a request from its proposal to its reply.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_protocol::Mark;
+use leafsign_protocol::operator::{OperatorError, OperatorReply};
+use leafsign_protocol::signer::ReplicaMessage;
+
+use super::messages::{PeerMessage, Request};
+use super::migration::RecordCheck;
+use super::requests::{
+    Content, Forward, PendingProposal, Proposer, Recipient, ReplyLimits, WaitingReply, match_reply,
+};
+use super::{Action, Replica};
+use crate::state::{Answer, Reply};
+use crate::work::{Snapshot, Waiter};
+
+impl Replica {
+    /// `mark` is the entry that the request relies on, if that may be later than the applied one.
+    pub(super) fn propose(
+        &mut self,
+        proposer: Proposer,
+        request: Request,
+        mark: Option<Mark>,
+        timeout: Duration,
+    ) {
+        self.proposals.add_proposal(
+            self.now,
+            proposer,
+            request,
+            mark.max(self.summary.mark),
+            timeout,
+        );
+    }
+
+    pub(super) fn forward_proposals(&mut self, actions: &mut Vec<Action>) {
+        let (now, ballot) = (self.now.monotonic, self.raft.get_vote());
+        for Forward { priority, proposals } in self.proposals.take_forwards(now, ballot) {
+            match ballot.leader.slot {
+                slot if slot == self.config.slot => {
+                    proposals.into_iter().for_each(|proposal| self.inputs.push(now, slot, proposal))
+                }
+                slot => self.send_to_peer(slot, priority, PeerMessage::Forward(proposals), actions),
+            }
+        }
+    }
+
+    /// Turns an applied decision into a reply. `is_own` says that this slot decided it.
+    pub(super) fn complete_proposal(
+        &mut self,
+        counter: u64,
+        reply: Reply,
+        snapshot: Option<&Arc<Snapshot>>,
+        is_own: bool,
+        actions: &mut Vec<Action>,
+    ) {
+        let Some(PendingProposal { proposer, request, deadline, copy_count, .. }) =
+            self.proposals.remove_proposal(counter)
+        else {
+            return;
+        };
+        let is_protective =
+            matches!(reply, Reply::Answer(Answer::Admin { is_protective: true, .. }));
+        let operation_id = request.get_operator_operation_id();
+        // It shares the command, which `match_reply` would otherwise copy.
+        drop(request);
+        let recipient = match (proposer, reply) {
+            (Proposer::Operator(caller), Reply::Answer(Answer::Operator(result))) => {
+                let result = result.map(|()| OperatorReply::Done).map_err(OperatorError::Refused);
+                return self.answer_caller(caller, result, actions);
+            }
+            (
+                Proposer::Operator(caller),
+                Reply::Answer(Answer::Admin { operation_id: id, result, .. }),
+            ) if operation_id == Some(id) => {
+                Recipient::Operator(caller, result.map_err(|refusal| refusal.to_string()))
+            }
+            (proposer, reply) => {
+                let (waiter, command) = match proposer {
+                    Proposer::Signer(waiter, command) => (waiter, command),
+                    Proposer::KeyBuild(id) if let Some(submission) = self.key_builds.remove(id) => {
+                        submission
+                    }
+                    proposer => return self.decline_proposal(proposer, actions),
+                };
+                match match_reply(command, reply, snapshot, copy_count > 1) {
+                    Some(content) => Recipient::Signer(waiter, content),
+                    None => return self.decline_submission(waiter, actions),
+                }
+            }
+        };
+        self.replies.push_reply(WaitingReply {
+            recipient,
+            mark: self.summary.mark.expect("only an applied entry is answered"),
+            deadline,
+            needs_peer_check: is_own && self.config.replica_count > 1,
+            is_protective,
+        });
+    }
+
+    pub(super) fn release_replies(&mut self, actions: &mut Vec<Action>) {
+        if self.replies.is_empty() || self.checkpoints.is_diverged() || self.get_seal().is_some() {
+            return;
+        }
+        let header = &self.summary.header;
+        let limits = ReplyLimits {
+            confirmed_index: self.get_confirmed_mark().map(|mark| mark.position.index),
+            accepted_index: header.get_accepted_index(),
+            checked_index: self
+                .replies
+                .find_checked_index(self.raft.get_log(), header.refusal_hash),
+        };
+        while let Some(WaitingReply { recipient, mark, deadline, .. }) =
+            self.replies.pop_reply(limits)
+        {
+            match recipient {
+                Recipient::Signer(waiter, content) => {
+                    self.send_reply(waiter, mark, deadline, content, actions)
+                }
+                Recipient::Operator(caller, result) => {
+                    let result =
+                        result.map(|()| OperatorReply::Done).map_err(OperatorError::Refused);
+                    self.answer_caller(caller, result, actions)
+                }
+            }
+        }
+    }
+
+    /// Returns the last entry that no other history can contradict. With heads, a commit shows that.
+    pub(super) fn get_confirmed_mark(&self) -> Option<Mark> {
+        match self.summary.header.has_heads() {
+            true => self.summary.mark,
+            false => self.record_check.get_confirmed_mark(self.now.monotonic),
+        }
+    }
+
+    pub(super) fn send_reply(
+        &mut self,
+        waiter: Waiter,
+        mark: Mark,
+        deadline: Duration,
+        content: Content,
+        actions: &mut Vec<Action>,
+    ) {
+        match content {
+            Content::Outcome(outcome) => self.send_to_signer(
+                waiter.connection,
+                ReplicaMessage::Applied { sequence: waiter.sequence, mark, outcome },
+                actions,
+            ),
+            Content::Query(query) => self.enqueue_query(waiter, mark, deadline, query, actions),
+            Content::KeyRequest(query) => self.build_key(waiter, mark, deadline, query, actions),
+        }
+    }
+
+    /// Ends every pending proposal, key build and waiting reply; each may still take effect.
+    pub(super) fn decline_all(&mut self, actions: &mut Vec<Action>) {
+        self.decline_expired_requests(Duration::MAX, actions);
+        for waiter in self.key_builds.remove_all() {
+            self.decline_submission(waiter, actions);
+        }
+        self.record_check = RecordCheck::default();
+    }
+
+    pub(super) fn decline_expired_requests(&mut self, time: Duration, actions: &mut Vec<Action>) {
+        self.decline_expired_proposals(time, actions);
+        for recipient in self.replies.remove_expired(time) {
+            match recipient {
+                Recipient::Signer(waiter, _) => self.decline_submission(waiter, actions),
+                Recipient::Operator(caller, _) => {
+                    self.decline_proposal(Proposer::Operator(caller), actions)
+                }
+            }
+        }
+    }
+
+    pub(super) fn decline_expired_proposals(&mut self, time: Duration, actions: &mut Vec<Action>) {
+        for proposer in self.proposals.remove_expired(time) {
+            self.decline_proposal(proposer, actions);
+        }
+    }
+
+    pub(super) fn decline_submission(
+        &self,
+        Waiter { connection, sequence }: Waiter,
+        actions: &mut Vec<Action>,
+    ) {
+        self.send_to_signer(connection, ReplicaMessage::Declined { sequence }, actions);
+    }
+
+    pub(super) fn decline_proposal(&mut self, proposer: Proposer, actions: &mut Vec<Action>) {
+        match proposer {
+            Proposer::Signer(waiter, _) => self.decline_submission(waiter, actions),
+            Proposer::KeyBuild(operation_id) => {
+                if let Some((waiter, _)) = self.key_builds.remove(operation_id) {
+                    self.decline_submission(waiter, actions);
+                }
+            }
+            Proposer::Operator(caller) => {
+                let error = self.create_unavailable(
+                    "did not commit the request; check `leafsign cluster status`",
+                );
+                self.answer_caller(caller, Err(error), actions)
+            }
+            Proposer::Replica => {}
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Pairs a decision with the request that it answers.
+
+use std::sync::Arc;
+
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
+
+use crate::state::{Answer, Reply, SignedItem};
+use crate::work::{AdminQuery, Snapshot};
+
+#[derive(Clone, Debug)]
+pub enum Content {
+    Outcome(Outcome),
+    Query(Box<AdminQuery>),
+    /// A request for a new key, which this replica authorizes and builds.
+    KeyRequest(Box<AdminQuery>),
+}
+
+/// Returns the reply to `command`, unless the decision is for another one. A clone of this replica
+/// can use the same counters, so the counter alone proves nothing (I2).
+pub fn match_reply(
+    command: Arc<SignerCommand>,
+    reply: Reply,
+    snapshot: Option<&Arc<Snapshot>>,
+    has_other_copies: bool,
+) -> Option<Content> {
+    Some(Content::Outcome(match (Arc::unwrap_or_clone(command), reply) {
+        (SignerCommand::Sign { requests, .. }, Reply::Signed { items, leases })
+            if requests.len() == items.len() =>
+        {
+            let results =
+                requests.into_iter().zip(items).map(|(request, item)| match_item(request, item));
+            Outcome::Signed { results: results.collect::<Option<_>>()?, leases, has_other_copies }
+        }
+        (SignerCommand::Sign { .. }, Reply::Answer(Answer::StaleFencingToken)) => {
+            Outcome::StaleFencingToken
+        }
+        (SignerCommand::OpenSession { .. }, Reply::SessionOpen { session_id, fencing_token }) => {
+            Outcome::SessionOpen { session_id, fencing_token }
+        }
+        (SignerCommand::CloseSession { .. }, Reply::Answer(Answer::SessionClosed)) => {
+            Outcome::SessionClosed
+        }
+        (SignerCommand::Admin { operation_id, token_hash, request }, Reply::Answer(answer)) => {
+            let needs_key =
+                matches!((&request, &answer), (AdminRequest::CreateKey(_), Answer::Barrier));
+            match answer {
+                Answer::Barrier if !is_change(&request) => {}
+                Answer::Admin { operation_id: id, result: Ok(()), .. } if id == operation_id => {}
+                Answer::Admin { operation_id: id, result: Err(refusal), .. }
+                    if id == operation_id =>
+                {
+                    return Some(Content::Outcome(Outcome::Admin {
+                        operation_id,
+                        result: Err(refusal),
+                    }));
+                }
+                _ => return None,
+            }
+            let query = Box::new(AdminQuery {
+                operation_id,
+                token_hash,
+                request,
+                snapshot: snapshot?.clone(),
+            });
+            return Some(if needs_key {
+                Content::KeyRequest(query)
+            } else {
+                Content::Query(query)
+            });
+        }
+        _ => return None,
+    }))
+}
+
+fn match_item(request: SignRequest, item: SignedItem) -> Option<SignResult> {
+    let is_match = request.message_digest == item.message_digest
+        && (item.result.is_err()
+            || ((&request.key_name, &request.request_id) == (&item.key_name, &item.request_id)
+                && request.token_hash.to_credential_id() == item.credential_id));
+    is_match.then_some(SignResult { request, result: item.result })
+}
+
+/// Returns whether the leader decides `request`. A key's creation first passes a barrier, like a read.
+pub fn is_change(request: &AdminRequest) -> bool {
+    match request {
+        AdminRequest::SetKeyFrozen { .. }
+        | AdminRequest::UpdateKey { .. }
+        | AdminRequest::CreateLoginRule(_)
+        | AdminRequest::DeleteLoginRule { .. }
+        | AdminRequest::LogIn(_)
+        | AdminRequest::CreateTeam(_)
+        | AdminRequest::UpdateTeam { .. }
+        | AdminRequest::SetTeamSuspended { .. }
+        | AdminRequest::CreateToken { .. }
+        | AdminRequest::RevokeToken { .. } => true,
+        AdminRequest::CreateKey(_)
+        | AdminRequest::GetKey { .. }
+        | AdminRequest::ListKeys { .. }
+        | AdminRequest::GetTeam { .. }
+        | AdminRequest::ListTeams { .. }
+        | AdminRequest::ListLoginRules
+        | AdminRequest::CheckIssuer { .. }
+        | AdminRequest::ListTokens { .. }
+        | AdminRequest::SearchAudit(_) => false,
+    }
+}

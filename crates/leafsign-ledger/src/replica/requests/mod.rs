@@ -1,0 +1,9 @@
+//! The requests that entered the ledger at this replica, from their proposal to their reply.
+
+mod matching;
+mod proposal_tracker;
+mod reply_queue;
+
+pub use self::matching::{Content, is_change, match_reply};
+pub use self::proposal_tracker::{Forward, PendingProposal, ProposalTracker, Proposer};
+pub use self::reply_queue::{Recipient, ReplyLimits, ReplyQueue, WaitingReply};

@@ -1,0 +1,227 @@
+//! Inputs that this replica has proposed, and whose decision it has not applied yet.
+//!
+//! They go to whichever replica has this one's vote, so a candidate has them once it is elected.
+//! They are sent again only to a new candidate or after a link reset. A second copy of an input
+//! repeats its effect, but may succeed where the first was refused, so the reply reports such copies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_flow::StageMetrics;
+use leafsign_protocol::signer::SignerCommand;
+use leafsign_protocol::{Ballot, Mark, Priority, Slot};
+
+use crate::replica::io::Now;
+use crate::replica::messages::{MAX_ENTRY_BYTES, Proposal, Request};
+use crate::timing::BATCH_INTERVAL;
+use crate::work::{Caller, Waiter};
+
+/// Bytes of pending proposals, past which submissions are declined.
+const MAX_PENDING_BYTES: usize = 32 << 20;
+/// The low bits of a counter are random, so that a process that resumes from a memory snapshot does
+/// not take an old decision for the answer to a new read.
+const RANDOM_COUNTER_BITS: u32 = 20;
+
+/// Who waits for a proposal's answer.
+#[derive(Clone, Debug)]
+pub enum Proposer {
+    Signer(Waiter, Arc<SignerCommand>),
+    /// The signer's latest submission is in the key build of this operation ID.
+    KeyBuild(u128),
+    Operator(Caller),
+    Replica,
+}
+
+#[derive(Clone, Debug)]
+pub struct ProposalTracker {
+    slot: Slot,
+    /// Starts at a random value, so that a decision for an earlier process matches nothing.
+    next_sequence: u64,
+    /// By counter.
+    pending: BTreeMap<u64, PendingProposal>,
+    pending_bytes: usize,
+    /// The ballot whose candidate has the proposals before `unsent_counter`.
+    sent_to: Option<Ballot>,
+    unsent_counter: u64,
+    sent_at: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct PendingProposal {
+    pub proposer: Proposer,
+    pub request: Request,
+    pub deadline: Duration,
+    pub copy_count: u32,
+    mark: Option<Mark>,
+    byte_count: usize,
+}
+
+/// One frame for the candidate.
+#[derive(Debug)]
+pub struct Forward {
+    pub priority: Priority,
+    pub proposals: Vec<Proposal>,
+}
+
+impl ProposalTracker {
+    pub fn new(slot: Slot, entropy: u64) -> Self {
+        Self {
+            slot,
+            next_sequence: entropy >> 28,
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            sent_to: None,
+            unsent_counter: 0,
+            sent_at: Duration::ZERO,
+        }
+    }
+
+    pub fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.pending_bytes < MAX_PENDING_BYTES
+    }
+
+    pub fn get_metrics(&self) -> StageMetrics {
+        let (in_flight, limit) = (self.pending_bytes, MAX_PENDING_BYTES);
+        StageMetrics { name: "forward_bytes", in_flight, limit, ..StageMetrics::default() }
+    }
+
+    pub fn add_proposal(
+        &mut self,
+        now: Now,
+        proposer: Proposer,
+        request: Request,
+        mark: Option<Mark>,
+        timeout: Duration,
+    ) {
+        let (deadline, byte_count) = (now.monotonic + timeout, request.estimate_bytes());
+        let random_bits = now.entropy >> (u64::BITS - RANDOM_COUNTER_BITS);
+        self.pending.insert(
+            self.next_sequence << RANDOM_COUNTER_BITS | random_bits,
+            PendingProposal { proposer, request, deadline, copy_count: 0, mark, byte_count },
+        );
+        self.next_sequence += 1;
+        self.pending_bytes += byte_count;
+    }
+
+    pub fn remove_proposal(&mut self, counter: u64) -> Option<PendingProposal> {
+        let pending = self.pending.remove(&counter)?;
+        self.pending_bytes -= pending.byte_count;
+        Some(pending)
+    }
+
+    /// Removes the proposals whose deadline is before `time`. Each may still take effect.
+    pub fn remove_expired(&mut self, time: Duration) -> Vec<Proposer> {
+        let expired = self.pending.extract_if(.., |_, pending| pending.deadline < time);
+        let take_proposer = |(_, pending): (u64, PendingProposal)| {
+            self.pending_bytes -= pending.byte_count;
+            pending.proposer
+        };
+        expired.map(take_proposer).collect()
+    }
+
+    pub fn handle_link_reset(&mut self, slot: Slot) {
+        self.sent_to.take_if(|ballot| ballot.leader.slot == slot);
+    }
+
+    /// Returns when [`Self::take_forwards`] has frames.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.pending.range(self.unsent_counter..).next()?;
+        let is_local = self.sent_to.is_some_and(|ballot| ballot.leader.slot == self.slot);
+        Some(if is_local { Duration::ZERO } else { self.sent_at + BATCH_INTERVAL })
+    }
+
+    /// Returns the proposals that the candidate of `ballot` lacks, if they are due.
+    pub fn take_forwards(&mut self, now: Duration, ballot: Ballot) -> Vec<Forward> {
+        if self.sent_to.replace(ballot) != Some(ballot) {
+            (self.unsent_counter, self.sent_at) = (0, Duration::ZERO);
+        }
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return Vec::new();
+        }
+        let next_counter = self.next_sequence << RANDOM_COUNTER_BITS;
+        let first_counter = std::mem::replace(&mut self.unsent_counter, next_counter);
+        self.sent_at = now;
+        let (mut forwards, mut batch, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        for (counter, pending) in self.pending.range_mut(first_counter..) {
+            pending.copy_count += 1;
+            let proposal = Proposal {
+                counter: *counter,
+                timeout_ms: pending.deadline.saturating_sub(now).as_millis() as u32,
+                mark: pending.mark,
+                request: pending.request.clone(),
+            };
+            if let Request::CreateKey(_) = proposal.request {
+                forwards.push(Forward { priority: Priority::Bulk, proposals: vec![proposal] });
+                continue;
+            }
+            batch.push(proposal);
+            batch_bytes += pending.byte_count;
+            if batch_bytes >= MAX_ENTRY_BYTES {
+                let proposals = std::mem::take(&mut batch);
+                forwards.push(Forward { priority: Priority::Log, proposals });
+                batch_bytes = 0;
+            }
+        }
+        if !batch.is_empty() {
+            forwards.push(Forward { priority: Priority::Log, proposals: batch });
+        }
+        forwards
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::ReplicaId;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(1);
+
+    fn add_barrier(tracker: &mut ProposalTracker, entropy: u64) {
+        let now = Now { entropy, ..Now::default() };
+        tracker.add_proposal(now, Proposer::Replica, Request::Barrier, None, TIMEOUT);
+    }
+
+    fn take_counters(tracker: &mut ProposalTracker, now_ms: u64, leader_slot: u8) -> Vec<u64> {
+        let leader = ReplicaId { slot: Slot(leader_slot), nonce: 0 };
+        let ballot = Ballot { leader, ..Ballot::default() };
+        let forwards = tracker.take_forwards(Duration::from_millis(now_ms), ballot).into_iter();
+        forwards.flat_map(|forward| forward.proposals).map(|proposal| proposal.counter).collect()
+    }
+
+    #[test]
+    fn sends_a_proposal_again_only_to_a_new_candidate_or_after_a_reset() {
+        let mut tracker = ProposalTracker::new(Slot(0), 7);
+        add_barrier(&mut tracker, u64::MAX);
+        let counters = take_counters(&mut tracker, 10, 1);
+        assert_eq!(counters.len(), 1);
+        assert!(take_counters(&mut tracker, 20, 1).is_empty());
+        tracker.handle_link_reset(Slot(1));
+        assert_eq!(take_counters(&mut tracker, 30, 1), counters);
+        assert_eq!(take_counters(&mut tracker, 30, 2), counters);
+        assert_eq!(tracker.remove_proposal(counters[0]).unwrap().copy_count, 3);
+    }
+
+    #[test]
+    fn gives_a_resumed_copy_other_counters() {
+        let mut original = ProposalTracker::new(Slot(0), 7);
+        let mut copy = original.clone();
+        add_barrier(&mut original, 1 << 60);
+        add_barrier(&mut copy, 2 << 60);
+        assert!(copy.remove_proposal(take_counters(&mut original, 10, 1)[0]).is_none());
+    }
+
+    #[test]
+    fn frees_the_bytes_of_expired_proposals() {
+        let mut tracker = ProposalTracker::new(Slot(0), 7);
+        add_barrier(&mut tracker, 0);
+        assert!(tracker.remove_expired(TIMEOUT).is_empty());
+        assert_eq!(tracker.remove_expired(2 * TIMEOUT).len(), 1);
+        assert_eq!(tracker.get_metrics().in_flight, 0);
+    }
+}

@@ -1,0 +1,153 @@
+//! Routes events between the stores, Raft and the leader.
+
+use leafsign_protocol::Slot;
+
+use super::messages::HeadAccess;
+use super::migration::{self, Obstacle};
+use super::timers::Timer;
+use super::{Action, Replica, create_id};
+use crate::consensus::Permissions;
+use crate::reservations::{HeadEvent, Record};
+use crate::state::Seal;
+
+impl Replica {
+    /// Gives Raft the latest state of the head.
+    pub(super) fn observe_head(&mut self) {
+        let header = &self.summary.header;
+        // A cold start has claimed the heads in the configured stores.
+        let is_epoch_applied = self.raft.get_log().get_last_ballot().term.epoch <= header.epoch;
+        let placement = self.summary.placement.as_ref().filter(|_| is_epoch_applied);
+        let event = self.stores.observe_stores(self.now.monotonic, header.origin, placement);
+        let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
+        self.raft.set_permissions(Permissions { can_write_head, may_campaign: self.may_campaign });
+        self.route_head_event(event);
+    }
+
+    /// Starts the operations on the stores that are due. Call it last in a poll.
+    pub(super) fn advance_stores(&mut self, actions: &mut Vec<Action>) {
+        let update = self.raft.get_head_update().filter(|_| self.is_replicating());
+        // A memory snapshot can repeat the operating system's random bytes.
+        let new_id = create_id(self.config.slot, self.draw_random() ^ self.now.wall_time_ms);
+        self.timers.set(Timer::HeadWrite, self.stores.advance_stores(self.now, update, new_id));
+        actions.extend(self.stores.get_objects().take_requests().into_iter().map(Action::Store));
+    }
+
+    /// A cold start that claimed only a minority leaves a head that can acknowledge nothing more.
+    /// Once this history has committed an entry well after the claim, a new head replaces it.
+    pub(super) fn replace_stranded_head(&mut self) {
+        let HeadAccess::Owned(head) = self.stores.get_head_access() else { return };
+        let (epoch, header) = (head.vote.term.epoch, &self.summary.header);
+        let margin_ms = self.config.timing.get_answer_margin_ms();
+        let is_outlived = self.peers.list_statuses(self.now.monotonic).any(|status| {
+            status.is_committing
+                && status.vote.term.epoch == header.epoch
+                && status.entry_time_ms > epoch.number + margin_ms
+        });
+        if is_outlived && head.is_claimed() && epoch > header.epoch {
+            tracing::warn!(%epoch, "the epoch that claimed this replica's head did not start");
+            let event = self.stores.abandon_head();
+            self.route_head_event(event);
+        }
+    }
+
+    /// Compares the records with this history, and lets the leader write them if they show no other.
+    pub(super) fn check_records(&mut self, actions: &mut Vec<Action>) {
+        let has_heads = self.summary.header.has_heads();
+        if !self.is_replicating() || (has_heads && !self.raft.is_leader()) {
+            return;
+        }
+        let mut obstacle = None;
+        for (_, record) in self.stores.list_valid_records() {
+            let found = find_obstacle(has_heads, &mut self.marks, &self.raft, record);
+            obstacle = found
+                .filter(|found| matches!(found, Obstacle::OtherHistory(_)))
+                .or(obstacle)
+                .or(found);
+        }
+        match obstacle {
+            Some(Obstacle::OtherHistory(seal)) if let Some(leader) = self.get_leader() => {
+                leader.record_foreign_store(seal)
+            }
+            Some(_) => {}
+            None => {
+                _ = self
+                    .with_leader(actions, |leader, context| leader.advance_reservations(context))
+            }
+        }
+        if !has_heads {
+            self.confirm_history(obstacle.is_none());
+        }
+    }
+
+    /// Returns the slots that vote with a head where the applied placement has it.
+    pub(super) fn list_settled_slots(&self) -> Vec<Slot> {
+        let own = self.get_peer_status();
+        let statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
+        let settled = statuses.filter(|status| {
+            let slot = usize::from(status.disk.id.slot.0);
+            let url =
+                self.summary.placement.as_ref().map(|placement| &placement.layout.head_urls[slot]);
+            let is_placed = status.head.0.is_some_and(|head| {
+                url.is_none_or(|url| crate::reservations::compute_store_id(url) == head.store_id)
+            });
+            is_placed
+                && status
+                    .find_owned_head()
+                    .is_some_and(|head| self.summary.members.is_promoted(head.id))
+        });
+        settled.map(|status| status.disk.id.slot).collect()
+    }
+
+    fn route_head_event(&mut self, event: Option<HeadEvent>) {
+        let now = self.now.monotonic;
+        match event {
+            Some(HeadEvent::Written(head)) => self.raft.handle_head_write(now, head),
+            Some(HeadEvent::Adopted(head)) => {
+                tracing::info!(id = %head.id, term = %head.vote.term, "adopting the head");
+                self.raft.adopt_head(now, head);
+            }
+            Some(HeadEvent::Lost) => {
+                tracing::warn!("the head has moved, is missing, or was written by another process");
+                self.raft.release_head(now);
+            }
+            None => {}
+        }
+    }
+
+    /// Advances the reads that replies wait for until the switch to heads.
+    fn confirm_history(&mut self, is_unobstructed: bool) {
+        let now = self.now.monotonic;
+        if let Some((mark, read_sequence)) = self.record_check.get_round() {
+            let confirming = self.stores.list_valid_records().filter(|(object, record)| {
+                object.get_sequence() >= read_sequence
+                    && migration::is_record_current(&self.summary, mark, record)
+            });
+            let confirming_count = confirming.count();
+            if is_unobstructed && self.stores.get_records().is_majority(confirming_count) {
+                self.record_check.finish_round(now);
+            } else {
+                // The stores may soon show the mark or the term that the round waits for.
+                self.stores.poll_records(now);
+            }
+        }
+        let confirmed_index = self.get_confirmed_mark().map(|mark| mark.position.index);
+        let is_due =
+            self.record_check.is_round_due(now, self.replies.awaits_confirmation(confirmed_index));
+        if let Some(mark) = self.summary.mark.filter(|_| is_due && self.is_committing()) {
+            self.record_check.start_round(mark, self.stores.request_record_reads());
+        }
+    }
+}
+
+/// Returns why `record` forbids this history to go on, if it does.
+pub(super) fn find_obstacle(
+    has_heads: bool,
+    marks: &mut super::marks::Marks,
+    raft: &crate::consensus::Raft,
+    record: &Record,
+) -> Option<Obstacle> {
+    if record.owner > raft.get_log().get_last_ballot().term.epoch {
+        return Some(Obstacle::OtherHistory(Seal::HigherOwner(record.owner)));
+    }
+    if has_heads { None } else { migration::find_obstacle(marks, raft, record) }
+}

@@ -1,0 +1,48 @@
+//! A slot's head: the vote and the acknowledgement that no snapshot takes back.
+
+use aws_lc_rs::hmac;
+use bytes::Bytes;
+use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaId, Term, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::envelope::{FormatError, append_tag, split_version, start_object, verify_tag};
+
+/// Heads have versions from 128 on, so that no record decodes as one.
+const FORMAT_VERSION: u8 = 128;
+
+/// Under one `id`, the vote only rises, and the mark moves only to an entry of the vote's ballot
+/// whose log passes the old mark (H3).
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    /// The epoch of the bootstrap, which identifies the cluster.
+    pub origin: Epoch,
+    /// The slot's Raft ID. It lasts as long as the head, whichever process writes it.
+    pub id: ReplicaId,
+    pub vote: Ballot,
+    pub mark: Option<Mark>,
+    /// Wall time at which `mark` last moved.
+    pub marked_at_ms: u64,
+    /// Each write increments it, so that no content, and no version derived from one, repeats.
+    pub counter: u64,
+}
+
+impl Head {
+    /// Returns whether a cold start has raised the vote to an epoch of which it holds no entry.
+    pub fn is_claimed(&self) -> bool {
+        let Term { epoch, number } = self.vote.term;
+        number == 0 && epoch > self.mark.map(|mark| mark.epoch()).unwrap_or_default()
+    }
+
+    pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
+        let mut bytes = start_object(FORMAT_VERSION, &encode(self));
+        append_tag(&mut bytes, key);
+        bytes.into()
+    }
+
+    pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
+        match split_version(verify_tag(bytes, key)?)? {
+            (FORMAT_VERSION, fields) => Ok(decode(fields)?),
+            (version, _) => Err(FormatError::UnsupportedVersion(version)),
+        }
+    }
+}

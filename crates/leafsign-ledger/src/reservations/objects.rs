@@ -1,0 +1,319 @@
+//! What each object in the stores was last seen to hold, and the requests for the driver.
+//!
+//! An object has one operation in flight at a time. Operations are numbered in the order in which
+//! they begin, so a caller that needs an observation begun after some event takes
+//! [`Objects::get_next_sequence`] at that event.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::hmac;
+use bytes::Bytes;
+use leafsign_flow::RoundTripEstimator;
+use leafsign_store::ObjectName;
+
+use super::head::Head;
+use super::record::Record;
+use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
+
+/// An operation times out after this many times the duration of the previous one of its kind.
+const TIMEOUT_FACTOR: u32 = 4;
+
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct ObjectAddress {
+    pub name: ObjectName,
+    pub url: Arc<str>,
+}
+
+/// The driver answers each request exactly once, with its `sequence`.
+#[derive(Clone, Debug)]
+pub struct StoreRequest {
+    pub address: ObjectAddress,
+    pub sequence: u64,
+    pub timeout: Duration,
+    pub operation: StoreOperation,
+}
+
+#[derive(Clone, Debug)]
+pub enum StoreOperation {
+    Read,
+    /// Writes only if the object has `expected_version`, or if it is absent and that is `None`.
+    Write {
+        bytes: Bytes,
+        expected_version: Option<String>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreResponse {
+    pub sequence: u64,
+    /// An error is its description. A failed write may have been applied.
+    pub result: Result<StoreResult, String>,
+}
+
+#[derive(Clone, Debug)]
+pub enum StoreResult {
+    /// The object's bytes and version, unless it is absent.
+    Read(Option<(Bytes, String)>),
+    Written {
+        version: String,
+    },
+    Conflict,
+}
+
+#[derive(Clone, Debug)]
+pub enum Content {
+    Missing,
+    Head(Head),
+    Record(Arc<Record>),
+    /// With the cause. It is never overwritten.
+    Foreign(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct Objects {
+    key: hmac::Key,
+    objects: BTreeMap<ObjectAddress, Object>,
+    next_sequence: u64,
+    requests: Vec<StoreRequest>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Object {
+    observation: Option<Observation>,
+    in_flight: Option<Operation>,
+    /// Whether a write has failed since `observation`, which may therefore be outdated (H2).
+    needs_read: bool,
+    started_at: Duration,
+    failure: Option<Failure>,
+    /// Of the last read and of the last write.
+    durations: [Duration; 2],
+    write_latency: RoundTripEstimator,
+    read_latency: RoundTripEstimator,
+}
+
+#[derive(Clone, Debug)]
+struct Observation {
+    sequence: u64,
+    /// The sequence of the first observation of these bytes.
+    first_sequence: u64,
+    content: Content,
+    bytes: Bytes,
+    version: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+struct Operation {
+    sequence: u64,
+    written: Option<(Content, Bytes)>,
+}
+
+#[derive(Clone, Debug)]
+struct Failure {
+    cause: String,
+    failed_at: Duration,
+    is_write: bool,
+    is_repeated: bool,
+}
+
+impl Content {
+    /// Authenticates and decodes the object `name`.
+    pub(crate) fn decode(name: ObjectName, bytes: &[u8], key: &hmac::Key) -> Self {
+        let content = match name {
+            ObjectName::Record => Record::decode(bytes, key).map(Arc::new).map(Self::Record),
+            ObjectName::Head(_) => Head::decode(bytes, key).map(Self::Head),
+        };
+        match content {
+            Ok(Self::Head(head)) if name != ObjectName::Head(head.id.slot.0) => {
+                Self::Foreign(format!("its object `{name}` is the head of {}", head.id.slot))
+            }
+            Ok(content) => content,
+            Err(error) => Self::Foreign(format!("its object `{name}` {error}")),
+        }
+    }
+}
+
+impl Objects {
+    pub fn new(key: hmac::Key) -> Self {
+        Self { key, objects: BTreeMap::new(), next_sequence: 1, requests: Vec::new() }
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// Returns `None` before the first [`Self::refresh_object`] of `address`.
+    pub fn find_object(&self, address: &ObjectAddress) -> Option<&Object> {
+        self.objects.get(address)
+    }
+
+    /// Starts a read, unless the object's last operation succeeded, began at or after
+    /// `min_sequence`, and is younger than `max_age`.
+    pub fn refresh_object(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        min_sequence: u64,
+        max_age: Duration,
+    ) -> &Object {
+        if !self.objects.contains_key(address) {
+            self.objects.insert(address.clone(), Object::default());
+        }
+        let object = &self.objects[address];
+        let is_current = object.find_content_since(min_sequence).is_some()
+            && object.failure.as_ref().is_none_or(|failure| failure.is_write)
+            && now < object.started_at.saturating_add(max_age);
+        if !is_current && object.can_start(now) {
+            self.start_operation(now, address, StoreOperation::Read, None);
+        }
+        &self.objects[address]
+    }
+
+    /// Starts to replace the observed content with `head`, and returns whether it could.
+    pub fn write_head(&mut self, now: Duration, address: &ObjectAddress, head: Head) -> bool {
+        self.write_object(now, address, |key| (head.encode(key), Content::Head(head)))
+    }
+
+    /// Starts to replace the observed content with `record`, and returns whether it could.
+    pub fn write_record(&mut self, now: Duration, address: &ObjectAddress, record: Record) -> bool {
+        self.write_object(now, address, |key| (record.encode(key), Content::Record(record.into())))
+    }
+
+    pub fn take_requests(&mut self) -> Vec<StoreRequest> {
+        std::mem::take(&mut self.requests)
+    }
+
+    pub fn handle_response(&mut self, now: Duration, response: StoreResponse) {
+        let StoreResponse { sequence, result } = response;
+        let is_answered = |operation: &mut Operation| operation.sequence == sequence;
+        let Some((address, object, Operation { written, .. })) =
+            self.objects.iter_mut().find_map(|(address, object)| {
+                let operation = object.in_flight.take_if(is_answered)?;
+                Some((address, object, operation))
+            })
+        else {
+            return;
+        };
+        let (is_write, duration) = (written.is_some(), now.saturating_sub(object.started_at));
+        object.durations[usize::from(is_write)] = duration;
+        object.needs_read |= is_write;
+        let (content, bytes, version) = match (result, written) {
+            (Err(cause), _) => {
+                let is_repeated = object.failure.is_some();
+                if !is_repeated {
+                    tracing::warn!(object = %address.name, cause, "a reservation store failed");
+                }
+                object.failure = Some(Failure { cause, failed_at: now, is_write, is_repeated });
+                return;
+            }
+            (Ok(StoreResult::Written { version }), Some((content, bytes))) => {
+                object.write_latency.record_sample(duration);
+                object.failure = None;
+                (content, bytes, Some(version))
+            }
+            (Ok(StoreResult::Read(None)), _) => (Content::Missing, Bytes::new(), None),
+            (Ok(StoreResult::Read(Some((bytes, version)))), _) => {
+                let content = match &object.observation {
+                    Some(known) if known.version.is_some() && known.bytes == bytes => {
+                        known.content.clone()
+                    }
+                    _ => Content::decode(address.name, &bytes, &self.key),
+                };
+                (content, bytes, Some(version))
+            }
+            (Ok(StoreResult::Written { .. } | StoreResult::Conflict), _) => return,
+        };
+        if !is_write {
+            object.read_latency.record_sample(duration);
+        }
+        let unchanged = object.observation.as_ref().filter(|known| known.bytes == bytes);
+        // A store that answers reads may still refuse writes.
+        object.failure.take_if(|failure| {
+            !failure.is_write || unchanged.is_none() || now > failure.failed_at + STORE_TIMEOUT
+        });
+        let first_sequence = unchanged.map_or(sequence, |known| known.first_sequence);
+        object.observation =
+            Some(Observation { sequence, first_sequence, content, bytes, version });
+        object.needs_read = false;
+    }
+
+    fn write_object(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        encode: impl FnOnce(&hmac::Key) -> (Bytes, Content),
+    ) -> bool {
+        let object = self.objects.get(address).filter(|object| object.can_write(now));
+        let Some(observation) = object.and_then(|object| object.observation.as_ref()) else {
+            return false;
+        };
+        let (bytes, content) = encode(&self.key);
+        let expected_version = observation.version.clone();
+        let operation = StoreOperation::Write { bytes: bytes.clone(), expected_version };
+        self.start_operation(now, address, operation, Some((content, bytes)));
+        true
+    }
+
+    fn start_operation(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        operation: StoreOperation,
+        written: Option<(Content, Bytes)>,
+    ) {
+        let object = self.objects.get_mut(address).expect("the object was refreshed");
+        let timeout = (TIMEOUT_FACTOR * object.durations[usize::from(written.is_some())])
+            .clamp(MIN_STORE_TIMEOUT, STORE_TIMEOUT);
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        (object.in_flight, object.started_at) = (Some(Operation { sequence, written }), now);
+        self.requests.push(StoreRequest { address: address.clone(), sequence, timeout, operation });
+    }
+}
+
+impl Object {
+    /// Returns the last observed content, however old it is.
+    pub fn get_content(&self) -> Option<&Content> {
+        self.observation.as_ref().map(|observation| &observation.content)
+    }
+
+    /// Returns the content, if it was observed from `min_sequence` on and no write has failed since.
+    pub fn find_content_since(&self, min_sequence: u64) -> Option<&Content> {
+        self.get_content().filter(|_| !self.needs_read && self.get_sequence() >= min_sequence)
+    }
+
+    /// Returns the sequence of the last observation, or 0.
+    pub fn get_sequence(&self) -> u64 {
+        self.observation.as_ref().map_or(0, |observation| observation.sequence)
+    }
+
+    /// Returns a number that changes with the observed bytes.
+    pub fn get_revision(&self) -> u64 {
+        self.observation.as_ref().map_or(0, |observation| observation.first_sequence)
+    }
+
+    /// Returns why the object cannot be used now.
+    pub fn get_error(&self) -> Option<&str> {
+        match (&self.failure, self.get_content()) {
+            (Some(Failure { cause, .. }), _) | (_, Some(Content::Foreign(cause))) => Some(cause),
+            _ => None,
+        }
+    }
+
+    /// Returns the smoothed time of a write, or of a read if there was no write.
+    pub fn get_latency(&self) -> Option<Duration> {
+        self.write_latency.get_smoothed().or(self.read_latency.get_smoothed())
+    }
+
+    pub fn can_write(&self, now: Duration) -> bool {
+        self.can_start(now) && self.find_content_since(0).is_some()
+    }
+
+    /// The first failure is retried at once, since its connection is replaced.
+    fn can_start(&self, now: Duration) -> bool {
+        let is_backing_off =
+            |failure: &Failure| failure.is_repeated && now < failure.failed_at + STATUS_INTERVAL;
+        self.in_flight.is_none() && !self.failure.as_ref().is_some_and(is_backing_off)
+    }
+}

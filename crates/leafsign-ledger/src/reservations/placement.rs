@@ -1,0 +1,110 @@
+//! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
+//! an empty replica and a cold start.
+
+use std::collections::BTreeSet;
+
+use leafsign_protocol::Slot;
+use leafsign_store::{ObjectName, StoreUrl};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::objects::ObjectAddress;
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct StoreLayout {
+    pub record_urls: Vec<String>,
+    /// By slot.
+    pub head_urls: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct StorePlacement {
+    pub layout: StoreLayout,
+    /// The [`generation`](super::Record::generation) of the records in `layout`.
+    pub generation: u64,
+    pub pending_move: Option<StoreMove>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct StoreMove {
+    pub destination: StoreLayout,
+    pub step: MoveStep,
+}
+
+/// A leader carries a step out only once it is applied, and any later leader repeats it.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum MoveStep {
+    /// A majority of the old records must name the destination, which stops every restore on them.
+    Retiring,
+    /// The layout has the destination's records, of which a majority must be written.
+    Filling,
+    /// One slot after another gets a new head, and so a new Raft ID.
+    MovingHeads,
+}
+
+/// Returns the ID of a store. A change of the URL's credentials keeps it.
+pub fn compute_store_id(url: &str) -> u64 {
+    let identity = StoreUrl::parse(url).map_or(url.to_owned(), |url| url.get_identity());
+    u64::from_le_bytes(*Sha256::digest(identity).first_chunk().expect("a digest has 32 bytes"))
+}
+
+pub fn compute_store_ids(urls: &[String]) -> BTreeSet<u64> {
+    urls.iter().map(|url| compute_store_id(url)).collect()
+}
+
+impl StoreLayout {
+    /// `head_stores` has an index into `urls` for each slot. If it is empty, the slots take turns.
+    pub fn new(urls: &[String], head_stores: &[usize], replica_count: u8) -> Self {
+        let get_head_url = |slot: usize| {
+            urls.get(head_stores.get(slot).copied().unwrap_or(slot % urls.len().max(1))).cloned()
+        };
+        let head_urls = (0..replica_count.into()).filter_map(get_head_url).collect();
+        Self { record_urls: urls.to_vec(), head_urls }
+    }
+
+    /// Checks the arguments of [`Self::new`].
+    pub fn check_stores(
+        urls: &[String],
+        head_stores: &[usize],
+        replica_count: u8,
+    ) -> Result<(), String> {
+        let store_count = urls.len();
+        if ![1, 3].contains(&store_count) {
+            return Err(format!("reservation_stores has {store_count} URLs: use one or three"));
+        }
+        if ![0, replica_count.into()].contains(&head_stores.len())
+            || head_stores.iter().any(|index| *index >= store_count)
+        {
+            return Err(format!(
+                "head_stores is {head_stores:?}: list one index below {store_count} for each of the \
+                 {replica_count} replicas"
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn get_head_address(&self, slot: Slot) -> ObjectAddress {
+        let url = self.head_urls[usize::from(slot.0)].as_str().into();
+        ObjectAddress { name: ObjectName::Head(slot.0), url }
+    }
+
+    /// Returns whether both have the same stores and heads, whatever their URLs' credentials.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        let list_ids =
+            |urls: &[String]| Vec::from_iter(urls.iter().map(|url| compute_store_id(url)));
+        compute_store_ids(&self.record_urls) == compute_store_ids(&other.record_urls)
+            && list_ids(&self.head_urls) == list_ids(&other.head_urls)
+    }
+
+    /// Returns this layout with the URL in `configured_urls` for each store that both name.
+    pub fn resolve_urls(&self, configured_urls: &[String]) -> Self {
+        let resolve_url = |url: &String| {
+            let is_same = |other: &&String| compute_store_id(other) == compute_store_id(url);
+            configured_urls.iter().find(is_same).unwrap_or(url).clone()
+        };
+        Self {
+            record_urls: self.record_urls.iter().map(resolve_url).collect(),
+            head_urls: self.head_urls.iter().map(resolve_url).collect(),
+        }
+    }
+}

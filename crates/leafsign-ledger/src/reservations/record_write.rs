@@ -1,0 +1,145 @@
+//! Brings the record in each store of a set up to one value (S1, S9).
+
+use std::time::Duration;
+
+use leafsign_protocol::is_mutant;
+
+use super::objects::{Content, Objects};
+use super::record::Record;
+use super::record_set::{RecordSet, RecordState};
+
+/// When a store without a record gets one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum CreationRule {
+    Never,
+    /// The store may have held a restore's claim, which only all the others together rule out, by
+    /// observations from this sequence on.
+    AfterOtherStores(u64),
+    /// The set is the destination of a move, so it has no past.
+    Always,
+}
+
+#[derive(Clone, Debug)]
+pub struct RecordWrite {
+    set: RecordSet,
+    value: Record,
+    creation_rule: CreationRule,
+    /// By store: the revision of its object that was last compared, and the result.
+    comparisons: Vec<(u64, Comparison)>,
+}
+
+#[derive(Clone, Debug)]
+enum Comparison {
+    Refused,
+    Empty,
+    /// With the record that adds the value to the store's.
+    Behind(Box<Record>),
+    Held,
+}
+
+impl RecordWrite {
+    pub fn new(set: RecordSet, value: Record, creation_rule: CreationRule) -> Self {
+        let value = Record { store_ids: set.get_store_ids().clone(), ..value };
+        let comparisons = vec![(0, Comparison::Refused); set.get_store_count()];
+        Self { set, value, creation_rule, comparisons }
+    }
+
+    pub fn get_value(&self) -> &Record {
+        &self.value
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.set.is_majority(self.count_holding_stores())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.count_holding_stores() == self.set.get_store_count()
+    }
+
+    /// Starts the writes that the latest observations allow. No observation needs to be recent: a
+    /// write's condition fails if it is not, and a later claim keeps what a store has held.
+    pub fn advance_write(&mut self, now: Duration, objects: &mut Objects) {
+        let min_sequence = match self.creation_rule {
+            CreationRule::AfterOtherStores(sequence) => sequence,
+            _ => 0,
+        };
+        for (index, (store_id, address)) in self.set.list_stores().enumerate() {
+            let object = objects.refresh_object(now, address, min_sequence, Duration::MAX);
+            let revision = object.get_revision();
+            if revision != self.comparisons[index].0 && object.get_sequence() >= min_sequence {
+                let comparison = self.compare_record(store_id, object.get_content());
+                self.comparisons[index] = (revision, comparison);
+            }
+        }
+        let is_settled =
+            |(_, comparison): &(_, _)| matches!(comparison, Comparison::Held | Comparison::Empty);
+        let may_create = match self.creation_rule {
+            CreationRule::Never => false,
+            CreationRule::AfterOtherStores(_) => self.comparisons.iter().all(is_settled),
+            CreationRule::Always => true,
+        };
+        for ((store_id, address), (_, comparison)) in self.set.list_stores().zip(&self.comparisons)
+        {
+            let record = match comparison {
+                Comparison::Behind(record) => &**record,
+                Comparison::Empty if may_create => &self.value,
+                _ => continue,
+            };
+            if objects.find_object(address).is_some_and(|object| object.can_write(now)) {
+                objects.write_record(now, address, Record { store_id, ..record.clone() });
+            }
+        }
+        // A store that is emptied later needs the operator's word again.
+        if self.is_complete() {
+            self.creation_rule = CreationRule::Never;
+        }
+    }
+
+    fn count_holding_stores(&self) -> usize {
+        let comparisons = self.comparisons.iter();
+        comparisons.filter(|(_, comparison)| matches!(comparison, Comparison::Held)).count()
+    }
+
+    fn compare_record(&self, store_id: u64, content: Option<&Content>) -> Comparison {
+        let value @ Record { origin, generation, .. } = &self.value;
+        let is_claimed = matches!(content, Some(Content::Record(stored))
+            if stored.store_id == store_id && stored.owner > value.owner);
+        if is_claimed && !is_mutant!(OverwritesClaimedRecord) {
+            return Comparison::Refused;
+        }
+        let stored = match self.set.classify_record(store_id, content, Some(*origin), *generation) {
+            RecordState::Empty => return Comparison::Empty,
+            RecordState::Valid(stored) => stored,
+            // A later epoch has claimed a majority that was not retired, so that move never ends.
+            RecordState::Moved(stored)
+                if stored.store_ids == value.store_ids
+                    && (stored.successor_urls == value.successor_urls
+                        || stored.owner < value.owner) =>
+            {
+                stored
+            }
+            RecordState::Moved(_) | RecordState::Unusable => return Comparison::Refused,
+        };
+        if stored.generation != value.generation {
+            return Comparison::Refused;
+        }
+        let is_recorded_term =
+            stored.term.map(|term| term.ballot) >= value.term.map(|term| term.ballot);
+        let mut record = Record {
+            owner: value.owner,
+            mark: stored.mark.max(value.mark),
+            term: if is_recorded_term { stored.term } else { value.term },
+            pending_restore: None,
+            resumed_epoch: None,
+            lost_epoch: stored.lost_epoch.max(value.lost_epoch),
+            is_format_1: stored.is_format_1 && value.is_format_1,
+            successor_urls: value.successor_urls.clone(),
+            ..Record::clone(stored)
+        };
+        let has_new_header = record != **stored;
+        match record.merge_keys(value.keys.iter().cloned()) || has_new_header {
+            true => Comparison::Behind(Box::new(record)),
+            false => Comparison::Held,
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Checks each write to a store, and that the stores hold what a commit or a signature relies on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use leafsign_ledger::consensus::is_majority;
+use leafsign_ledger::reservations::{CeilingId, Content, Head, ObjectName, Record};
+use leafsign_protocol::{Mark, Slot};
+
+use super::Checker;
+use crate::simulator::report::{Property, Violation, ensure};
+use crate::simulator::store::{STORE_SETS, Store};
+
+/// What the stores hold, by store index.
+#[derive(Default)]
+pub struct StoreContents {
+    records: BTreeMap<usize, Arc<Record>>,
+    heads: BTreeMap<(usize, Slot), Head>,
+    /// By slot, every mark that a head of it has held.
+    marks: Vec<Vec<Mark>>,
+}
+
+impl StoreContents {
+    pub fn new(replica_count: u8) -> Self {
+        Self { marks: vec![Vec::new(); replica_count.into()], ..Self::default() }
+    }
+
+    /// Call it after a fault has replaced the objects of `store`.
+    pub fn reload_store(&mut self, store_index: usize, store: &Store) {
+        self.records.remove(&store_index);
+        self.records.extend(store.read_record().map(|record| (store_index, record)));
+        for slot in (0..self.marks.len() as u8).map(Slot) {
+            match store.read_object(ObjectName::Head(slot.0)) {
+                Content::Head(head) => self.heads.insert((store_index, slot), head),
+                _ => self.heads.remove(&(store_index, slot)),
+            };
+        }
+    }
+
+    /// Returns whether a majority of some set of stores has a ceiling above `leaf` (S1).
+    pub(super) fn is_reserved(&self, public_key: &[u8], leaf: u64) -> bool {
+        let id = CeilingId::from_public_key(public_key);
+        STORE_SETS.iter().any(|indexes| {
+            let records = indexes.iter().filter_map(|index| self.records.get(index));
+            let reserving = records.filter(|record| {
+                record.store_ids.len() == indexes.len() && record.find_ceiling(id) > Some(leaf)
+            });
+            is_majority(reserving.count(), indexes.len())
+        })
+    }
+}
+
+impl Checker {
+    pub fn check_store_write(
+        &mut self,
+        store_index: usize,
+        content: Content,
+    ) -> Result<(), Violation> {
+        match content {
+            Content::Record(record) => self.check_record(store_index, record),
+            Content::Head(head) => self.check_head(store_index, head),
+            content => panic!("a replica wrote {content:?}"),
+        }
+    }
+
+    /// Checks that the heads of a majority have held `mark`, or an entry after it (H1).
+    pub(super) fn check_commit_is_stored(&self, mark: Mark) -> Result<(), Violation> {
+        let has_held = |marks: &&Vec<Mark>| {
+            marks.iter().rev().any(|held| self.history.is_ancestor(mark, *held))
+        };
+        let count = self.stores.marks.iter().filter(has_held).count();
+        ensure(is_majority(count, self.stores.marks.len()), Property::Consensus, || {
+            format!("{} is committed, but only {count} heads have held it", mark.position)
+        })
+    }
+
+    /// Checks that a head never goes back (H3).
+    fn check_head(&mut self, store_index: usize, head: Head) -> Result<(), Violation> {
+        self.count_event("head_writes");
+        tracing::debug!(id = %head.id, vote = %head.vote.term, mark = ?head.mark.map(|mark| mark.position.index));
+        self.stores.marks[usize::from(head.id.slot.0)].extend(head.mark);
+        let Some(earlier) = self.stores.heads.insert((store_index, head.id.slot), head) else {
+            self.count_event("created_heads");
+            return Ok(());
+        };
+        let is_mark_valid = head.mark == earlier.mark
+            || head.mark.is_some_and(|mark| {
+                let is_passed = |earlier: Mark| {
+                    earlier.position.ballot() < head.vote || self.history.is_ancestor(earlier, mark)
+                };
+                // An entry before a committed one is an ancestor, or is dead.
+                let is_dead = |earlier: Mark| {
+                    let rivals = self.history.list_marks_at(earlier.position.index);
+                    rivals.into_iter().any(|rival| {
+                        self.history.get_entry(rival).committed_at_ms.is_some()
+                            && self.history.is_ancestor(rival, mark)
+                    })
+                };
+                mark.position.ballot() == head.vote
+                    && earlier.mark.is_none_or(|earlier| is_passed(earlier) || is_dead(earlier))
+            });
+        let is_valid = is_mark_valid && (head.id != earlier.id || head.vote >= earlier.vote);
+        ensure(is_valid, Property::Reservation, || {
+            format!("a head went from {earlier:?} to {head:?}")
+        })
+    }
+
+    /// Checks that a write lowers neither the owner nor, within a generation, a ceiling (S1).
+    fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
+        self.count_event("record_writes");
+        tracing::debug!(owner = %record.owner, record.generation, ?record.successor_urls, ?record.keys);
+        let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
+            return Ok(());
+        };
+        let keeps_ceilings =
+            earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
+        let is_refilled =
+            earlier.generation < record.generation || earlier.successor_urls.is_some();
+        ensure(
+            earlier.owner <= record.owner && (keeps_ceilings || is_refilled),
+            Property::Reservation,
+            || format!("store {store_index} went from {earlier:?} to {record:?}"),
+        )
+    }
+}

@@ -1,0 +1,140 @@
+//! What the operator does about the stores: refills, moves, and the configuration for a restore.
+
+use leafsign_ledger::consensus::is_majority;
+use leafsign_ledger::reservations::compute_store_ids;
+use leafsign_protocol::operator::{OperatorError, OperatorRequest, ReplicaStatus, StoreState};
+
+use super::faults::Stop;
+use super::operator::Reply;
+use super::report::Violation;
+use super::store::{STORE_SETS, list_store_urls};
+use super::world::World;
+
+impl World {
+    /// Returns whether every replica uses the configured stores, and no move is in progress.
+    pub fn is_move_finished(&self) -> bool {
+        let urls = list_store_urls(self.get_configured_store_set());
+        let has_moved = |status: &ReplicaStatus| {
+            let head = status.head.0.as_ref().filter(|head| head.destination_urls.is_none());
+            head.is_some_and(|head| urls.contains(&head.url))
+                && status.stores.iter().map(|store| &store.url).eq(&urls)
+        };
+        self.list_statuses().all(has_moved)
+    }
+
+    /// Gives every machine a configuration with `store_set`, which its next process reads.
+    pub fn configure_stores(&mut self, store_set: usize) {
+        self.operator.store_sets.retain(|earlier| *earlier != store_set);
+        self.operator.store_sets.push(store_set);
+        self.replicas.values_mut().for_each(|replica| replica.store_set = store_set);
+    }
+
+    /// Runs `refill-stores --stores-lost`, if what it asserts is true.
+    pub fn refill_lost_stores(&mut self) -> Result<Reply, Violation> {
+        let is_disk_restored = self.replicas.values().any(|replica| replica.truth.is_rolled_back);
+        if is_disk_restored || !self.checker.causes.has_damaged_stores {
+            return Ok(Err(OperatorError::Refused("the assertion would be false".into())));
+        }
+        if !self.configure_live_stores() {
+            return Ok(Err(OperatorError::Unavailable("the replicas restart".into())));
+        }
+        Ok(self.call_coordinator(OperatorRequest::RefillStores { are_stores_lost: true })?.1)
+    }
+
+    /// The switch to heads places the stores by the leader's configuration, so it must come first.
+    pub(super) fn start_move(&mut self, store_set: usize) {
+        if self.settings.first_version >= leafsign_ledger::state::HEADS_VERSION {
+            self.configure_stores(store_set);
+            let slot = self.choose_running_slot();
+            if self.find_operated_replica(slot).is_some() {
+                self.notify_replica(slot, create_move_request(store_set));
+            }
+        }
+    }
+
+    /// Repeats an unfinished move, and writes the record to the emptied stores of a ledger that commits.
+    pub(super) fn repair_stores(&mut self) -> Result<(), Violation> {
+        let Some(leader) = self.find_leader() else { return Ok(()) };
+        let stores = self
+            .list_statuses()
+            .filter(|status| status.id.slot == leader)
+            .flat_map(|status| &status.stores);
+        if Vec::from_iter(stores).iter().any(|store| store.state == StoreState::Empty) {
+            let are_stores_lost = self.checker.causes.are_stores_lost
+                && !self.replicas.values().any(|replica| replica.truth.is_rolled_back);
+            self.operator.is_asserting = true;
+            if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
+            {
+                self.checker.causes.are_stores_lost = false;
+                self.checker.count_event("refills");
+            }
+            self.operator.is_asserting = false;
+        } else if !self.is_move_finished() {
+            self.call_replica(leader, create_move_request(self.get_configured_store_set()))?.ok();
+        }
+        Ok(())
+    }
+
+    /// Returns the set of stores of which a majority holds a record that is not retired.
+    pub(super) fn find_live_store_set(&self) -> Option<usize> {
+        self.operator.store_sets.iter().copied().rfind(|store_set| {
+            let (indexes, ids) =
+                (STORE_SETS[*store_set], compute_store_ids(&list_store_urls(*store_set)));
+            let records = indexes.iter().filter_map(|index| self.stores[*index].read_record());
+            let live =
+                records.filter(|record| record.store_ids == ids && record.successor_urls.is_none());
+            is_majority(live.count(), indexes.len())
+        })
+    }
+
+    pub(super) fn is_live_set_configured(&self) -> bool {
+        let store_set = self.find_live_store_set();
+        store_set.is_some_and(|store_set| self.runs_with_store_set(store_set))
+    }
+
+    /// Returns whether every replica runs with the stores that a cold start needs. If not, it
+    /// restarts them with those.
+    pub(super) fn configure_live_stores(&mut self) -> bool {
+        // Between a move's retirement of the old stores and its filling of the new ones, none is live.
+        self.checker.causes.are_stores_lost |= self.find_live_store_set().is_none();
+        let store_set = self.find_live_store_set().unwrap_or_else(|| self.find_successor_set());
+        let is_configured = self.runs_with_store_set(store_set);
+        if !is_configured {
+            self.configure_stores(store_set);
+            for node in Vec::from_iter(self.replicas.keys().copied()) {
+                self.stop_node(node, Stop::Kill, 0);
+            }
+        }
+        is_configured
+    }
+
+    /// Returns the set that the latest retired record names, or else the latest one with a record.
+    fn find_successor_set(&self) -> usize {
+        let records = self.stores.iter().filter_map(|store| store.read_record());
+        let latest =
+            records.max_by_key(|record| (record.generation, record.successor_urls.is_some()));
+        let ids = latest.map(|record| {
+            record.successor_urls.as_deref().map_or(record.store_ids.clone(), compute_store_ids)
+        });
+        let has_ids =
+            |store_set: &usize| Some(compute_store_ids(&list_store_urls(*store_set))) == ids;
+        (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set())
+    }
+
+    fn runs_with_store_set(&self, store_set: usize) -> bool {
+        self.replicas.values().all(|replica| {
+            let urls =
+                replica.process.as_ref().map(|process| &process.memory.config.reservation_stores);
+            replica.store_set == store_set
+                && urls.is_none_or(|urls| *urls == list_store_urls(store_set))
+        })
+    }
+
+    fn get_configured_store_set(&self) -> usize {
+        *self.operator.store_sets.last().expect("the cluster has stores")
+    }
+}
+
+fn create_move_request(store_set: usize) -> OperatorRequest {
+    OperatorRequest::MoveStores { urls: list_store_urls(store_set), options: Default::default() }
+}
