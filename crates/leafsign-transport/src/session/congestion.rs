@@ -61,8 +61,10 @@ pub struct Controller {
     /// Packets lost lately beyond [`TOLERATED_LOSS`].
     excess_loss_count: f64,
     round: Option<Round>,
-    /// If the latest rounds were all delayed: the first one's rate, and the last one's round trip.
-    delayed_rounds: Option<(f64, Duration)>,
+    /// The highest delivery rate of the latest rounds, if they were all delayed and none was lossy.
+    delayed_rate: Option<f64>,
+    /// Whether the latest round was slower than [`FOREIGN_QUEUE_SHARE`] of that rate.
+    was_slowed: bool,
     /// When the delay last proved to be another flow's queue.
     foreign_queue_time: Option<Duration>,
     /// The end of the latest round whose queue exceeded the target delay.
@@ -133,7 +135,8 @@ impl Controller {
             was_lossy: false,
             excess_loss_count: 0.0,
             round: None,
-            delayed_rounds: None,
+            delayed_rate: None,
+            was_slowed: false,
             foreign_queue_time: None,
             delayed_time: None,
             queues: [Queue::Rare; 2],
@@ -172,7 +175,7 @@ impl Controller {
 
     /// Returns whether a channel with `in_flight_len` bytes in flight is close to the path's limit.
     pub fn is_path_full(&self, in_flight_len: usize) -> bool {
-        self.was_congested_recently() && 2.0 * in_flight_len as f64 > self.window_len
+        self.is_contended() && 2.0 * in_flight_len as f64 > self.window_len
     }
 
     pub fn was_lossy_recently(&self) -> bool {
@@ -188,10 +191,14 @@ impl Controller {
         (self.was_lossy, self.excess_loss_count) = (false, 0.0);
     }
 
-    pub fn record_ack(&mut self, sample: Sample, feedback: &Feedback) {
+    pub fn record_ack(&mut self, mut sample: Sample, feedback: &Feedback) {
         if !self.has_sample() {
             self.base_round_trip = sample.base_round_trip;
             self.window_len = self.get_open_len().max(MIN_WINDOW_LEN);
+        }
+        // A queue that is still draining must not become the base.
+        if self.delayed_rate.is_some_and(|rate| rate > 0.0) {
+            sample.base_round_trip = sample.base_round_trip.min(self.base_round_trip);
         }
         let Some(round) = self.advance_round(sample, feedback) else { return };
         let queue_delay = round.min_round_trip.saturating_sub(sample.base_round_trip);
@@ -208,12 +215,16 @@ impl Controller {
         if round.total.lost_count > 0 {
             self.last_loss = Some((sample.now, queue.max(old_queue).max(older_queue)));
         }
+        let is_lossy = self.record_losses(&round.total);
+        let Feedback { delivered_count, lost_count, .. } = round.total;
+        if f64::from(lost_count) > TOLERATED_LOSS * f64::from(delivered_count + lost_count) {
+            self.delayed_rate = None;
+        }
         let is_foreign = self.detect_foreign_queue(sample.now, &round, is_delayed);
         self.base_round_trip = match is_foreign {
             true => round.min_round_trip.max(sample.base_round_trip),
             false => sample.base_round_trip,
         };
-        let is_lossy = self.record_losses(&round.total);
         let window_len = match is_delayed && !is_foreign {
             true => self.shrink_window(&round, false),
             false if is_lossy => self.shrink_window(&round, true),
@@ -263,21 +274,19 @@ impl Controller {
             return true;
         }
         if !is_delayed || self.is_background {
-            self.delayed_rounds = None;
+            (self.delayed_rate, self.was_slowed) = (None, false);
             return false;
         }
-        let (first_rate, last_round_trip) =
-            self.delayed_rounds.unwrap_or((round.delivery_rate, round.min_round_trip));
-        self.delayed_rounds = Some((first_rate, round.min_round_trip));
-        let is_draining = round.min_round_trip + self.target_delay / 4 < last_round_trip;
-        let is_slowed = round.total.has_backlog
-            && round.total.lost_count == 0
-            && round.delivery_rate < FOREIGN_QUEUE_SHARE * first_rate;
-        if is_draining || !is_slowed {
+        let max_rate = self.delayed_rate.unwrap_or(0.0).max(round.delivery_rate);
+        self.delayed_rate = Some(max_rate);
+        let is_slowed =
+            round.total.has_backlog && round.delivery_rate < FOREIGN_QUEUE_SHARE * max_rate;
+        // One round of a slow path has too few packets to measure a rate.
+        if !(std::mem::replace(&mut self.was_slowed, is_slowed) && is_slowed) {
             return false;
         }
-        (self.delayed_rounds, self.foreign_queue_time) = (None, Some(now));
-        let restored_len = PROBE_GAIN * first_rate * round.min_round_trip.as_secs_f64();
+        (self.delayed_rate, self.foreign_queue_time) = (None, Some(now));
+        let restored_len = 2.0 * max_rate * round.min_round_trip.as_secs_f64();
         (self.window_len, self.uncongested_round_count) =
             (self.window_len.max(restored_len), u32::MAX);
         true
@@ -317,6 +326,10 @@ impl Controller {
         self.uncongested_round_count < CAUTIOUS_ROUND_COUNT
     }
 
+    fn is_contended(&self) -> bool {
+        self.was_congested_recently() || self.foreign_queue_time.is_some()
+    }
+
     /// A longer round trip than [`KEEPALIVE_INTERVAL`] holds a queue, and proves no capacity.
     fn get_open_len(&self) -> f64 {
         self.open_rate * self.base_round_trip.min(KEEPALIVE_INTERVAL).as_secs_f64()
@@ -328,7 +341,11 @@ impl Controller {
         }
         (self.uncongested_round_count, self.was_lossy) = (0, is_lossy);
         let drained_len = DRAIN_GAIN * round.delivery_rate * self.base_round_trip.as_secs_f64();
-        drained_len.clamp(MAX_DECREASE * self.window_len, self.window_len)
+        // A delay costs no more of the rate than a loss costs TCP. The channel's own queue still
+        // shrinks by that factor in each round trip.
+        let min_rate = CUBIC_DECREASE * self.delayed_rate.unwrap_or(0.0);
+        let min_len = min_rate * round.min_round_trip.as_secs_f64();
+        drained_len.clamp(MAX_DECREASE * self.window_len, self.window_len).max(min_len)
     }
 
     fn grow_window(&mut self, delivery_rate: f64) -> f64 {
@@ -342,7 +359,7 @@ impl Controller {
         let grown_len = gain * self.window_len + MIN_WINDOW_LEN / 2.0;
         let proven_len = delivery_rate * (PROBE_GAIN * base + 2.0 * target);
         let is_in_use = 4.0 * delivery_rate * base > self.window_len;
-        let unproven_len = match is_in_use || self.was_congested_recently() {
+        let unproven_len = match is_in_use || self.is_contended() {
             true => 0.0,
             false => self.get_open_len().min(2.0 * self.window_len),
         };

@@ -95,14 +95,19 @@ fn leaves_the_stream_when_a_near_peer_becomes_far_and_returns() {
 #[test]
 fn log_keeps_its_rate_beside_a_tcp_flow_that_fills_a_long_queue() {
     for (bandwidth, round_trip_ms) in [(2.5e6, 65), (2.5e6, 140), (6.25e6, 80)] {
-        let mut harness =
-            Harness::start(Conditions { bandwidth, ..Conditions::new(round_trip_ms) }, 25);
-        harness.other_flow = Some(TcpFlow::default());
-        harness.run_load(5000, WEEKDAY);
-        assert_at_most(harness.take_extra_delay(Log, 1.0), 1500 * MS);
-        harness.run_load(40_000, WEEKDAY);
-        assert_at_most(harness.take_extra_delay(Log, 0.99), 300 * MS);
-        assert_at_most(harness.take_extra_delay(Control, 0.95), 300 * MS);
+        // The log starts before, during and after the flow's slow start.
+        for (lead_ms, duration_ms) in [(0, 30_000), (1000, 0), (2000, 0), (6000, 0)] {
+            let conditions =
+                Conditions { bandwidth, loss: 0.001, ..Conditions::new(round_trip_ms) };
+            let mut harness = Harness::start(conditions, lead_ms.into());
+            harness.other_flow = Some(TcpFlow::default());
+            harness.run_load(lead_ms, IDLE);
+            assert_at_most(measure_longest_delay(&mut harness, 8000, WEEKDAY), 1500 * MS);
+            for _ in 0..duration_ms {
+                harness.run_load(1, WEEKDAY);
+                assert_at_most(harness.ends[0].session.get_queued_len(Log), 4000);
+            }
+        }
     }
 }
 
