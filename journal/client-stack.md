@@ -32,6 +32,9 @@ that accepts TCP and then hangs.
 | A cache of profiles in the signer | A cold signer still needs the round trip, and a restore can replace a key. Rejected. |
 | Guess "no profile", and let the ledger check it | Chosen. The guess travels as a reserved expected key, so no message changed, and a ledger of 0.2.0 refuses it, which sends the client down the old path. The reply carries the public key on request. |
 
+With a TCP relay that adds an 80 ms round trip between one signer and the replicas, `sign` of a small file took 95 ms (92-97), against 179 (177-181) for the CLI of 0879095:
+31 alternating runs on one cluster, at a load average of 27 on 32 vCPUs.
+
 A `caliptra` or `mbedtls` key now takes three round trips without `--public-key`, instead of two; such a key signs at most 32,768 times. Above 512 KiB, and for a pipe, `sign` still asks first.
 HTTP/1.1 would save the signer part of a connection's cost, but the probe of a slow signer would then be a second handshake, so the CLI stays on HTTP/2.
 
@@ -72,6 +75,21 @@ its verification only once it has the randomizer. Disclosing the randomizer befo
 hashing the upload on another thread than the one that spools it, and sending the leaf and the randomizer as soon as the binding is committed. Neither is built.
 
 An export could fetch ranges of the log side by side, but a cursor is known only from the previous page.
+
+## Wide inputs in 0.3.0
+`scripts/time-commands`, with `TMPDIR` in memory, on an idle 32-vCPU AMD EPYC VM: medians and ranges of three alternating runs of 0879095 and 660b8e5, in seconds. `openssl dgst -sha256` of 1 GiB took 0.96.
+
+| operation | 0879095 | 660b8e5 | change |
+|---|---|---|---|
+| `verify`, 1 GiB from a pipe | 2.70 (2.67-3.11) | 1.48 (1.37-1.52) | No temporary copy. Above 4 MiB, a failure no longer suggests another `--prehash`. |
+| `audit search`, all of 1,000,000 records | 3.65 (3.60-3.73) | 2.29 (2.26-2.46) | It shares the export's pipeline. |
+| `verify`, 1 GiB | 0.85 (0.83-0.85) | 0.73 (0.73-0.75) | A second thread reads ahead. |
+| `sign --prehash`, 1 GiB | 0.85 (0.85-0.86) | 0.74 (0.73-0.75) | The same. |
+| `sign`, one file, 100 times | 0.99 (0.92-1.01) | 0.82 (0.79-0.96) | One request; the ranges overlap. |
+| `sign`, 10,000 files | 0.82 (0.81-0.84) | 0.87 (0.80-0.90) | None. |
+| `verify`, 10,000 files | 0.20 (0.19-0.22) | 0.22 (0.19-0.26) | None. |
+| `audit export` | 2.44 (2.43-2.55) | 2.39 (2.18-2.41) | None. Each page still waits for the previous one's cursor. |
+| `sign`, 1 GiB | 3.84 (3.69-4.26) | **4.99** (4.92-5.05) | Slower: the signer's three hashes had moved into its pool, with a barrier after each 512 KiB, and used one core between them. |
 
 ## Searching by a file
 A record holds the SHA-256 of the message, and with `--prehash` the message is a digest. The CLI therefore runs one query per form and merges them by time. Records stay unchanged, so old ones are found too.
