@@ -41,6 +41,12 @@ const CUBIC_GROWTH: f64 = 0.4 * 1400.0;
 const CUBIC_PLATEAU_SHARE: f64 = 0.75;
 /// A loss is an overflow, not random, if it comes with a queue of this length.
 const MIN_OVERFLOW_DELAY: Duration = MAX_ACK_DELAY.checked_div(2).unwrap();
+/// The rate of random loss is an average over about this many packets.
+const RANDOM_LOSS_PACKET_COUNT: f64 = 4000.0;
+/// Losses beyond three times that rate's share of a round, which prove that a queue is short.
+const MIN_OVERFLOW_COUNT: f64 = 4.0;
+/// How long a verdict about the bottleneck's queue holds without new evidence.
+const VERDICT_LIFETIME: Duration = IDLE_INTERVAL.saturating_mul(6);
 /// A channel that was idle, or whose timer was late, sends this much time's share at once.
 const MAX_BURST_TIME: Duration = Duration::from_millis(4);
 
@@ -72,6 +78,10 @@ pub struct Controller {
     /// Of the last two rounds.
     queues: [Queue; 2],
     last_loss: Option<(Duration, Queue)>,
+    /// The share of the packets that is lost in rounds without a queue.
+    random_loss: f64,
+    /// When the queue last proved to overflow below the target delay.
+    short_queue_time: Option<Duration>,
     /// The time of the latest overflow, and the window at which growth then pauses.
     overflow: Option<(Duration, f64)>,
 }
@@ -141,6 +151,8 @@ impl Controller {
             delayed_time: None,
             queues: [Queue::Rare; 2],
             last_loss: None,
+            random_loss: 0.0,
+            short_queue_time: None,
             overflow: None,
         }
     }
@@ -265,7 +277,7 @@ impl Controller {
     /// Returns whether the queue is another flow's. A channel that sends all that it has keeps this
     /// verdict; one that its window limits tests it again after [`IDLE_INTERVAL`].
     fn detect_foreign_queue(&mut self, now: Duration, round: &Round, is_delayed: bool) -> bool {
-        let lifetime = if round.total.has_backlog { IDLE_INTERVAL } else { 6 * IDLE_INTERVAL };
+        let lifetime = if round.total.has_backlog { IDLE_INTERVAL } else { VERDICT_LIFETIME };
         self.foreign_queue_time.take_if(|time| now > *time + lifetime);
         if let Some(time) = &mut self.foreign_queue_time {
             if is_delayed && !round.total.has_backlog {
@@ -296,9 +308,7 @@ impl Controller {
     /// reaches the target, and drops the packets of all priorities and of other flows.
     fn update_ceiling(&mut self, now: Duration, round: &Round) -> f64 {
         let Feedback { delivered_count, lost_count, has_foreground_loss, .. } = round.total;
-        // A queue that has held the target delay does not overflow below it.
-        let is_short = self.delayed_time.is_none_or(|time| now > time + IDLE_INTERVAL);
-        let is_overflow = is_short && self.last_loss == Some((now, Queue::Standing));
+        let is_overflow = self.detect_overflow(now, &round.total);
         // A tunnel drops bursts without queueing them. A partition takes more packets than this.
         let is_burst = (TOLERATED_BURST_COUNT as u32..delivered_count).contains(&lost_count);
         let is_new = self.overflow.is_none_or(|(time, _)| now > time + 3 * round.min_round_trip);
@@ -310,6 +320,27 @@ impl Controller {
         let recovery_time = ((1.0 - CUBIC_DECREASE) * len / CUBIC_GROWTH).cbrt();
         let offset = (now - time).as_secs_f64() - recovery_time;
         MAX_WINDOW_LEN.min(len + CUBIC_GROWTH * offset.powi(3))
+    }
+
+    /// Returns whether a round lost packets to a short queue. A random loss can also meet a long
+    /// queue that is filling, so single losses count only once many have shown that it is short.
+    fn detect_overflow(&mut self, now: Duration, total: &Feedback) -> bool {
+        let lost_count = f64::from(total.lost_count);
+        let sent_count = lost_count + f64::from(total.delivered_count);
+        if self.queues == [Queue::Rare; 2] {
+            self.random_loss += (lost_count - self.random_loss * sent_count)
+                / (sent_count + RANDOM_LOSS_PACKET_COUNT);
+        }
+        let is_long = self.delayed_time.is_some_and(|time| now < time + IDLE_INTERVAL);
+        if is_long || self.get_last_loss() != Some((now, true)) {
+            return false;
+        }
+        if self.last_loss == Some((now, Queue::Standing))
+            && lost_count > MIN_OVERFLOW_COUNT + 3.0 * self.random_loss * sent_count
+        {
+            self.short_queue_time = Some(now);
+        }
+        self.short_queue_time.is_some_and(|time| now < time + VERDICT_LIFETIME)
     }
 
     /// Returns whether the losses show congestion.

@@ -38,10 +38,17 @@ impl FrameWriter {
         self.queued_len
     }
 
-    /// Removes the next bytes, at most `max_len`.
+    /// Removes the next bytes, at most `max_len`. Those from the middle of a frame are not copied.
     pub fn take_chunk(&mut self, max_len: usize) -> Bytes {
         let chunk_len = max_len.min(self.queued_len);
         self.queued_len -= chunk_len;
+        if let Some((_, frame)) = self.frames.front()
+            && let Some(start) = self.offset.checked_sub(HEADER_LEN)
+            && start + chunk_len < frame.len()
+        {
+            self.offset += chunk_len;
+            return frame.slice(start..start + chunk_len);
+        }
         let mut output = Vec::with_capacity(chunk_len).limit(chunk_len);
         while output.has_remaining_mut() {
             let (header, frame) = &self.frames[0];

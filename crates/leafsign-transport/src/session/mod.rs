@@ -337,7 +337,7 @@ impl Session {
             let outcome = sender.handle_packet_ack(sample, send_time, ranges, has_loss);
             delivered_len += outcome.delivered_len;
             has_loss |= outcome.has_loss;
-            if outcome.max_suspect_len > MIN_PACKET_LEN - MAX_HEADER_LEN {
+            if outcome.max_suspect_len > ack.max_packet_len.max(MIN_PACKET_LEN - MAX_HEADER_LEN) {
                 self.datagrams.reduce_packet_len(now);
             }
         }

@@ -20,8 +20,10 @@ use super::wire::{
 
 /// The most that a record of a lower priority delays one of a higher priority.
 pub const MAX_RECORD_SEGMENT_LEN: usize = 32 << 10;
-/// An acknowledgement is sent at once for this many bytes.
-const MAX_UNACKNOWLEDGED_LEN: usize = 4 * MAX_RECORD_SEGMENT_LEN;
+/// An acknowledgement is sent at once for this many bytes, if the sender waits for it.
+const MAX_WINDOWED_LEN: usize = 4 * MAX_RECORD_SEGMENT_LEN;
+/// Otherwise it only lets the sender free its segments.
+const MAX_UNACKNOWLEDGED_LEN: usize = 8 * MAX_WINDOWED_LEN;
 
 /// What the session needs from a stream besides data.
 #[derive(Clone, Copy)]
@@ -114,9 +116,9 @@ impl StreamPath {
         (self.received_count, self.record_receive_time) = (self.received_count + 1, now);
         self.unacknowledged_len += len;
         let delay = match is_windowed {
-            _ if self.unacknowledged_len >= MAX_UNACKNOWLEDGED_LEN => Duration::ZERO,
-            true => MAX_ACK_DELAY,
-            false => KEEPALIVE_INTERVAL,
+            true if self.unacknowledged_len < MAX_WINDOWED_LEN => MAX_ACK_DELAY,
+            false if self.unacknowledged_len < MAX_UNACKNOWLEDGED_LEN => KEEPALIVE_INTERVAL,
+            _ => Duration::ZERO,
         };
         self.ack_time = Some(self.ack_time.unwrap_or(Duration::MAX).min(now + delay));
     }

@@ -125,6 +125,16 @@ fn bulk_leaves_a_tcp_flow_its_share_of_a_short_queue() {
 }
 
 #[test]
+fn bulk_takes_no_random_loss_in_a_long_queue_for_an_overflow() {
+    for (seed, loss) in (0..).zip([0.001, 0.001, 0.003, 0.01]) {
+        let conditions = Conditions { bandwidth: 12e6, loss, ..Conditions::new(140) };
+        let (mut harness, load) = (Harness::start(conditions, seed), Load([0, 0, 20_000_000]));
+        harness.run_load(3000, load);
+        assert_at_most(10e6, measure_bulk_rate(&mut harness, 5, load));
+    }
+}
+
+#[test]
 fn bulk_fills_the_stream_and_yields_to_the_log() {
     for (bandwidth, round_trip_ms) in [(5e6, 140), (50e6, 65), (100e6, 1)] {
         let conditions =
