@@ -39,6 +39,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A replica sees no current record in store {{ $labels.store }}.
+      - alert: LeafsignHeadUnusable
+        expr: leafsign_ledger_head_usable == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its head, so it does not vote."
+      - alert: LeafsignHeadSlow
+        expr: avg_over_time(leafsign_ledger_head_write_microseconds[5m]) > 200000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The store of {{ $labels.instance }} takes more than 200 ms to write its head.
       - alert: LeafsignReplicaDiverged
         expr: leafsign_ledger_diverged == 1
         for: 1m

@@ -339,3 +339,22 @@ tests:
           - exp_labels: { severity: warning, peer: ledger-1 }
             exp_annotations:
               summary: 1 nodes cannot connect to ledger-1.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_ledger_head_usable{instance="a"}', values: 1x10 0x30 }
+      - { series: 'leafsign_ledger_head_write_microseconds{instance="b"}', values: 50000x10 400000x30 }
+    alert_rule_test:
+      - { alertname: LeafsignHeadUnusable, eval_time: 12m }
+      - alertname: LeafsignHeadUnusable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: a cannot write its head, so it does not vote.
+      - { alertname: LeafsignHeadSlow, eval_time: 20m }
+      - alertname: LeafsignHeadSlow
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b }
+            exp_annotations:
+              summary: The store of b takes more than 200 ms to write its head.
