@@ -59,6 +59,7 @@ use self::query_queue::QueryQueue;
 use self::recovery::{CatchUp, ColdStart, Diagnosis};
 use self::requests::{ProposalTracker, ReplyQueue};
 use self::routing::WaitingQuery;
+use self::seal_cause::SealCause;
 use self::signers::Signers;
 use self::stores::Stores;
 use self::timers::{Timer, Timers};
@@ -96,6 +97,8 @@ pub struct Replica {
     may_campaign: bool,
     /// `None` unless a majority answers and no group commits.
     diagnosis: Option<Diagnosis>,
+    /// The diagnosis, once it is final and this replica has the highest log.
+    seal_cause: Option<SealCause>,
     metadata: Metadata,
     is_eligibility_requested: bool,
     marks: Marks,
@@ -173,6 +176,7 @@ impl Replica {
             is_confirmed: false,
             may_campaign: false,
             diagnosis: None,
+            seal_cause: None,
             metadata,
             is_eligibility_requested: false,
             marks: Marks::default(),

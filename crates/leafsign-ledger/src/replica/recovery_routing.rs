@@ -22,7 +22,8 @@ impl Replica {
     /// Updates whether this replica may campaign (S7), and why no group commits if none does.
     pub(super) fn check_group(&mut self) {
         if self.is_committing() || !self.is_replicating() {
-            (self.may_campaign, self.diagnosis) = (self.has_continuous_uptime, None);
+            self.may_campaign = self.has_continuous_uptime;
+            (self.diagnosis, self.seal_cause) = (None, None);
             return self.set_group_lost(false);
         }
         let Some(nodes) = self.create_node_report() else { return };
@@ -40,21 +41,19 @@ impl Replica {
         let diagnosis = is_lost.then(|| {
             diagnose_group(header, log, &statuses, &delayed_slots, &nodes, self.may_campaign)
         });
-        let earlier_cause = self.find_own_seal_cause();
         self.diagnosis = diagnosis;
         self.set_group_lost(is_lost);
         if let Phase::Recovering(cold_start) = &mut self.phase {
             cold_start.watch_stores(now, self.stores.get_objects());
         }
-        if let Some(cause) =
-            self.find_own_seal_cause().filter(|cause| earlier_cause != Some(*cause))
-        {
+        let seal_cause = self.find_final_cause();
+        if let Some(cause) = seal_cause.filter(|_| seal_cause != self.seal_cause) {
             tracing::warn!("the ledger is sealed: {cause}");
         }
+        self.seal_cause = seal_cause;
     }
 
-    /// Returns why the ledger is sealed, if this replica has the highest log.
-    pub(super) fn find_own_seal_cause(&self) -> Option<SealCause> {
+    fn find_final_cause(&self) -> Option<SealCause> {
         let Some(Diagnosis::Sealed(cause)) = self.diagnosis else { return None };
         let mut peers = self.peers.list_answering(self.now.monotonic);
         let may_change = peers.any(|peer| {
@@ -71,7 +70,7 @@ impl Replica {
         let coordinator = self.diagnosis.map(|_| self.choose_coordinator());
         let mut statuses = self.peers.list_statuses(self.now.monotonic);
         let status = statuses.find(|status| Some(status.disk.id.slot) == coordinator);
-        self.find_own_seal_cause().or(status.and_then(|status| status.seal_cause))
+        self.seal_cause.or(status.and_then(|status| status.seal_cause))
     }
 
     /// Handles `recover --nothing-lost`: with heads it only lets the replicas elect a leader.
@@ -81,7 +80,7 @@ impl Replica {
         upgrade: Recovery,
         actions: &mut Vec<Action>,
     ) {
-        let error = match (self.check_coordinator(false), self.find_own_seal_cause()) {
+        let error = match (self.check_coordinator(false), self.seal_cause) {
             (Err(error), _) => error,
             (Ok(()), Some(SealCause::NoSurvivor)) => {
                 self.is_confirmed = true;

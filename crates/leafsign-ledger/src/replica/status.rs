@@ -169,7 +169,7 @@ impl Replica {
             digest: self.checkpoints.get_own_digest(),
             heard_count: round_trips.clone().count() as u8,
             round_trip_sum_us: round_trips.sum(),
-            seal_cause: self.find_own_seal_cause(),
+            seal_cause: self.seal_cause,
             disk: self.get_disk_report(),
             head: Appended(Some(HeadReport {
                 access: self.stores.get_head_access(),

@@ -14,9 +14,10 @@ impl Replica {
     /// Gives Raft the latest state of the head.
     pub(super) fn observe_head(&mut self) {
         let header = &self.summary.header;
+        let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
+        self.stores.set_log_epoch(log_epoch);
         // A cold start has claimed the heads in the configured stores.
-        let is_epoch_applied = self.raft.get_log().get_last_ballot().term.epoch <= header.epoch;
-        let placement = self.summary.placement.as_ref().filter(|_| is_epoch_applied);
+        let placement = self.summary.placement.as_ref().filter(|_| log_epoch <= header.epoch);
         let event = self.stores.observe_stores(self.now.monotonic, header.origin, placement);
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions { can_write_head, may_campaign: self.may_campaign });

@@ -21,6 +21,8 @@ pub struct Stores {
     quiet_period: Duration,
     configured: StoreLayout,
     origin: Option<Epoch>,
+    /// Of the log's last entry.
+    log_epoch: Epoch,
     /// `None` while the configured stores apply.
     placement: Option<Arc<StorePlacement>>,
     has_other_configuration: bool,
@@ -42,6 +44,7 @@ impl Stores {
             slot: config.slot,
             quiet_period,
             origin: None,
+            log_epoch: Epoch::default(),
             placement: None,
             has_other_configuration: false,
             records: RecordSet::new(&configured.record_urls),
@@ -63,6 +66,14 @@ impl Stores {
 
     pub fn get_head_store_id(&self) -> u64 {
         self.head_store_id
+    }
+
+    /// The cold start of a new epoch has written the head and the records.
+    pub fn set_log_epoch(&mut self, epoch: Epoch) {
+        if std::mem::replace(&mut self.log_epoch, epoch) != epoch {
+            self.head.request_read(&self.objects);
+            self.request_record_reads();
+        }
     }
 
     /// Follows the applied state, and returns what the latest observation of the head means.

@@ -52,8 +52,8 @@ pub struct HeadWriter {
     /// The last write, until it is known to be applied. It is repeated byte for byte, so that a
     /// request that is applied late is recognized.
     attempt: Option<Head>,
-    /// An earlier observation is from before this writer.
-    first_sequence: u64,
+    /// The head must be observed from this sequence on.
+    requested_sequence: u64,
     /// The lowest sequence of an observation that can change `state`.
     next_sequence: u64,
     is_quiet_read_started: bool,
@@ -83,7 +83,7 @@ impl HeadWriter {
             quiet_period,
             state: HeadState::Unknown,
             attempt: None,
-            first_sequence: objects.get_next_sequence(),
+            requested_sequence: objects.get_next_sequence(),
             next_sequence: objects.get_next_sequence(),
             is_quiet_read_started: false,
             written_at: None,
@@ -96,6 +96,10 @@ impl HeadWriter {
 
     pub fn get_state(&self) -> HeadState {
         self.state
+    }
+
+    pub fn request_read(&mut self, objects: &Objects) {
+        self.requested_sequence = objects.get_next_sequence();
     }
 
     /// Compares the latest observation with what this process wrote (H2). `origin` is `None` on a
@@ -151,9 +155,8 @@ impl HeadWriter {
         objects: &mut Objects,
         update: Option<HeadUpdate>,
     ) -> Option<Duration> {
-        let mut min_sequence = 0;
+        let mut min_sequence = self.requested_sequence;
         match self.state {
-            HeadState::Unknown => min_sequence = self.first_sequence,
             HeadState::Contested { quiet_at, .. } if now >= quiet_at => {
                 (min_sequence, self.is_quiet_read_started) = (self.next_sequence, true);
             }

@@ -12,9 +12,10 @@ use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId};
 use parking_lot::Mutex;
 
 use super::Completion;
-use super::jobs::{Caller, Job, JobContext, JobOutput, Lane, StatusRecipient};
+use super::jobs::{Caller, CheckpointFile, Job, JobContext, JobOutput, Lane, StatusRecipient};
 use super::snapshot::{KeyRates, Snapshot, Summary};
 use crate::consensus::Entry;
+use crate::disk::read_checkpoint;
 use crate::state::{
     Answer, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply,
     SignBatch, Verdict,
@@ -88,13 +89,14 @@ impl Applier {
         (state, archive, generation): (LedgerState, Archive, u64),
         fill_random: impl Fn(&mut [u8]) + Send + Sync + 'static,
     ) -> Result<Self, ReplicaError> {
+        let checkpoint = read_checkpoint(&*file_system)?;
         let context = Arc::new(JobContext {
             file_system,
             key_encryption_key: config.key_encryption_key.clone(),
             is_parallel: config.storage.thread_count > 1,
             fill_random: Box::new(fill_random),
             archive: Mutex::new(archive.create_reader()),
-            checkpoint_file: Mutex::new((generation, 0)),
+            checkpoint_file: Mutex::new(CheckpointFile { generation, checkpoint }),
         });
         let (rates, archive_len, slot) = (KeyRates::new(&state), archive.len(), config.slot);
         let max_version = config.max_cluster_version;

@@ -9,9 +9,9 @@ use sha2::{Digest, Sha256};
 
 use super::Completion;
 use super::applier::Applier;
-use super::jobs::{Caller, Job, JobOutput, Lane};
+use super::jobs::{Caller, CheckpointFile, Job, JobOutput, Lane};
 use crate::ReplicaError;
-use crate::disk::{read_checkpoint, write_checkpoint};
+use crate::disk::write_checkpoint;
 use crate::state::{LedgerState, StateDigest};
 use crate::storage::StorageError;
 
@@ -48,7 +48,8 @@ impl Applier {
         let context = self.get_context();
         let mut checkpoint_file = context.checkpoint_file.lock();
         self.generation += 1;
-        *checkpoint_file = (self.generation, 0);
+        *checkpoint_file =
+            CheckpointFile { generation: self.generation, checkpoint: checkpoint.cloned() };
         if let Some(checkpoint) = checkpoint {
             assert_eq!(
                 self.archive.len(),
@@ -68,7 +69,7 @@ impl Applier {
         Ok(Completion::Replaced(self.get_summary()))
     }
 
-    /// Reads the checkpoint file. `base` is the mark of the checkpoint that the caller holds.
+    /// Returns the saved checkpoint. `base` is the mark of the checkpoint that the caller holds.
     pub(super) fn export_checkpoint(
         &mut self,
         caller: Caller,
@@ -77,15 +78,8 @@ impl Applier {
         let contains_base = base.map_or(Ok(Some(true)), |base| self.contains(&base))? == Some(true);
         let generation = self.generation;
         Ok(Job::new(Lane::Export, move |context| {
-            let checkpoint_file = context.checkpoint_file.lock();
-            let checkpoint = match read_checkpoint(&*context.file_system) {
-                // The next checkpoint replaces the file.
-                Err(error) if error.is_corruption() => {
-                    tracing::error!(%error, "cannot export the checkpoint");
-                    None
-                }
-                result => result?.filter(|_| checkpoint_file.0 == generation),
-            };
+            let file = context.checkpoint_file.lock();
+            let checkpoint = file.checkpoint.clone().filter(|_| file.generation == generation);
             let Some(mut checkpoint) = checkpoint else {
                 return Ok(create_answer(generation, caller, None));
             };
@@ -122,13 +116,13 @@ impl Job {
     /// Writes the checkpoint file, unless the state of `generation` has been replaced.
     pub fn save_checkpoint(generation: u64, checkpoint: Checkpoint) -> Self {
         Self::new(Lane::Checkpoint, move |context| {
-            let saved = (generation, checkpoint.mark.position.index + 1);
-            let mut checkpoint_file = context.checkpoint_file.lock();
-            if saved > *checkpoint_file {
+            let (mark, mut file) = (checkpoint.mark, context.checkpoint_file.lock());
+            let saved_index = file.checkpoint.as_ref().map(|saved| saved.mark.position.index);
+            if file.generation == generation && saved_index < Some(mark.position.index) {
                 write_checkpoint(&*context.file_system, Some(&checkpoint))?;
-                *checkpoint_file = saved;
+                file.checkpoint = Some(checkpoint);
             }
-            Ok(JobOutput::Saved { generation, mark: checkpoint.mark })
+            Ok(JobOutput::Saved { generation, mark })
         })
     }
 

@@ -84,9 +84,14 @@ pub struct JobContext {
     /// Reads the operating system's generator, never state that a snapshot would copy.
     pub(super) fill_random: Box<FillRandom>,
     pub(super) archive: Mutex<ArchiveReader>,
-    /// The state's generation, and the entry count of the saved checkpoint. Held while that file
-    /// is written, so that an older state never replaces a newer one.
-    pub(super) checkpoint_file: Mutex<(u64, u64)>,
+    /// Held while the file is written, so that an older state never replaces a newer one.
+    pub(super) checkpoint_file: Mutex<CheckpointFile>,
+}
+
+/// What the checkpoint file holds. Exports use this copy, so damage to the file does not stop them.
+pub(super) struct CheckpointFile {
+    pub(super) generation: u64,
+    pub(super) checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Clone, Debug)]

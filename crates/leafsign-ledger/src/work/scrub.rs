@@ -26,7 +26,7 @@ impl Job {
             let archive = context.get_archive();
             // The state is not replaced while this lock is held, so the history is the peer's.
             let checkpoint_file = context.checkpoint_file.lock();
-            if checkpoint_file.0 == generation {
+            if checkpoint_file.generation == generation {
                 match archive.repair(offset, &records) {
                     Ok(()) => tracing::warn!(offset, "repaired the archive from a peer's copy"),
                     Err(StorageError::InvalidArgument(cause)) => {

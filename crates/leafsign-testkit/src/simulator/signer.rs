@@ -33,6 +33,7 @@ pub struct SignerProcess {
     pub core: Core,
     pub connection: ConnectionId,
     is_terminating: bool,
+    has_signed: bool,
     inbox: Vec<Input>,
     calls: BTreeMap<CallId, Call>,
     /// The latest entry whose reply named each leaf for a message.
@@ -75,6 +76,7 @@ impl SignerMachine {
             core: Core::new(config, self.saved, SessionId(rng.u128(..)), self.read_clocks(now_ms)),
             connection: ConnectionId(rng.u64(..)),
             is_terminating: false,
+            has_signed: false,
             inbox: Vec::new(),
             calls: BTreeMap::new(),
             binding_entries: BTreeMap::new(),
@@ -82,10 +84,10 @@ impl SignerMachine {
         });
     }
 
-    /// Returns the session of a process that is not shutting down.
+    /// Returns the session of a process that has signed, and is not shutting down.
     pub fn get_lasting_session(&self) -> Option<SessionId> {
-        let process = self.process.as_ref().filter(|process| !process.is_terminating)?;
-        Some(process.core.get_session_id())
+        let process = self.process.as_ref().filter(|process| process.has_signed)?;
+        (!process.is_terminating).then(|| process.core.get_session_id())
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
@@ -210,6 +212,7 @@ impl SignerProcess {
 
     fn answer_call(&mut self, call_id: CallId, answer: Answer) -> SignerEvent {
         let call = self.calls.remove(&call_id).expect("the core answers each call once");
+        self.has_signed |= matches!(answer, Answer::Signature(..));
         SignerEvent::Answered(call, answer)
     }
 }

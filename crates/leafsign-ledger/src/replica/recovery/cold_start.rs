@@ -68,6 +68,7 @@ pub struct NewEpoch {
 struct Attempt {
     recovery: Recovery,
     caller: Caller,
+    started_at: Duration,
     /// The last kept entry, and the state after it.
     base: Option<(Option<Mark>, Arc<LedgerState>)>,
     step: Step,
@@ -141,7 +142,8 @@ impl ColdStart {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
-        self.attempt = Some(Attempt { recovery, caller, base: None, step, deadline });
+        self.attempt =
+            Some(Attempt { recovery, caller, started_at: now, base: None, step, deadline });
         self.snapshot = None;
         Ok(())
     }
@@ -256,7 +258,8 @@ impl ColdStart {
             || choose_epoch(context.now, &report, &attempt.recovery),
             Claim::get_epoch,
         );
-        let plan = plan_recovery(&report, &state, &attempt.recovery, epoch, context.config)?;
+        let recovery = attempt.recovery.advance_time(context.now.monotonic - attempt.started_at);
+        let plan = plan_recovery(&report, &state, &recovery, epoch, context.config)?;
         Ok((report, plan))
     }
 

@@ -1,6 +1,7 @@
 //! Whether a cold start may proceed, and which leaves it skips (H6, S7, S8). Pure functions.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
@@ -94,6 +95,16 @@ pub struct Plan {
 impl Recovery {
     pub fn is_restore(&self) -> bool {
         matches!(self, Self::Restore { .. })
+    }
+
+    /// Returns the request as the operator would send it `elapsed` later.
+    pub fn advance_time(&self, elapsed: Duration) -> Self {
+        let mut recovery = self.clone();
+        if let Self::Restore { request, .. } = &mut recovery {
+            let time_ms = &mut request.operator_wall_time_ms;
+            *time_ms = time_ms.saturating_add(elapsed.as_millis() as u64);
+        }
+        recovery
     }
 
     /// Returns whether it goes ahead although another copy of the ledger writes to the stores.
@@ -282,9 +293,9 @@ fn check_stores(
 ) -> Result<(), RecoveryError> {
     let (header, usable_count) = (&state.header, stores.records.len() + stores.empty_count);
     let has_valid_majority = stores.is_majority(stores.records.len());
-    if let Some(record) =
-        stores.moved_records.first().filter(|_| !trusts_stores || !has_valid_majority)
-    {
+    // A move that retired only a minority has not begun to use its destination.
+    let is_move_relevant = !has_valid_majority || (needs_all_stores && !trusts_stores);
+    if let Some(record) = stores.moved_records.first().filter(|_| is_move_relevant) {
         return Err(record
             .successor_urls
             .clone()

@@ -42,10 +42,10 @@ impl StoreContents {
         let id = CeilingId::from_public_key(public_key);
         STORE_SETS.iter().any(|indexes| {
             let records = indexes.iter().filter_map(|index| self.records.get(index));
-            let reserving = records.filter(|record| {
-                record.store_ids.len() == indexes.len() && record.find_ceiling(id) > Some(leaf)
-            });
-            is_majority(reserving.count(), indexes.len())
+            // A move to an overlapping set replaces the records one by one.
+            let is_used = records.clone().any(|record| record.store_ids.len() == indexes.len());
+            let reserving = records.filter(|record| record.find_ceiling(id) > Some(leaf));
+            is_used && is_majority(reserving.count(), indexes.len())
         })
     }
 }
