@@ -1,0 +1,172 @@
+//! The upgrade from the real binary of release 0.2.0, and restores of the data that it wrote.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use leafsign_bench::check::LeafChecker;
+use leafsign_client::{Client, Signature};
+use leafsign_ledger::state::CLUSTER_VERSION;
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, expect_failure, wait_until};
+use parking_lot::Mutex;
+
+use super::list_cluster_versions;
+use crate::signing_fixture::Fixture;
+
+const BINARY_VARIABLE: &str = "LEAFSIGN_PREVIOUS_BINARY";
+const LOAD_THREAD_COUNT: usize = 4;
+/// The load's progress between two restarts, and the size of a batch.
+const ROUND_SIGNATURE_COUNT: usize = 50;
+
+/// Every signature that the key has returned, with its request ID, which is also its message.
+type Signatures = Mutex<Vec<(String, Signature)>>;
+
+/// Ends the load when the test's thread leaves its scope, also by a panic.
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn upgrades_under_load_without_a_failure_and_restores_the_previous_data() {
+    let previous_binary = get_previous_binary();
+    let builder = ClusterBuilder::new(&previous_binary).signer_toml("threads = 1");
+    let mut fixture = Fixture::new(builder.start());
+    let signatures = Signatures::default();
+    let cluster = &fixture.cluster;
+    cluster.run_command("key create key --params h10w2/h10w2 --max-rate 10000".split(' '));
+    let kept_signatures = sign_round(&fixture, &signatures, "kept");
+    // 0.2.0 answers a suspension once the stores hold a later mark, so no restore voids that round.
+    for command in
+        ["team create other", "team suspend other", "cluster backup --output-directory backup"]
+    {
+        cluster.run_command(command.split(' '));
+    }
+    cluster.signers.iter().chain(&cluster.ledgers).for_each(|node| node.copy_data("previous"));
+    cluster.wait_until_ready();
+
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    restart_nodes_under_load(&fixture, &signatures);
+    for (request_id, expected) in signatures.lock().iter() {
+        let retry = sign_request(&fixture, &fixture.client, request_id);
+        assert!(
+            retry.replayed && retry.bytes == expected.bytes,
+            "the retry of {request_id} differs"
+        );
+    }
+    let status = fixture.get_status();
+    assert_eq!((status.spent, status.skipped), (signatures.lock().len() as u64, 0));
+
+    // The previous release must not sign again, whatever its operator answers.
+    fixture.cluster.set_binary(&previous_binary);
+    restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
+    for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
+        let arguments = format!("recover --timeout 3 {answer}");
+        expect_failure(&mut fixture.cluster.create_command(arguments.split(' ')), 1);
+    }
+
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    let cluster = &fixture.cluster;
+    let restore_backup = |node: &Node| {
+        node.wipe_data();
+        if node.name == "ledger-1" {
+            let directory = node.data_dir.to_str().unwrap();
+            cluster.run_command([
+                "cluster",
+                "restore",
+                "--backup",
+                "backup",
+                "--data-dir",
+                directory,
+            ]);
+        }
+    };
+    let sources: [(&str, &dyn Fn(&Node)); 2] =
+        [("disks", &|node| node.restore_data("previous")), ("backup", &restore_backup)];
+    for (source, replace_data) in sources {
+        restart_all_nodes(cluster, replace_data);
+        expect_failure(&mut cluster.create_command(["recover", "--nothing-lost"]), 1);
+        cluster.run_command(["recover", "--restored", "--yes"]);
+        cluster.wait_until_ready();
+        assert_eq!(sign_round(&fixture, &signatures, "kept"), kept_signatures, "from the {source}");
+        sign_round(&fixture, &signatures, source);
+    }
+
+    let (mut checker, public_key) = (LeafChecker::default(), fixture.get_public_key("key"));
+    for (request_id, signature) in signatures.into_inner() {
+        checker
+            .observe_signature(&request_id, &public_key, request_id.as_bytes(), &signature.bytes)
+            .unwrap();
+    }
+}
+
+fn get_previous_binary() -> PathBuf {
+    let path = std::env::var_os(BINARY_VARIABLE);
+    path.unwrap_or_else(|| {
+        panic!("{BINARY_VARIABLE} must name release 0.2.0's binary, as in scripts/test")
+    })
+    .into()
+}
+
+/// Follows the manual: replicas first, one at a time, and then the signers.
+fn restart_nodes_under_load(fixture: &Fixture, signatures: &Signatures) {
+    let (cluster, is_stopped) = (&fixture.cluster, &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(is_stopped);
+        let run_load = |thread_index: usize| {
+            let client = cluster.create_client();
+            for index in (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+                let request_id = format!("load-{thread_index}-{index}");
+                let signature = sign_request(fixture, &client, &request_id);
+                signatures.lock().push((request_id, signature));
+            }
+        };
+        let threads: Vec<_> =
+            (0..LOAD_THREAD_COUNT).map(|index| scope.spawn(move || run_load(index))).collect();
+        let wait_for_load = || {
+            let expected_count = signatures.lock().len() + ROUND_SIGNATURE_COUNT;
+            wait_until("the load signs", || {
+                assert!(!threads.iter().any(|thread| thread.is_finished()), "a request failed");
+                (signatures.lock().len() >= expected_count).then_some(())
+            });
+        };
+        // Each build leads the other: the leader is the second to restart.
+        let leader = cluster.wait_for_leader();
+        let replicas = [leader + 1, leader, leader + 2].map(|slot| cluster.get_ledger(slot % 3));
+        for node in replicas.into_iter().chain(&cluster.signers) {
+            wait_for_load();
+            assert!(node.terminate().success(), "{} did not exit cleanly", node.name);
+            node.start();
+            cluster.wait_until_ready();
+        }
+        wait_until("the cluster version rises", || {
+            (list_cluster_versions(cluster) == [CLUSTER_VERSION; 3]).then_some(())
+        });
+        wait_for_load();
+    });
+}
+
+fn restart_all_nodes(cluster: &Cluster, replace_data: impl Fn(&Node)) {
+    cluster.list_nodes().for_each(Node::kill);
+    cluster.list_nodes().for_each(replace_data);
+    cluster.list_nodes().for_each(Node::start);
+}
+
+fn sign_request(fixture: &Fixture, client: &Client, request_id: &str) -> Signature {
+    let result = fixture.runtime.block_on(client.sign(
+        "key",
+        Some(request_id),
+        request_id.to_owned().into_bytes(),
+    ));
+    result.unwrap_or_else(|error| panic!("request {request_id} failed: {error}"))
+}
+
+/// Returns the bytes of the round's signatures, and adds them to `signatures`.
+fn sign_round(fixture: &Fixture, signatures: &Signatures, prefix: &str) -> Vec<Vec<u8>> {
+    let round = fixture.sign_batch_on(0, prefix, ROUND_SIGNATURE_COUNT);
+    let bytes = round.iter().map(|signature| signature.bytes.to_vec()).collect();
+    signatures.lock().extend((0..).map(|index| format!("{prefix}-{index}")).zip(round));
+    bytes
+}
