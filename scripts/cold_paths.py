@@ -1,4 +1,4 @@
-"""Times the cold paths on `leafsign dev`, and counts the leaves that cold starts and restores skip.
+"""Times the cold paths on `leafsign dev`, and counts the leaves that crashes and restores skip.
 
 Usage: taskset -c 0-7 python3 scripts/cold_paths.py BINARY [BASE_PORT]
 """
@@ -96,7 +96,7 @@ class Cluster:
 
     def measure_signer_starts(self) -> None:
         signer = self.signers[2]
-        os.kill(signer["pid"], signal.SIGTERM)
+        self.kill_nodes([signer])
         for _ in range(ROUND_COUNT):
             time.sleep(1)
             shutil.rmtree(signer["data_dir"])
@@ -145,19 +145,24 @@ class Cluster:
         )
         self.run_command("bench", *options.split())
 
-    def measure_majority_crashes(self) -> None:
-        """Kills two replicas and a signer directly after a load, while its key's reserve is large."""
-        nodes = [*self.ledgers[:2], self.signers[1]]
+    def measure_crashes(self, name: str, nodes: list[Any]) -> None:
+        """Kills `nodes` directly after a load, while its key's reserve is large."""
         for _ in range(ROUND_COUNT):
             self.run_load()
             earlier_shares = self.get_skipped_shares()
+            request_id = uuid.uuid4().hex
+            signature = self.sign_request(self.open_connection(0), "demo", request_id)
             self.kill_nodes(nodes)
             start_time = time.monotonic()
             self.start_nodes(nodes)
+            if all(signer in nodes for signer in self.signers):
+                self.run_command("recover", "--nothing-lost", *self.operator_options)
             self.wait_for_signature(0, start_time + START_TIMEOUT_SECONDS)
-            self.record_duration("signing after a majority's restart", start_time)
+            self.record_duration(f"signing after a restart of {name}", start_time)
+            retry = self.sign_request(self.open_connection(0), "demo", request_id)
+            assert retry == signature, f"a retry differs after a restart of {name}"
             for key, share in self.get_skipped_shares().items():
-                self.losses[f"cold start, {key}"].append(share - earlier_shares[key])
+                self.losses[f"crash, {key}"].append(share - earlier_shares[key])
             self.run_command("cluster", "status", "--wait", *self.operator_options)
 
     def measure_restore(self, backup_path: Path) -> None:
@@ -213,7 +218,11 @@ def main() -> None:
                     for index in range(ROUND_COUNT):
                         cluster.measure_key(f"key-{index}")
                     cluster.measure_small_keys()
-                    cluster.measure_majority_crashes()
+                    majority = [*cluster.ledgers[:2], cluster.signers[1]]
+                    cluster.measure_crashes("a majority", majority)
+                    cluster.measure_crashes("all replicas", cluster.ledgers)
+                    everything = cluster.ledgers + cluster.signers
+                    cluster.measure_crashes("everything, with `recover`", everything)
                     cluster.measure_signer_starts()
                     cluster.measure_restore(Path(directory) / "backup")
                 finally:

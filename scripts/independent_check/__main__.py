@@ -16,7 +16,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from itertools import pairwise
+from contextlib import closing
 from pathlib import Path
 
 from checker import check_history
@@ -25,21 +25,28 @@ from control import CONTROL_RULES, OPTIONAL_CONTROL_RULES, run_control
 from faults import Faults, run_faults
 from history import Finding, History
 from interface import run_interface
+from key_losses import run_key_losses
 from leader_changes import LeaderChanges
 from link_faults import LinkFaults
+from liveness import LivenessFaults
 from mutants import check_mutants, check_overload_mutants, check_restore_mutants
 from overload import check_phases, describe_phases, run_overload
+from postgres import PostgresServer
 from restores import run_restores
 from short import run_short_scenario
+from snapshots import PARTIAL_REVERTS, run_snapshots
 from store_faults import StoreFaults
+from store_moves import run_store_moves
 from upgrade import run_upgrade
 from wrong_answers import run_take_over, run_wrong_answers
 
 FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
-    "leaders", "wrong-answers", "take-over", "overload-3", "overload-5", "interface", "control",
+    "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
+    "overload-3", "overload-5", "interface", "control",
 )  # fmt: skip
-SCENARIOS = (*FULL_SET, "short", "upgrade")
+SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
+SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, "short", "upgrade")
 MUTANT_CHECKS = {"dev-a": check_mutants, "restores": check_restore_mutants, "overload-3": check_overload_mutants}
 SCENARIO_TIMEOUT_S = 420
 
@@ -48,21 +55,23 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
     parser.add_argument("seed", type=int)
-    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="default: all but `short`, in parallel")
-    parser.add_argument("--next-binary", type=Path, help="another build, which adds the scenario `upgrade`")
+    parser.add_argument(
+        "--scenario",
+        action="append",
+        choices=SCENARIOS,
+        help="default: all but `short`, `criu` and `qemu*`, in parallel",
+    )
+    parser.add_argument("--previous-binary", type=Path, help="the previous release, which adds the scenario `upgrade`")
+    parser.add_argument("--step", default="", metavar="TEXT", help="run only the steps whose names contain TEXT")
+    parser.add_argument("--postgres", action="store_true", help="use PostgreSQL stores in place of mock buckets")
     parser.add_argument("--keep-output", action="store_true", help="keep logs and histories of a run that passes too")
     arguments = parser.parse_args()
-    binary = arguments.binary.resolve(strict=True)
-    names = arguments.scenario or (*FULL_SET, *(["upgrade"] if arguments.next_binary else []))
-    if "upgrade" in names and not arguments.next_binary:
-        parser.error("the scenario `upgrade` needs --next-binary")
-    next_binary = (arguments.next_binary or binary).resolve(strict=True)
+    names = arguments.scenario or (*FULL_SET, *(["upgrade"] if arguments.previous_binary else []))
+    if "upgrade" in names and not arguments.previous_binary:
+        parser.error("the scenario `upgrade` needs --previous-binary")
     output_directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
     with ProcessPoolExecutor(len(names)) as pool:
-        runs = [
-            pool.submit(check_scenario, name, binary, next_binary, arguments.seed, output_directory / name)
-            for name in names
-        ]
+        runs = [pool.submit(check_scenario, name, arguments, output_directory / name) for name in names]
     finding_count = sum(run.result() for run in runs)
     if finding_count:
         print(
@@ -77,23 +86,29 @@ def main() -> int:
     return 0
 
 
-def check_scenario(name: str, binary: Path, next_binary: Path, seed: int, directory: Path) -> int:
+def check_scenario(name: str, arguments: argparse.Namespace, directory: Path) -> int:
     """Prints the scenario's report, and returns its number of findings."""
     directory.mkdir()
     history = History()
-    cluster = Cluster(binary, directory, history)
+    binary = arguments.binary.resolve(strict=True)
+    cluster = Cluster(
+        arguments.previous_binary.resolve(strict=True) if name == "upgrade" else binary, directory, history
+    )
+    cluster.step_filter = arguments.step
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     signal.alarm(SCENARIO_TIMEOUT_S)
     try:
-        run_scenario(name, cluster, seed, next_binary)
+        if arguments.postgres:
+            cluster.postgres = cluster.resources.enter_context(closing(PostgresServer()))
+        run_scenario(name, cluster, arguments.seed, binary)
     except (Exception, KeyboardInterrupt):  # noqa: BLE001
         history.findings.append(Finding("aborted", traceback.format_exc()))
     finally:
         signal.alarm(0)
         cluster.close()
     findings = [*check_history(history), *check_phases(history)]
-    lines = [f"== {name}", *summarize_history(history), *describe_phases(history)]
+    lines = [f"== {name}", *summarize_history(history, findings), *describe_phases(history)]
     if name == "control":
         rule_counts = Counter(finding.rule for finding in findings)
         lines.append(f"expected violations: {', '.join(f'{rule} {rule_counts[rule]}' for rule in CONTROL_RULES)}")
@@ -104,20 +119,25 @@ def check_scenario(name: str, binary: Path, next_binary: Path, seed: int, direct
         lines.append(f"edited histories that the checker rejects: {mutant_count - len(findings)} of {mutant_count}")
     for rule, count in Counter(finding.rule for finding in findings).items():
         details = [finding.detail for finding in findings if finding.rule == rule]
-        lines += [f"FINDING {rule} ({count}): {detail}" for detail in details[: 20 if rule == "interface" else 3]]
+        lines += [
+            f"FINDING {rule} ({count}): {detail}" for detail in details[: 20 if rule in ("interface", "pause") else 3]
+        ]
     print("\n".join(lines), flush=True)
     (directory / "history.pickle").write_bytes(pickle.dumps(history))
     return len(findings)
 
 
-def run_scenario(name: str, cluster: Cluster, seed: int, next_binary: Path) -> None:
+def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
     if name.startswith("overload"):
         run_overload(cluster, seed, int(name[-1]))
+        return
+    if name in SNAPSHOT_SET:
+        run_snapshots(cluster, seed, name)
         return
     if name in ("dev-a", "dev-b", "interface"):
         cluster.start_dev()
     else:
-        cluster.start_with_relay(5 if name.startswith("five") else 3, seed)
+        cluster.start_with_relay(5 if name in ("five-a", "five-b", "liveness-5") else 3, seed)
     match name:
         case "interface":
             run_interface(cluster)
@@ -127,6 +147,12 @@ def run_scenario(name: str, cluster: Cluster, seed: int, next_binary: Path) -> N
             run_faults(cluster, seed, LinkFaults)
         case "leaders":
             run_faults(cluster, seed, LeaderChanges)
+        case "liveness-3" | "liveness-5":
+            run_faults(cluster, seed, LivenessFaults)
+        case "moves-a" | "moves-b":
+            run_store_moves(cluster, seed, "ab".index(name[-1]))
+        case "key-losses":
+            run_key_losses(cluster, seed)
         case "restores" | "stores-lost":
             run_restores(cluster, seed, name == "stores-lost")
         case "wrong-answers":
@@ -138,14 +164,13 @@ def run_scenario(name: str, cluster: Cluster, seed: int, next_binary: Path) -> N
         case "short":
             run_short_scenario(cluster, seed)
         case "upgrade":
-            run_upgrade(cluster, seed, next_binary)
+            run_upgrade(cluster, seed, binary)
         case _:
             run_faults(cluster, seed, Faults, "ab".index(name[-1]), 2)
 
 
-def summarize_history(history: History) -> list[str]:
+def summarize_history(history: History, findings: list[Finding]) -> list[str]:
     outcomes = Counter(attempt.code or ("ok" if attempt.status else "no_reply") for attempt in history.attempts)
-    ends = sorted(attempt.end for attempt in history.attempts if attempt.status == 200)
     lines = [
         f"times are monotonic; add {time.time() - time.monotonic():.3f} for Unix time",
         f"{len(history.attempts)} attempts, {len({a.signature for a in history.attempts if a.signature})} distinct signatures",
@@ -153,8 +178,9 @@ def summarize_history(history: History) -> list[str]:
         ", ".join(f"{code} {count}" for code, count in outcomes.most_common()),
     ]
     for name, start, end in history.steps:
-        times = [start, *(time for time in ends if start < time < end), end]
-        gap = max(later - earlier for earlier, later in pairwise(times))
+        gap = history.find_longest_gap(start, end)
+        if reuse_count := sum(finding.rule == "P1-reuse" and start <= finding.time < end for finding in findings):
+            name = f"{name}; {reuse_count} leaves reused"
         lines.append(f"  at {start:9.1f}, {end - start:4.1f} s, longest gap {gap:4.1f} s: {name}")
     return lines
 

@@ -12,7 +12,7 @@ from math import inf
 import pyhsslms
 
 from client import ERROR_CODES, UNKNOWN_OUTCOME
-from history import LEDGER_STOPS, VOIDED_INTERVAL_S, Attempt, AuditBinding, Finding, History, Key, Request, StatusSample
+from history import LEDGER_STOPS, Attempt, AuditBinding, Finding, History, Key, Request, StatusSample
 
 # RFC 8554 section 4.1 and 5.1, RFC 9858 section 4: type codes follow this order.
 HASH_FAMILIES = ("sha256", "sha256-192", "shake256", "shake256-192")
@@ -20,6 +20,8 @@ HASH_FAMILIES = ("sha256", "sha256-192", "shake256", "shake256-192")
 RESERVE_DIVISOR = 256
 # How long a request can wait in the service after its client has given up.
 MAX_WAIT_S = 5
+# Under any fault that leaves a connected majority with working stores.
+MAX_PAUSE_S = 3
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ def check_history(history: History) -> list[Finding]:
         *checker.check_restrictions(),
         *checker.check_refusals(),
         *checker.check_audit(),
+        *checker.check_liveness(),
     ]
 
 
@@ -115,13 +118,16 @@ class Checker:
         for attempt in self.invalid:
             yield Finding("P2-invalid", describe_attempt(attempt))
         uses: dict[tuple[bytes, int], tuple[bytes, Attempt]] = {}
+        reused_leaves: set[tuple[bytes, int]] = set()
         for attempt, parsed in self.signed:
             if attempt.leaf_index not in (None, parsed.leaf_index):
                 yield Finding("leaf-index", f"{describe_attempt(attempt)}, but the signature has {parsed.leaf_index}")
             for level, (tree, leaf, content) in enumerate(parsed.leaf_uses):
                 first_content, first = uses.setdefault((tree, leaf), (content, attempt))
-                if content != first_content:
-                    yield Finding("P1-reuse", f"level {level}: {describe_attempt(first)}; {describe_attempt(attempt)}")
+                if content != first_content and (tree, leaf) not in reused_leaves:
+                    reused_leaves.add((tree, leaf))
+                    detail = f"level {level}: {describe_attempt(first)}; {describe_attempt(attempt)}"
+                    yield Finding("P1-reuse", detail, attempt.end)
             key = self.history.keys[attempt.request.key]
             ceiling = key.burst + key.max_rate * (attempt.end - key.creation_start)
             if parsed.leaf_index > ceiling and self.history.count_restores(attempt.end) == 0:
@@ -133,7 +139,9 @@ class Checker:
             successes = [attempt for attempt in attempts if attempt.status == 200]
             for later in attempts:
                 for earlier in successes:
-                    if earlier is later or not is_retained(earlier, later.start, later.end, VOIDED_INTERVAL_S):
+                    if earlier is later or not is_retained(
+                        earlier, later.start, later.end, self.history.voided_interval_s
+                    ):
                         continue
                     if rule := self._compare_retry(earlier, later):
                         yield Finding(rule, f"{describe_attempt(earlier)}; {describe_attempt(later)}")
@@ -219,6 +227,11 @@ class Checker:
             ):
                 yield Finding("P4-final", f"{sample}: {request_count} recorded requests, {signature_count} signatures")
 
+    def check_liveness(self) -> Iterator[Finding]:
+        for interval in self.history.liveness_intervals:
+            if (gap := self.history.find_longest_gap(interval.start, interval.end)) > MAX_PAUSE_S:
+                yield Finding("pause", f"no signature for {gap:.1f} s in {interval}")
+
     @staticmethod
     def _compare_retry(earlier: Attempt, later: Attempt) -> str | None:
         is_same = earlier.request == later.request
@@ -268,33 +281,36 @@ class Checker:
             yield from self._check_skip(earlier, sample)
 
     def _check_skip(self, earlier: StatusSample, later: StatusSample) -> Iterator[Finding]:
-        """Only a cold start or a restore skips leaves, and with intact stores no more than its documented cost."""
+        """Only a restore skips leaves, and with intact stores no more than its documented cost."""
         history = self.history
         restores = [r for r in history.restores if earlier.start < r.time < later.end]
-        cold_start_count = sum(c.count for c in history.cold_starts if c.start < later.end and earlier.start < c.end)
-        if not restores and not cold_start_count:
+        if not restores:
             if later.skipped > earlier.skipped and later.skipped - earlier.skipped > self._count_voided(earlier, later):
-                yield Finding("P4-skipped", f"{earlier}, then {later} without a cold start or a restore")
+                yield Finding("P4-skipped", f"{earlier}, then {later} without a restore")
         elif not any(restore.skips_by_time for restore in restores):
             levels = parse_levels(history.keys[later.key].params)
             tree_size = 1 << levels[1][0] if len(levels) == 2 else 0
             # Each of these attempts can have spent one leaf, or added one to the reserve while it waited.
             attempt_count = len(self._list_attempts(earlier, later))
             reserve = later.capacity // RESERVE_DIVISOR
-            limit = attempt_count + cold_start_count * reserve + len(restores) * (reserve + tree_size)
+            limit = attempt_count + len(restores) * (reserve + tree_size)
             if later.spent + later.skipped - earlier.spent - earlier.skipped > limit:
                 yield Finding("P4-skip-cost", f"{earlier}, then {later}: more than {limit} leaves are gone")
 
     def _list_attempts(self, earlier: StatusSample, later: StatusSample) -> list[Attempt]:
-        """Returns the attempts that the ledger can have decided between two samples of their key."""
+        """Returns the attempts that the ledger can have admitted between two samples of their key."""
         return [
             a
             for a in self.by_key[later.key]
-            if a.start < later.end and a.end + (MAX_WAIT_S if a.status != 200 else 0) > earlier.start
+            if (a.status == 200 or a.status in UNKNOWN_OUTCOME)
+            and a.start < later.end
+            and a.end + (MAX_WAIT_S if a.status != 200 else 0) > earlier.start
         ]
 
     def _count_voided(self, earlier: StatusSample, later: StatusSample) -> int:
         """Returns how many voided bindings retries can have replaced, each of which moves a leaf to `skipped`."""
+        if not self.history.voided_interval_s:
+            return 0
         scopes = {attempt.request.scope for attempt in self._list_attempts(earlier, later)}
         restore_time = max((r.time for r in self.history.restores if r.time < later.end), default=-inf)
         return sum(any(a.start < restore_time for a in self.by_scope[scope]) for scope in scopes)
@@ -324,7 +340,7 @@ class Checker:
             case "key_frozen":
                 return is_restricted("frozen", request.key)
             case "not_found":
-                return any(r.copy_time < history.keys[request.key].creation_start < r.time for r in history.restores)
+                return any(r.kept_until < history.keys[request.key].creation_start < r.time for r in history.restores)
             case "request_id_conflict":
                 others = (other.request for other in self.by_scope[request.scope] if other.request != request)
                 return any(self.first_starts.get(other, inf) < attempt.end for other in others)
@@ -332,7 +348,7 @@ class Checker:
                 quota = history.quotas.get(request.team, inf)
                 return team_counts[request.team] >= quota or (quota < inf and self._is_incomplete())
             case "key_exhausted":
-                # Every leaf that no cold start skipped must have gone to a request that was sent before this reply.
+                # Every leaf that was not skipped must have gone to a request that was sent before this reply.
                 returns = self.first_returns[request.key].values()
                 bound_count = sum(self.first_starts[other.request] < attempt.end for other in returns)
                 final = history.final_samples.get(request.key)

@@ -41,6 +41,8 @@ class Service:
     ports: dict[str, int]
     ca_file: Path
     admin: Token
+    # False if the ports are forwarded to signers that have other addresses.
+    checks_hostname: bool = True
 
 
 @dataclass(frozen=True)
@@ -71,6 +73,7 @@ class Client:
         self.signers = list(service.ports)
         self._timeout_s = timeout_s
         self._context = ssl.create_default_context(cafile=service.ca_file)
+        self._context.check_hostname = service.checks_hostname
         self._connections: dict[str, http.client.HTTPSConnection] = {}
         self._call_count = 0
 

@@ -14,15 +14,20 @@ import tomllib
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from client import Service, Token
 from history import Finding, History
+from postgres import PostgresServer, PostgresStore
 from relay import Relay
-from stores import Store
+from stores import Store, create_store_environment
 
+LOOPBACK_ADDRESS = "127.0.0.1"
 PORT_COUNT = 20
+# The default exceeds the disk of an emulated machine.
+MIN_FREE_BYTES = 64 << 20
 READY_TIMEOUT_S = 45
 # Of the UDP packets that pass a relay, unless a step sets another rate.
 BASE_LOSS_RATE = 0.01
@@ -97,7 +102,8 @@ class Cluster:
         self.history = history
         self.root = directory / "cluster"
         self.base_port, self._port_reservation = reserve_ports()
-        self.max_pause_s = 10.0
+        self.max_pause_s = 10
+        self.max_clock_error_s = 10
         self.ledgers: list[Node] = []
         self.signers: list[Node] = []
         self.admin_secret = ""
@@ -106,6 +112,14 @@ class Cluster:
         self.stores: list[Store] = []
         self._relay: Relay | None = None
         self.resources = ExitStack()
+        # If set, it holds the stores in place of mock buckets.
+        self.postgres: PostgresServer | None = None
+        # Scenarios of independent steps run only those whose names contain this text.
+        self.step_filter = ""
+        # Precedes the arguments of every process, for example to enter a namespace.
+        self.command_prefix: list[str] = []
+        # The address of each node that is not at `LOOPBACK_ADDRESS`.
+        self.node_addresses: dict[str, str] = {}
 
     @property
     def nodes(self) -> list[Node]:
@@ -119,7 +133,7 @@ class Cluster:
     @property
     def service(self) -> Service:
         ports = {self.signer_prefix + node.name: node.port for node in self.signers if node.port}
-        return Service(ports, self.root / "ca.pem", Token("admin", self.admin_secret))
+        return Service(ports, self.root / "ca.pem", Token("admin", self.admin_secret), not self.node_addresses)
 
     def start_dev(self, *options: str, expected_output: str = "\nready") -> None:
         """Starts `leafsign dev`, and returns once it has printed `expected_output`."""
@@ -154,48 +168,66 @@ class Cluster:
         if edit_config:
             for slot, node in enumerate(self.ledgers):
                 edit_config(slot, self.root / node.name / "config.toml")
-        self._bootstrap_ledger()
+        self._start_and_bootstrap()
 
     def start_with_relay(self, ledger_count: int, seed: int) -> None:
         """Starts three signers and three bucket stores. All links between nodes pass a relay, and so use UDP."""
-        for _ in range(3):
-            self.stores.append(self.resources.enter_context(closing(Store(self.directory / "credentials"))))
+        self.stores = self.start_stores(3)
         self.create_configs(ledger_count, 3)
         ports = {node.name: self.base_port + slot for slot, node in enumerate(self.ledgers)}
         self._relay = self.resources.enter_context(closing(Relay(ports, [node.name for node in self.signers], seed)))
         self.relay.set_packet_faults(BASE_LOSS_RATE)
-        for node in self.nodes:
-            self.relay.redirect_node(node.name, self.root / node.name / "config.toml")
-        self._bootstrap_ledger()
+        self.write_configs()
+        self._start_and_bootstrap()
 
-    def create_configs(self, ledger_count: int, signer_count: int, *init_options: str) -> None:
-        """Uses `cluster init`, with lower clock tolerances: they shorten pauses and a restore's margin."""
+    def start_stores(self, store_count: int, url_host: str = LOOPBACK_ADDRESS) -> list[Store]:
+        create_store = partial(PostgresStore, self.postgres) if self.postgres else Store
+        return [self.resources.enter_context(closing(create_store(url_host))) for _ in range(store_count)]
+
+    def create_configs(
+        self, ledger_count: int, signer_count: int, *init_options: str, tolerances_s: tuple[int, int] = (4, 2)
+    ) -> None:
+        """By default with lower clock tolerances than the service's: they shorten pauses and a restore's margin."""
+        self.max_pause_s, self.max_clock_error_s = tolerances_s
+        self.ledgers = [self._describe_node("ledger", index, None) for index in range(ledger_count)]
+        first_port = self.base_port + ledger_count
+        self.signers = [self._describe_node("signer", index, first_port + index) for index in range(signer_count)]
+        self.write_configs(*init_options)
+        (self.root / "logs").mkdir()
+        for node in self.nodes:
+            node.data_dir.mkdir(mode=0o700, parents=True)
+
+    def write_configs(self, *init_options: str) -> None:
+        """Writes spec.toml for the current `stores`, and runs `cluster init`."""
         store_urls = [store.url for store in self.stores] or [(self.directory / "reservation-store").as_uri()]
-        self.max_pause_s = 4.0
-        ports = range(self.base_port, self.base_port + ledger_count + signer_count)
-        ledgers = [f'"127.0.0.1:{port}"' for port in ports[:ledger_count]]
+        hosts = [self.node_addresses.get(node.name, LOOPBACK_ADDRESS) for node in self.nodes]
+        ledgers = [f'"{hosts[slot]}:{self.base_port + slot}"' for slot in range(len(self.ledgers))]
         signers = [
-            f'{{ host = "127.0.0.1", port = {port}, name = "signer-{index}" }}'
-            for index, port in enumerate(ports[ledger_count:])
+            f'{{ host = "{host}", port = {node.port}, name = "{node.name}" }}'
+            for host, node in zip(hosts[len(ledgers) :], self.signers, strict=True)
+        ]
+        tolerances = [
+            f"max_pause_ms = {self.max_pause_s * 1000}",
+            f"max_clock_error_ms = {self.max_clock_error_s * 1000}",
         ]
         spec = self.directory / "spec.toml"
         spec.write_text(
             f"reservation_stores = {json.dumps(store_urls)}\n"
             f'data_root = "{self.root}/data"\n'
-            "[ledger]\ntiming = { max_pause_ms = 4000, max_clock_error_ms = 2000, checkpoint_interval_ms = 3000 }\n"
-            "[signer]\nthreads = 2\nmax_pause_ms = 4000\nmax_clock_error_ms = 2000\n"
+            f"[ledger]\nmin_free_bytes = {MIN_FREE_BYTES}\ntiming = {{ {', '.join(tolerances)}, checkpoint_interval_ms = 3000 }}\n"
+            f"[signer]\nthreads = 2\n{tolerances[0]}\n{tolerances[1]}\n"
             f'[[regions]]\nname = "local"\nledgers = [{", ".join(ledgers)}]\nsigners = [{", ".join(signers)}]\n'
         )
         self.run_command(0, "cluster", "init", spec, "--output-directory", self.root, *init_options)
-        self.ledgers = [self._describe_node("ledger", index, None) for index in range(ledger_count)]
-        self.signers = [self._describe_node("signer", index, port) for index, port in enumerate(ports[ledger_count:])]
-        (self.root / "logs").mkdir()
-        for node in self.nodes:
-            node.data_dir.mkdir(mode=0o700, parents=True)
+        for node in self.nodes if self._relay else ():
+            self.relay.redirect_node(node.name, self.root / node.name / "config.toml")
 
-    def _bootstrap_ledger(self) -> None:
+    def _start_and_bootstrap(self) -> None:
         self.start_nodes(self.nodes)
-        self.admin_secret = self.run_operator_command(0, "cluster", "bootstrap").stdout.strip()
+        self.bootstrap_ledger()
+
+    def bootstrap_ledger(self) -> None:
+        self.admin_secret = self.run_operator_command(0, "cluster", "bootstrap", "--timeout", 90).stdout.strip()
         self.wait_until_ready()
         self.run_operator_command(1, "cluster", "bootstrap")
 
@@ -203,7 +235,13 @@ class Cluster:
         for node in nodes:
             assert node.pidfd is None, f"{node.name} is running"
             with (self.root / "logs" / f"{node.name}.log").open("ab") as log:
-                node.process = subprocess.Popen(node.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={})
+                node.process = subprocess.Popen(
+                    self.command_prefix + node.command,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    env=create_store_environment(node.name),
+                )
             node.pidfd = os.pidfd_open(node.process.pid)
 
     def kill_nodes(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
@@ -236,15 +274,14 @@ class Cluster:
     def run_command(
         self, expected_status: int | None, *arguments: object, token: str | None = None
     ) -> subprocess.CompletedProcess[str]:
-        environment = {"LEAFSIGN_CONFIG": str(self.root / "client.toml"), "LEAFSIGN_TOKEN": token or self.admin_secret}
         words = [str(argument) for argument in arguments]
         result = subprocess.run(
-            [str(self.binary), *words],
+            [*self.command_prefix, str(self.binary), *words],
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
             timeout=120,
-            env=environment,
+            env=self.create_environment(token),
             cwd=self.directory,
             check=False,
         )
@@ -257,6 +294,10 @@ class Cluster:
             description = f"exit status of `{' '.join(words)}` ({result.stderr[-400:].strip()})"
             self.history.expect_equal(description, result.returncode, expected_status)
         return result
+
+    def create_environment(self, token: str | None = None) -> dict[str, str]:
+        client = {"LEAFSIGN_CONFIG": str(self.root / "client.toml"), "LEAFSIGN_TOKEN": token or self.admin_secret}
+        return client | create_store_environment("operator")
 
     def run_operator_command(self, expected_status: int | None, *arguments: object) -> subprocess.CompletedProcess[str]:
         return self.run_command(expected_status, *arguments, "--operator-config", self.root / "operator.toml")

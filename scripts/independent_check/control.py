@@ -24,8 +24,8 @@ def run_control(cluster: Cluster) -> None:
 
     client.create_key("control", params="h5w4/h5w4", max_rate=10_000)
     copy = take_copy(cluster, "old")
-    # The ledger notices records that are older than its disks, so these are read after the copy.
-    records = [store.read_record() for store in cluster.stores]
+    # The ledger notices stores that are older than its disks, so these are read after the copy.
+    contents = [store.read_objects() for store in cluster.stores]
     # Two stores still work, so the claim that signing must stop is false.
     cluster.stores[0].set_fault(StoreFault.CLOSES_CONNECTIONS)
     with record_restriction(cluster.history, "no_stores"):
@@ -36,8 +36,8 @@ def run_control(cluster: Cluster) -> None:
     restore_disks(cluster.ledgers, copy)
     for signer in cluster.signers:
         empty_directory(signer.data_dir)
-    for store, record in zip(cluster.stores, records, strict=True):
-        store.write_record(record)
+    for store, objects in zip(cluster.stores, contents, strict=True):
+        store.replace_objects(objects)
     cluster.start_nodes(cluster.nodes)
     cluster.run_operator_command(0, "recover", "--restored", "--stores-intact", "--yes")
     cluster.wait_until_ready()

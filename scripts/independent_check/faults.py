@@ -1,4 +1,4 @@
-"""Faults that lose no acknowledged state on a majority: only a cold start skips leaves, and every retry must match."""
+"""Faults that lose no acknowledged state on a majority: no leaf is skipped, and every retry must match."""
 
 import random
 import signal
@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from cluster import Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
-from history import ColdStarts, History, Restriction
+from history import History, LivenessInterval, Restriction
 from workload import Workload
 
 SESSION_TIMEOUT_S = 5
@@ -27,6 +27,8 @@ def run_faults(cluster: Cluster, seed: int, faults_class: type["Faults"], part: 
     for node in cluster.nodes:
         copy_directory(node.data_dir, get_old_copy(cluster, node))
     for name, step in steps[part::part_count]:
+        if cluster.step_filter not in name:
+            continue
         run_step(workload, name, step)
         time.sleep(0.7)
     workload.settle_requests()
@@ -38,16 +40,16 @@ def run_step(workload: Workload, name: str, step: Callable[[], None]) -> None:
         step()
         workload.cluster.wait_until_ready()
         workload.wait_until_signing()
-    end_cold_starts(workload.history)
 
 
-def allow_cold_starts(history: History, count: int = 1) -> None:
-    history.cold_starts.append(ColdStarts(count, time.monotonic()))
-
-
-def end_cold_starts(history: History) -> None:
-    for cold_starts in history.cold_starts:
-        cold_starts.end = min(cold_starts.end, time.monotonic())
+@contextmanager
+def expect_liveness(history: History, name: str) -> Iterator[None]:
+    """The checker bounds each pause of signing within the block."""
+    start = time.monotonic()
+    try:
+        yield
+    finally:
+        history.liveness_intervals.append(LivenessInterval(name, start, time.monotonic()))
 
 
 @contextmanager
@@ -171,8 +173,6 @@ class Faults:
 
     def pause_majority(self, duration_s: float) -> None:
         nodes = self.generator.sample(self.cluster.ledgers, self.minority_count + 1)
-        if duration_s > self.cluster.max_pause_s:
-            allow_cold_starts(self.cluster.history)
         pause_nodes(nodes)
         with record_restriction(self.cluster.history, "no_majority"):
             time.sleep(duration_s)
@@ -192,7 +192,6 @@ class Faults:
         self.cluster.start_nodes(self.cluster.signers)
 
     def kill_majority(self, nodes: list[Node]) -> None:
-        allow_cold_starts(self.cluster.history)
         self.cluster.kill_nodes(nodes)
         with record_restriction(self.cluster.history, "no_majority"):
             time.sleep(self.generator.uniform(0.5, 3))
@@ -217,13 +216,11 @@ class Faults:
         self.cluster.start_nodes(self.cluster.ledgers)
 
     def restart_everything(self) -> None:
-        allow_cold_starts(self.cluster.history)
         self.cluster.kill_nodes(self.cluster.nodes)
         self.cluster.start_nodes(self.cluster.nodes)
         self.unseal_ledger()
 
     def pause_everything(self, duration_s: float) -> None:
-        allow_cold_starts(self.cluster.history)
         pause_nodes(self.cluster.nodes)
         time.sleep(duration_s)
         send_signal(self.cluster.nodes, signal.SIGCONT)
@@ -252,10 +249,8 @@ class Faults:
         self.overlap_faults()
 
     def overlap_faults(self) -> None:
-        """Hits nodes during elections, joins and cold starts, and changes no disk."""
+        """Hits nodes during elections, joins and catch-ups, and changes no disk."""
         paused: list[Node] = []
-        # Each one needs a restart of a replica, and about one action in three is that.
-        allow_cold_starts(self.cluster.history, 20)
         for _ in range(40):
             node = self.generator.choice(self.cluster.ledgers + self.cluster.nodes)
             if node.pidfd is None:

@@ -5,11 +5,11 @@ All times are from `time.monotonic`.
 
 from bisect import bisect_right
 from dataclasses import dataclass, field
+from itertools import pairwise
 from math import inf
 
-# A restore voids the bindings after the last mark that its log shows accepted: "normally those of
-# its last second or two". The checker allows at most this much.
-VOIDED_INTERVAL_S = 2.0
+# How long after a reply the leader may still not know that its entry is committed.
+COMMIT_LAG_S = 0.25
 LEDGER_STOPS = ("no_majority", "no_stores", "sealed")
 
 
@@ -83,20 +83,24 @@ class Restriction:
 
 @dataclass(frozen=True)
 class Restore:
-    """At `time` no replica ran; afterwards they had the state of `copy_time` or later."""
+    """At `time` no replica ran; afterwards they had the state of `copy_time` or later.
+
+    A restore drops the entries that it does not know to be committed, and keeps all that were answered before `kept_until`.
+    """
 
     time: float
     copy_time: float
+    kept_until: float
     skips_by_time: bool = False
 
 
-@dataclass
-class ColdStarts:
-    """From `start` to `end` the ledger may start up to `count` epochs that lose no entry."""
+@dataclass(frozen=True)
+class LivenessInterval:
+    """From `start` to `end` a connected majority had working stores, so signing may pause only briefly."""
 
-    count: int
+    name: str
     start: float
-    end: float = inf
+    end: float
 
 
 @dataclass(frozen=True)
@@ -106,7 +110,7 @@ class AuditBinding:
     request_id: str
     leaf_index: int
     digest: str
-    # Whether it is among the last records before a restore.
+    # Whether it is within `History.voided_interval_s` of the last record before a restore.
     is_voidable: bool = field(default=False, compare=False)
 
 
@@ -124,6 +128,8 @@ class LoadPhase:
 class Finding:
     rule: str
     detail: str
+    # When a client saw the violation, if the rule knows.
+    time: float = inf
 
 
 @dataclass
@@ -134,7 +140,9 @@ class History:
     samples: list[StatusSample] = field(default_factory=list)
     restrictions: list[Restriction] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
-    cold_starts: list[ColdStarts] = field(default_factory=list)
+    liveness_intervals: list[LivenessInterval] = field(default_factory=list)
+    # Only for data of 0.2.0, whose restore voids the bindings of its "last second or two".
+    voided_interval_s: float = 0
     steps: list[tuple[str, float, float]] = field(default_factory=list)
     load_phases: list[LoadPhase] = field(default_factory=list)
     # Both are read after every request has been settled.
@@ -150,6 +158,19 @@ class History:
             detail = f"{description}: got {actual!r:.400}, expected {expected!r:.400}"
             self.findings.append(Finding("interface", detail))
 
+    def add_restore(self, time: float, copy_time: float, is_backup: bool, skips_by_time: bool = False) -> None:
+        """A backup holds only committed entries. A disk knows an entry to be committed from a later one that it holds."""
+        kept_until = copy_time
+        if not is_backup:
+            starts = (a.start for a in self.attempts if a.status == 200 and a.end < copy_time)
+            kept_until = max(starts, default=-inf) - COMMIT_LAG_S
+        self.restores.append(Restore(time, copy_time, kept_until, skips_by_time))
+
+    def find_longest_gap(self, start: float, end: float) -> float:
+        """Returns the longest time from `start` to `end` in which no client received a signature."""
+        times = [start, *sorted(a.end for a in self.attempts if a.status == 200 and start < a.end < end), end]
+        return max(later - earlier for earlier, later in pairwise(times))
+
     def count_restores(self, time: float) -> int:
         return bisect_right([restore.time for restore in self.restores], time)
 
@@ -164,6 +185,6 @@ class History:
             return False
         cutoff = inf
         while branch > earlier_branch:
-            copy_time = self.restores[branch - 1].copy_time
-            branch, cutoff = self.count_restores(copy_time), copy_time - margin_s
+            restore = self.restores[branch - 1]
+            branch, cutoff = self.count_restores(restore.copy_time), restore.kept_until - margin_s
         return branch == earlier_branch and earlier.end < cutoff

@@ -14,7 +14,6 @@ import pyhsslms
 
 from client import Client, Reply, Token, derive_request_id
 from cluster import Cluster, wait_until
-from faults import allow_cold_starts
 from history import Request
 
 # RFC 9708: id-alg-hss-lms-hashsig, as a DER object identifier.
@@ -330,11 +329,7 @@ class Interface:
         self.expect_equal("logs, data files and stores that hold a secret", leaks, [])
         cluster.run_command(1, "dev", "--data-dir", cluster.root, "--base-port", cluster.base_port)
 
-        # Pacing held this key's reserve back, so it would still grow by one leaf a second.
-        cluster.run_command(0, "key", "freeze", "slow")
         self.client.create_key("unused", params="h5w4/h5w4")
-        statuses = self.get_statuses()
-        allow_cold_starts(self.history, 3)
         cluster.stop_dev()
         cluster.start_dev(expected_output="--nothing-lost")
         self.client = Client(cluster.service, self.history)
@@ -356,9 +351,7 @@ class Interface:
         self.expect_equal("`The ledger is unsealed` in the output of recover", "The ledger is unsealed" in output, True)
         self.retry_requests()
         skipped = {name: status["skipped"] for name, status in self.get_statuses().items()}
-        for name, status in statuses.items():
-            self.expect_equal(f"skipped leaves of the idle key {name}", skipped[name], status["reserved"])
-        self.expect_equal("skipped leaves of an unused small key", skipped["unused"], 0)
+        self.expect_equal("skipped leaves after a restart", skipped, dict.fromkeys(skipped, 0))
 
         cluster.stop_dev()
         cluster.start_dev("--nothing-lost")

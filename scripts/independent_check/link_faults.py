@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cluster import BASE_LOSS_RATE
-from faults import SESSION_TIMEOUT_S, Faults, record_restriction
+from faults import SESSION_TIMEOUT_S, Faults, expect_liveness, record_restriction
 
 # Of the bytes on the links, the least share of the transport that is expected to carry the data.
 MIN_TRANSPORT_SHARE = 0.8
@@ -41,9 +41,10 @@ class LinkFaults(Faults):
 
     def drop_packets(self, loss_rate: float, disorder_rate: float, expected_transport: str | None) -> None:
         self.cluster.relay.set_packet_faults(loss_rate, disorder_rate)
-        time.sleep(3 if expected_transport else 6)
-        if expected_transport:
-            self.expect_transport(expected_transport)
+        with expect_liveness(self.cluster.history, f"loss rate {loss_rate}"):
+            time.sleep(3 if expected_transport else 6)
+            if expected_transport:
+                self.expect_transport(expected_transport)
         self.workload.wait_until_signing()
         self.cluster.relay.set_packet_faults(BASE_LOSS_RATE)
 
@@ -67,7 +68,8 @@ class LinkFaults(Faults):
                 or (cuts_receiving and receiver == leader and "ledger" in sender)
             )
         )
-        time.sleep(4)
+        with expect_liveness(self.cluster.history, f"{leader} is cut off"):
+            time.sleep(4)
         self.workload.wait_until_signing()
         self.cluster.relay.heal_links()
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from math import inf
 
-from checker import Checker, check_history
-from history import VOIDED_INTERVAL_S, Attempt, ColdStarts, Finding, History, Request, Restriction, StatusSample
+from checker import MAX_PAUSE_S, Checker, check_history
+from history import Attempt, Finding, History, LivenessInterval, Request, Restore, Restriction, StatusSample
 from overload import check_phases, create_overload_mutants
 
 
@@ -17,18 +17,17 @@ def check_mutants(history: History) -> tuple[int, list[Finding]]:
 
 def check_restore_mutants(history: History) -> tuple[int, list[Finding]]:
     """Like `check_mutants`, with edits of the last moments that the last restore must keep."""
-    copy_time = history.restores[-1].copy_time
+    kept_until = history.restores[-1].kept_until
     signed = sorted((attempt for attempt in history.attempts if attempt.status == 200), key=lambda a: a.end)
-    last = [attempt for attempt in signed if attempt.end < copy_time][-1]
-    kept = [attempt for attempt in signed if attempt.end < copy_time - VOIDED_INTERVAL_S][-1]
+    last = [attempt for attempt in signed if attempt.end < kept_until][-1]
     key, now = last.request.key, signed[-1].end + 1
     final = history.final_samples[key]
     audit = [b for b in history.audit or () if (b.team, b.key, b.request_id) != last.request.scope]
-    retry = replace(kept, start=now, end=now + 1, status=429, code="rate_limited")
+    retry = replace(last, start=now, end=now + 1, status=429, code="rate_limited")
     final_samples = {**history.final_samples, key: replace(final, spent=final.spent - 1)}
     checks: dict[str, Iterable[Finding]] = {
         "P2-unrecorded": Checker(replace(history, audit=audit)).check_audit(),
-        "P3-refused": Checker(replace(history, attempts=[kept, retry])).check_retries(),
+        "P3-refused": Checker(replace(history, attempts=[last, retry])).check_retries(),
         "P4-final": Checker(replace(history, final_samples=final_samples)).check_audit(),
     }
     return len(checks), list_undetected(checks.items())
@@ -87,9 +86,10 @@ def create_mutants(history: History) -> Iterator[tuple[str, History]]:
     yield "P4-sum", add_sample(replace(final, remaining=final.remaining + 1))
     yield "P4-state", add_sample(replace(final, state="exhausted"))
     yield "P4-skipped", add_sample(replace(final, skipped=final.skipped + 1, remaining=final.remaining - 1))
-    cost = final.capacity // 256 + len(history.attempts) + 1
+    cost = final.capacity // 256 + 1024 + len(history.attempts) + 1
     large_skip = add_sample(replace(final, skipped=final.skipped + cost, remaining=final.remaining - cost))
-    yield "P4-skip-cost", replace(large_skip, cold_starts=[*history.cold_starts, ColdStarts(1, final.end)])
+    yield "P4-skip-cost", replace(large_skip, restores=[Restore(now - 0.5, final.end, final.end)])
+    yield "pause", replace(history, liveness_intervals=[LivenessInterval("mutant", now, now + MAX_PAUSE_S + 1)])
     yield "P4-stale", add_sample(replace(final, spent=final.spent - 1, remaining=final.remaining + 1))
     remaining = final.remaining + final.skipped + 1
     yield "P4-overstated", add_sample(replace(final, spent=final.spent - 1, skipped=0, remaining=remaining))

@@ -1,6 +1,7 @@
 """Repeated and out-of-order restores under load, with intact stores or with stores that are lost too."""
 
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -13,8 +14,9 @@ from math import inf
 from pathlib import Path
 
 from cluster import Cluster, Node, copy_directory, empty_directory, send_signal, wait_until
-from faults import allow_cold_starts, end_cold_starts, pause_nodes, record_restriction, record_step
-from history import Restore, Restriction
+from faults import pause_nodes, record_restriction, record_step
+from history import Restriction
+from stores import Objects
 from workload import Workload
 
 
@@ -22,8 +24,8 @@ from workload import Workload
 class Copy:
     directory: Path
     time: float
-    # Per store; none for a backup.
-    records: tuple[bytes, ...] = ()
+    store_contents: tuple[Objects, ...] = ()
+    is_backup: bool = False
 
 
 def run_restores(cluster: Cluster, seed: int, loses_stores: bool) -> None:
@@ -34,7 +36,7 @@ def run_restores(cluster: Cluster, seed: int, loses_stores: bool) -> None:
 
 def take_copy(cluster: Cluster, name: str) -> Copy:
     """Snapshots each running node's disk atomically, each at another instant."""
-    copy = Copy(cluster.directory / name, time.monotonic(), tuple(store.read_record() for store in cluster.stores))
+    copy = Copy(cluster.directory / name, time.monotonic(), tuple(store.read_objects() for store in cluster.stores))
     shutil.rmtree(copy.directory, ignore_errors=True)
     copy.directory.mkdir()
     for node in cluster.nodes:
@@ -48,6 +50,20 @@ def take_copy(cluster: Cluster, name: str) -> Copy:
 def restore_disks(nodes: list[Node], copy: Copy) -> None:
     for node in nodes:
         copy_directory(copy.directory / node.name, node.data_dir)
+
+
+def recover_accepting_key_loss(cluster: Cluster, *options: object) -> subprocess.CompletedProcess[str]:
+    """Runs `recover`, and again with the keys that it asks the operator to give up."""
+    result = cluster.run_operator_command(None, "recover", *options)
+    if result.returncode and (names := re.search(r"--accept-key-loss ([\w,-]+)", result.stderr)):
+        return cluster.run_operator_command(None, "recover", *options, "--accept-key-loss", names[1])
+    return result
+
+
+def expect_refusal(cluster: Cluster, *options: object) -> None:
+    """The timeout leaves `recover` time to wait until the heads are idle."""
+    result = recover_accepting_key_loss(cluster, "--timeout", 10, *options)
+    cluster.history.expect_equal(f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, 1)
 
 
 class Restores:
@@ -102,7 +118,7 @@ class Restores:
             self.restore_everything(newer)
 
     def take_backup(self) -> Copy:
-        backup = Copy(self.cluster.directory / "backup", time.monotonic())
+        backup = Copy(self.cluster.directory / "backup", time.monotonic(), is_backup=True)
         self.cluster.run_operator_command(0, "cluster", "backup", "--output-directory", backup.directory)
         return backup
 
@@ -157,15 +173,15 @@ class Restores:
         self.recover_ledger()
 
     def restore_with_older_stores(self) -> None:
-        """The logs hold an accepted mark that the stores lack, which proves that the stores went back."""
-        records = [store.read_record() for store in self.cluster.stores]
+        """The logs hold committed entries that the heads lack, which proves that the stores went back."""
+        contents = [store.read_objects() for store in self.cluster.stores]
         time.sleep(4)
         copy = take_copy(self.cluster, "recent")
         time.sleep(1.5)
         self.stop_history(self.cluster.nodes, copy)
         restore_disks(self.cluster.nodes, copy)
-        for store, record in zip(self.cluster.stores, records, strict=True):
-            store.write_record(record)
+        for store, objects in zip(self.cluster.stores, contents, strict=True):
+            store.replace_objects(objects)
         self.cluster.start_nodes(self.cluster.nodes)
         self.refuse_recovery("--nothing-lost")
         self.refuse_recovery("--restored", "--stores-intact", "--yes")
@@ -179,7 +195,6 @@ class Restores:
         pause_nodes([survivor])
         time.sleep(1.5)
         majority = [node for node in self.cluster.ledgers if node is not survivor]
-        allow_cold_starts(self.history)
         self.cluster.kill_nodes(majority)
         restore_disks(majority, copy)
         self.lose_stores(copy)
@@ -191,7 +206,6 @@ class Restores:
     def restore_beside_intact_disk(self) -> None:
         copy = take_copy(self.cluster, "recent")
         time.sleep(1.5)
-        allow_cold_starts(self.history)
         self.cluster.kill_nodes(self.cluster.ledgers)
         restore_disks(self.generator.sample(self.cluster.ledgers, 2), copy)
         self.lose_stores(copy)
@@ -231,7 +245,6 @@ class Restores:
             self.record_restore(copy)
             # One disk may hold every entry, and the command then asks about the stores.
             self.recover_ledger(*(() if self.loses_stores else ("--stores-intact",)))
-        end_cold_starts(self.history)
 
     def stop_history(self, nodes: list[Node], copy: Copy) -> None:
         self.cluster.kill_nodes(nodes)
@@ -242,16 +255,15 @@ class Restores:
         """Rolls the stores back only if a signer runs on: otherwise nothing can contradict `--nothing-lost`."""
         if not self.loses_stores:
             return
-        is_rollback = copy.records and not self.cluster.signers[0].has_exited() and self.generator.random() < 0.7
+        is_rollback = copy.store_contents and not self.cluster.signers[0].has_exited() and self.generator.random() < 0.7
         for index, store in enumerate(self.cluster.stores):
-            store.write_record(copy.records[index] if is_rollback else b"")
+            store.replace_objects(copy.store_contents[index] if is_rollback else {})
 
     def record_restore(self, copy: Copy) -> None:
         now = time.monotonic()
-        self.history.restores.append(Restore(now, copy.time, self.loses_stores))
+        self.history.add_restore(now, copy.time, copy.is_backup, self.loses_stores)
         self.sealed = Restriction("sealed", "", now, now)
-        self.suspension = Restriction("suspended", "", now, now)
-        self.history.restrictions += [self.sealed, self.suspension]
+        self.history.restrictions += [self.sealed, Restriction("suspended", "", now, now)]
 
     def roll_back(self, nodes: list[Node], copy: Copy) -> None:
         self.stop_history(nodes, copy)
@@ -261,7 +273,7 @@ class Restores:
     def refuse_recovery(self, *options: object) -> None:
         self.cluster.wait_until_sealed()
         with record_restriction(self.history, "sealed"):
-            self.cluster.run_operator_command(1, "recover", "--timeout", 3, *options)
+            expect_refusal(self.cluster, *options)
 
     def recover_ledger(self, *options: object) -> None:
         """Follows the runbook: restore, repeat the revocation, resume the teams."""
@@ -289,6 +301,9 @@ class Restores:
             options = ("--stores-lost", *earlier, *options)
         self.receipts.append(self.cluster.directory / f"receipt-{len(self.receipts)}.json")
         self.sealed.end = time.monotonic()
-        self.cluster.run_operator_command(
-            expected_status, "recover", "--restored", "--receipt-output", self.receipts[-1], "--yes", *options
-        )
+        options = ("--restored", "--receipt-output", self.receipts[-1], "--yes", *options)
+        result = recover_accepting_key_loss(self.cluster, *options)
+        if expected_status is not None:
+            self.history.expect_equal(
+                f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, expected_status
+            )

@@ -6,11 +6,11 @@ from contextlib import contextmanager
 from functools import partial
 
 from cluster import wait_until
-from faults import Faults, record_restriction
+from faults import Faults, expect_liveness, record_restriction
 from stores import Store, StoreFault
 
-# S4: a replica answers only while a majority of the stores shows a mark of at most this age.
-MAX_MARK_AGE_S = 5
+# Longer than any timeout that a replica applies to a store.
+FAULT_DURATION_S = 10
 
 
 class StoreFaults(Faults):
@@ -20,72 +20,85 @@ class StoreFaults(Faults):
             **{f"one store: {fault.name}": partial(self.fail_one_store, fault) for fault in faults},
             "one store is emptied, and refilled": self.empty_one_store,
             "one store is rolled back": self.roll_back_one_store,
-            "two stores: CLOSES_CONNECTIONS": partial(self.fail_majority, 0, *[StoreFault.CLOSES_CONNECTIONS] * 2),
-            "three stores: NEVER_ANSWERS": partial(self.fail_majority, 0, *[StoreFault.NEVER_ANSWERS] * 3),
-            "two stores: REFUSES_WRITES": partial(self.fail_majority, MAX_MARK_AGE_S, *[StoreFault.REFUSES_WRITES] * 2),
-            "two stores: STALE_READS and NEVER_ANSWERS": partial(
-                self.fail_majority, MAX_MARK_AGE_S, StoreFault.STALE_READS, StoreFault.NEVER_ANSWERS
-            ),
+            **{
+                f"two stores: {first.name} and {second.name}": partial(self.fail_majority, first, second)
+                for first, second in (
+                    (StoreFault.CLOSES_CONNECTIONS, StoreFault.CLOSES_CONNECTIONS),
+                    (StoreFault.REFUSES_WRITES, StoreFault.REFUSES_WRITES),
+                    (StoreFault.REFUSES_WRITES, StoreFault.NEVER_ANSWERS),
+                )
+            },
+            "three stores: NEVER_ANSWERS": partial(self.fail_majority, *[StoreFault.NEVER_ANSWERS] * 3),
+            "three stores: DELAYS_WRITES": partial(self.fail_all_stores, StoreFault.DELAYS_WRITES),
+            "three stores: LOSES_WRITE_RESPONSES": partial(self.fail_all_stores, StoreFault.LOSES_WRITE_RESPONSES),
             "two stores are emptied, and refilled": self.empty_majority,
-            "one store never answers; the leader is killed": self.kill_leader_without_store,
+            "the leader's store never answers; the leader is killed": self.kill_leader_without_store,
             "one store is stale; all replicas are killed": self.kill_replicas_with_stale_store,
             "the leader is killed while two stores are down": self.kill_leader_without_majority,
         }
 
     @contextmanager
     def inject_faults(self, *faults: StoreFault) -> Iterator[None]:
-        stores = self.generator.sample(self.cluster.stores, len(faults))
-        for store, fault in zip(stores, faults, strict=True):
+        """The first fault hits the store with the leader's head."""
+        stores = self.generator.sample(self.cluster.stores, len(self.cluster.stores))
+        leader_store = self.cluster.stores[self.cluster.ledgers.index(self.cluster.find_leader())]
+        stores.sort(key=lambda store: store is not leader_store)
+        for store, fault in zip(stores, faults, strict=False):
             store.set_fault(fault)
         yield
         for store in stores:
             store.set_fault(StoreFault.NONE)
 
-    def expect_signing_after_mark_expiry(self) -> None:
-        self.workload.wait_until_signing()
-        time.sleep(MAX_MARK_AGE_S + 1)
+    def expect_signing(self, name: str) -> None:
+        with expect_liveness(self.cluster.history, name):
+            time.sleep(FAULT_DURATION_S)
         self.workload.wait_until_signing()
 
-    def expect_no_signing(self, delay_s: float) -> None:
-        time.sleep(delay_s)
+    def expect_no_signing(self) -> None:
         with record_restriction(self.cluster.history, "no_stores"):
             time.sleep(4)
 
     def fail_one_store(self, fault: StoreFault) -> None:
         with self.inject_faults(fault):
-            self.expect_signing_after_mark_expiry()
+            self.expect_signing(f"one store: {fault.name}")
 
-    def fail_majority(self, delay_s: float, *faults: StoreFault) -> None:
-        """Signing must stop after `delay_s`, and resume without an operator."""
+    def fail_majority(self, *faults: StoreFault) -> None:
+        """Signing must stop at once, and resume without an operator."""
         with self.inject_faults(*faults):
-            self.expect_no_signing(delay_s)
+            self.expect_no_signing()
+
+    def fail_all_stores(self, fault: StoreFault) -> None:
+        """Writes still take effect, so signing may go on."""
+        with self.inject_faults(fault, fault, fault):
+            time.sleep(FAULT_DURATION_S)
 
     def empty_one_store(self) -> None:
         store = self.generator.choice(self.cluster.stores)
-        store.write_record(b"")
-        self.expect_signing_after_mark_expiry()
+        store.replace_objects({})
+        self.expect_signing("one store is empty")
         self.refill_stores([store])
 
     def empty_majority(self) -> None:
         stores = self.generator.sample(self.cluster.stores, 2)
         for store in stores:
-            store.write_record(b"")
-        self.expect_no_signing(0)
+            store.replace_objects({})
+        self.expect_no_signing()
         self.cluster.run_operator_command(1, "cluster", "refill-stores", "--timeout", 3)
         self.refill_stores(stores, "--stores-lost")
 
     def refill_stores(self, stores: list[Store], *options: str) -> None:
         expect_equal = self.cluster.history.expect_equal
-        expect_equal("records before refill-stores (S9)", any(store.read_record() for store in stores), False)
+        expect_equal("records before refill-stores (S9)", any(store.read_objects() for store in stores), False)
         self.cluster.run_operator_command(0, "cluster", "refill-stores", *options)
-        expect_equal("records after refill-stores", all(store.read_record() for store in stores), True)
+        expect_equal("records after refill-stores", all(store.read_objects() for store in stores), True)
 
     def roll_back_one_store(self) -> None:
         store = self.generator.choice(self.cluster.stores)
-        old_record = store.read_record()
+        old_objects = store.read_objects()
         time.sleep(3)
-        store.write_record(old_record)
-        wait_until("new record in the rolled-back store", lambda: store.read_record() != old_record)
+        store.replace_objects(old_objects)
+        self.expect_signing("one store is rolled back")
+        wait_until("write to the rolled-back store", lambda: store.read_objects() != old_objects)
 
     def kill_leader_without_store(self) -> None:
         with self.inject_faults(StoreFault.NEVER_ANSWERS):
@@ -101,6 +114,6 @@ class StoreFaults(Faults):
         leader = self.cluster.find_leader()
         with self.inject_faults(StoreFault.CLOSES_CONNECTIONS, StoreFault.NEVER_ANSWERS):
             self.cluster.kill_nodes([leader])
-            self.expect_no_signing(0)
+            self.expect_no_signing()
         self.workload.wait_until_signing()
         self.cluster.start_nodes([leader])

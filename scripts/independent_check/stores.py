@@ -3,15 +3,22 @@
 import asyncio
 import hashlib
 import http.client
+import json
 import multiprocessing
+import re
 import socket
 from contextlib import closing, suppress
 from enum import IntEnum
-from pathlib import Path
 
-RECORD_PATH = "/reservations/check/record"
-# Requests of the check itself carry this header, and bypass every fault and condition.
-CONTROL_HEADER = "check-control"
+# Requests of the check itself use this path, and bypass every fault and condition.
+CONTROL_PATH = "/control"
+# The access key IDs and database roles, by which a store distinguishes its clients.
+CLIENT_NAMES = ("operator", *(f"ledger-{slot}" for slot in range(5)))
+# Above the timeout of a store request.
+WRITE_DELAY_S = 3
+
+# A store's content, by object name.
+Objects = dict[str, bytes]
 
 
 class StoreFault(IntEnum):
@@ -23,45 +30,53 @@ class StoreFault(IntEnum):
     STALE_READS = 4
     # Writes take effect, and then the connection closes.
     LOSES_WRITE_RESPONSES = 5
+    # A write is evaluated `WRITE_DELAY_S` after it arrived, even if its client has given up.
+    DELAYS_WRITES = 6
+
+
+def create_store_environment(client_name: str) -> dict[str, str]:
+    """Explicit credentials also keep a process from asking an instance metadata service."""
+    return {"AWS_ACCESS_KEY_ID": client_name, "AWS_SECRET_ACCESS_KEY": "check", "PGUSER": client_name}
 
 
 class Store:
     """Runs in a child process, so that the clients' threads do not delay it."""
 
-    def __init__(self, credentials_path: Path) -> None:
+    def __init__(self, url_host: str = "127.0.0.1") -> None:
+        """`url_host` is the address at which replicas reach the store, which itself listens on loopback."""
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
-        self._port = self._listener.getsockname()[1]
-        self._fault = multiprocessing.RawValue("i", StoreFault.NONE)
-        self._objects: dict[str, bytes] = {}
-        self._visible_objects: dict[str, bytes] = {}
-        # Explicit credentials keep the replicas from asking an instance metadata service.
-        credentials_path.write_text("[default]\naws_access_key_id = check\naws_secret_access_key = check\n")
-        self.url = f"s3://reservations/check?endpoint=http://127.0.0.1:{self._port}&credentials_file={credentials_path}"
+        self.port: int = self._listener.getsockname()[1]
+        self.url = f"s3://reservations/check?endpoint=http://{url_host}:{self.port}"
+        self._faults = {name: multiprocessing.RawValue("i", StoreFault.NONE) for name in CLIENT_NAMES}
+        self._objects: Objects = {}
+        self._visible_objects: Objects = {}
         self._process = multiprocessing.get_context("fork").Process(
             target=lambda: asyncio.run(self._serve_requests()), daemon=True
         )
         self._process.start()
 
-    def set_fault(self, fault: StoreFault) -> None:
-        """Applies to every request that the store handles after this returns."""
-        self._fault.value = fault
-        self.read_record()
+    def set_fault(self, fault: StoreFault, client_name: str | None = None) -> None:
+        """Applies to every request of `client_name`, or of all clients, that the store handles after this returns."""
+        for name in [client_name] if client_name else CLIENT_NAMES:
+            self._faults[name].value = fault
+        self.read_objects()
 
-    def read_record(self) -> bytes:
-        """Returns no bytes if the store has no record."""
-        return self._send_control_request("GET", b"")
+    def read_objects(self) -> Objects:
+        """Leaves out the objects with which replicas probe the store."""
+        return {
+            name: content for name, content in decode_objects(self._call_control("GET")).items() if "probe" not in name
+        }
 
-    def write_record(self, record: bytes) -> None:
-        """An empty `record` empties the store."""
-        self._send_control_request("PUT", record)
+    def replace_objects(self, objects: Objects) -> None:
+        self._call_control("PUT", encode_objects(objects))
 
     def close(self) -> None:
         self._process.kill()
         self._process.join()
 
-    def _send_control_request(self, method: str, body: bytes) -> bytes:
-        with closing(http.client.HTTPConnection("127.0.0.1", self._port, timeout=30)) as connection:
-            connection.request(method, RECORD_PATH, body, {CONTROL_HEADER: "1"})
+    def _call_control(self, method: str, body: bytes = b"") -> bytes:
+        with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)) as connection:
+            connection.request(method, CONTROL_PATH, body)
             return connection.getresponse().read()
 
     async def _serve_requests(self) -> None:
@@ -71,29 +86,33 @@ class Store:
             await asyncio.to_thread(parent.join)
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with closing(writer), suppress(OSError, asyncio.IncompleteReadError):
+        # A reverted client can send the middle of a request on an open connection, which causes a `ValueError`.
+        with closing(writer), suppress(OSError, ValueError, asyncio.IncompleteReadError):
             while True:
                 request_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
                 method, path, _ = request_line.split()
                 headers = {name.lower(): value for name, value in (line.split(": ", 1) for line in lines)}
                 body = await reader.readexactly(int(headers.get("content-length", 0)))
-                fault = StoreFault.NONE if CONTROL_HEADER in headers else StoreFault(self._fault.value)
+                client = re.search(r"Credential=([^/]+)/", headers.get("authorization", ""))
+                fault = StoreFault(self._faults[client[1]].value) if client else StoreFault.NONE
                 if fault == StoreFault.NEVER_ANSWERS:
                     await reader.read()
                 if fault in (StoreFault.NEVER_ANSWERS, StoreFault.CLOSES_CONNECTIONS):
                     return
+                if method == "PUT" and fault == StoreFault.DELAYS_WRITES:
+                    await asyncio.sleep(WRITE_DELAY_S)
                 response = self._handle_request(method, path, headers, body, fault)
-                if self._fault.value != StoreFault.STALE_READS:
+                if all(other.value != StoreFault.STALE_READS for other in self._faults.values()):
                     self._visible_objects = dict(self._objects)
                 if method == "PUT" and fault == StoreFault.LOSES_WRITE_RESPONSES:
                     return
                 writer.write(response)
 
     def _handle_request(self, method: str, path: str, headers: dict[str, str], body: bytes, fault: StoreFault) -> bytes:
-        if CONTROL_HEADER in headers:
+        if path == CONTROL_PATH:
             if method == "PUT":
-                self._objects = {**self._objects, path: body} if body else {}
-            return format_response(200, self._objects.get(path, b""))
+                self._objects = decode_objects(body)
+            return format_response(200, encode_objects(self._objects))
         if method == "GET":
             content = (self._visible_objects if fault == StoreFault.STALE_READS else self._objects).get(path)
             return format_error(404, "NoSuchKey") if content is None else format_object(content, headers.get("range"))
@@ -108,6 +127,14 @@ class Store:
             return format_error(412, "PreconditionFailed")
         self._objects[path] = body
         return format_response(200, b"", body)
+
+
+def encode_objects(objects: Objects) -> bytes:
+    return json.dumps({name: content.hex() for name, content in objects.items()}).encode()
+
+
+def decode_objects(document: bytes) -> Objects:
+    return {name: bytes.fromhex(content) for name, content in json.loads(document).items()}
 
 
 def compute_etag(content: bytes) -> str:

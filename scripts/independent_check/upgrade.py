@@ -1,38 +1,67 @@
-"""A rolling restart onto another build, with faults while the builds are mixed."""
+"""A rolling restart from the previous release, with faults while the builds are mixed, and restores of its data."""
 
 import random
 import signal
 import time
+from functools import partial
 from pathlib import Path
 
 from cluster import Cluster, Node, empty_directory
-from faults import Faults, run_step
+from faults import Faults, expect_liveness, record_step, run_step
+from restores import Restores, restore_disks, take_copy
 from workload import Workload
 
+# A restore of 0.2.0's data voids the bindings of its "last second or two".
+VOIDED_INTERVAL_S = 2
 
-def run_upgrade(cluster: Cluster, seed: int, next_binary: Path) -> None:
+
+def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
+    """`cluster` runs the previous release, and is upgraded to `binary`."""
     workload, generator = Workload(cluster, seed), random.Random(seed)
-    faults = Faults(cluster, workload, generator)
+    faults, restores = Faults(cluster, workload, generator), Restores(cluster, workload, generator, False)
+    cluster.history.voided_interval_s = VOIDED_INTERVAL_S
     workload.start_traffic()
-    workload.start_admin_changes()
     time.sleep(3)
-    nodes = generator.sample(cluster.ledgers, len(cluster.ledgers)) + cluster.signers
-    for node in nodes:
+    backup, disks = restores.take_backup_and_revoke(), take_copy(cluster, "old")
+    previous_binary, cluster.binary = cluster.binary, binary
 
-        def replace_binary(node: Node = node) -> None:
+    def replace_binary(node: Node) -> None:
+        with expect_liveness(cluster.history, f"upgrade of {node.name}"):
             cluster.kill_nodes([node], signal.SIGTERM)
-            node.command[0] = str(next_binary)
+            node.command[0] = str(binary)
             cluster.start_nodes([node])
             time.sleep(3)
 
-        run_step(workload, f"{node.name} restarts on the next build", replace_binary)
-        if node in nodes[: len(cluster.ledgers) - 1]:
+    nodes = generator.sample(cluster.ledgers, len(cluster.ledgers)) + cluster.signers
+    for node in nodes:
+        run_step(workload, f"{node.name} restarts on the new build", partial(replace_binary, node))
+        if node in nodes[: len(cluster.ledgers)]:
             for name, step in (
                 ("kill the leader", lambda: faults.restart_minority(lambda node: None)),
                 ("empty disk on the leader", lambda: faults.restart_minority(lambda n: empty_directory(n.data_dir))),
-                ("kill all replicas", lambda: faults.restart_ledgers(len(cluster.ledgers))),
-                ("kill the leader", lambda: faults.restart_minority(lambda node: None)),
+                ("pause the leader", partial(faults.pause_minority, 1)),
             ):
                 run_step(workload, f"mixed builds: {name}", step)
-                time.sleep(2)
+                time.sleep(1)
+    run_step(workload, "kill all replicas", partial(faults.restart_ledgers, len(cluster.ledgers)))
+
+    with record_step(cluster.history, "the previous release on its own disks"):
+        restores.stop_history(cluster.nodes, disks)
+        restore_disks(cluster.nodes, disks)
+        for node in cluster.nodes:
+            node.command[0] = str(previous_binary)
+        cluster.start_nodes(cluster.nodes)
+        time.sleep(3)
+        for answer in (("--nothing-lost",), ("--restored", "--stores-intact", "--yes")):
+            cluster.run_operator_command(1, "recover", "--timeout", 5, *answer)
+        cluster.kill_nodes(cluster.nodes)
+    with record_step(cluster.history, "the new build on the previous release's disks"):
+        restore_disks(cluster.nodes, disks)
+        for node in cluster.nodes:
+            node.command[0] = str(binary)
+        cluster.start_nodes(cluster.nodes)
+        restores.refuse_recovery("--nothing-lost")
+        restores.recover_ledger()
+    with record_step(cluster.history, "the new build on the previous release's backup"):
+        restores.restore_backup(backup)
     workload.settle_requests()

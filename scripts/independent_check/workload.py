@@ -13,7 +13,7 @@ from pathlib import Path
 
 from client import UNKNOWN_OUTCOME, Client, Token, derive_request_id
 from cluster import Cluster, wait_until
-from history import VOIDED_INTERVAL_S, AuditBinding, Finding, Request, Restriction
+from history import AuditBinding, Finding, Request, Restriction
 
 # Fields and share of the traffic. Lower trees of 32 leaves put many tree boundaries into each fault.
 KEYS: dict[str, tuple[dict[str, object], int]] = {
@@ -35,16 +35,16 @@ CLIENT_TIMEOUTS_S = (0.5, 0.5, 1, 1, 2, 2, 3, 6, 20, 20)
 def export_audit_bindings(cluster: Cluster) -> list[AuditBinding]:
     head = json.loads(cluster.run_command(0, "--json", "audit", "export", "--output", "audit.jsonl").stdout)
     cluster.run_command(0, "audit", "verify", "audit.jsonl", "--expected-hash", head["hash"])
-    return read_audit_bindings(cluster.directory / "audit.jsonl")
+    return read_audit_bindings(cluster.directory / "audit.jsonl", cluster.history.voided_interval_s)
 
 
-def read_audit_bindings(path: Path) -> list[AuditBinding]:
+def read_audit_bindings(path: Path, voided_interval_s: float) -> list[AuditBinding]:
     bindings = []
     precedes_restore, voided_after_ms = False, inf
     for record in map(json.loads, reversed(path.read_text().splitlines())):
         if binding := record.get("binding"):
             if precedes_restore:
-                precedes_restore, voided_after_ms = False, binding["time_ms"] - 1000 * VOIDED_INTERVAL_S
+                precedes_restore, voided_after_ms = False, binding["time_ms"] - 1000 * voided_interval_s
             is_voidable = binding.pop("time_ms") > voided_after_ms
             bindings.append(AuditBinding(**{name: binding[name] for name in BINDING_FIELDS}, is_voidable=is_voidable))
         elif record.get("admin", {}).get("action", "").startswith("recover --restored"):
@@ -53,7 +53,8 @@ def read_audit_bindings(path: Path) -> list[AuditBinding]:
 
 
 class Workload:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, key_fields: dict[str, dict[str, object]] | None = None) -> None:
+        """`key_fields` replaces fields of `KEYS`, by key name."""
         self.cluster = cluster
         self.history = cluster.history
         self.client = Client(cluster.service, self.history)
@@ -68,7 +69,7 @@ class Workload:
         self._stopping = cluster.traffic_stop
         self._threads: list[threading.Thread] = []
         for name, (fields, _) in KEYS.items():
-            self.client.create_key(name, **fields)
+            self.client.create_key(name, **fields | (key_fields or {}).get(name, {}))
         self.tokens["large"] = self.client.create_team("large", list(KEYS))
         self.tokens["small"] = self.client.create_team("small", list(KEYS))
         self.tokens["limited"] = self.client.create_team("limited", list(KEYS), leaf_quota=LEAF_QUOTA)

@@ -10,8 +10,8 @@ from functools import partial
 
 from cluster import Cluster, empty_directory
 from faults import record_restriction, record_step
-from history import Restore, Restriction
-from restores import Copy, Restores, restore_disks, take_copy
+from history import Restriction
+from restores import Copy, Restores, expect_refusal, restore_disks, take_copy
 from stores import StoreFault
 from workload import Workload
 
@@ -72,16 +72,16 @@ class WrongAnswers(Restores):
         self.recover_ledger()
 
     def roll_back_unrecorded_history(self, age_s: float) -> None:
-        """Loses a history that signed while the stores took no writes, and that no signer remembers.
+        """Loses a history that ran while the stores took no writes, and that no signer remembers.
 
-        Nothing contradicts `--nothing-lost` then, and the stores' ceilings alone must prevent reuse.
+        Nothing contradicts `--nothing-lost` then, so that history must not have signed: the checker accepts no loss.
         """
         for store in self.cluster.stores:
             store.set_fault(StoreFault.REFUSES_WRITES)
         time.sleep(0.5)
         disks = take_copy(self.cluster, "recent")
         time.sleep(age_s)
-        self.stop_history(self.cluster.nodes, disks)
+        self.cluster.kill_nodes(self.cluster.nodes)
         restore_disks(self.cluster.ledgers, disks)
         for signer in self.cluster.signers:
             empty_directory(signer.data_dir)
@@ -89,8 +89,6 @@ class WrongAnswers(Restores):
             store.set_fault(StoreFault.NONE)
         self.cluster.start_nodes(self.cluster.nodes)
         self.cluster.wait_until_sealed()
-        self.sealed.end = time.monotonic()
-        self.history.restrictions.remove(self.suspension)
         self.cluster.run_operator_command(0, "recover", "--nothing-lost")
         self.resume_teams()
 
@@ -100,7 +98,7 @@ class WrongAnswers(Restores):
         self.stop_history(self.cluster.nodes, disks)
         restore_disks(self.cluster.nodes, disks)
         rolled_back, other = self.generator.sample(range(3), 2)
-        self.cluster.stores[rolled_back].write_record(disks.records[rolled_back])
+        self.cluster.stores[rolled_back].replace_objects(disks.store_contents[rolled_back])
         self.cluster.stores[other].set_fault(other_fault)
         self.cluster.start_nodes(self.cluster.nodes)
         self.refuse_false_answers()
@@ -127,7 +125,7 @@ class WrongAnswers(Restores):
         for options in (*FALSE_ANSWERS, ("--restored", "--yes"), ("--restored", "--stores-intact", "--yes")):
             self.cluster.wait_until_sealed()
             with record_restriction(self.history, "sealed", f"{self.cluster.signer_prefix}signer"):
-                self.cluster.run_operator_command(1, "recover", "--timeout", 8, *options)
+                expect_refusal(self.cluster, *options)
             self.history.expect_equal(f"state of the serving cluster after {options}", serving.get_state(), "ready")
         self.workload.wait_until_signing()
 
@@ -145,7 +143,7 @@ class WrongAnswers(Restores):
         starts = [a.start for a in self.history.attempts if a.signer.startswith(prefix) and a.status not in (0, 503)]
         starts += [sample.start for sample in self.history.samples if sample.signer.startswith(prefix)]
         suspension.start = stop_time = min(now, max(start, *starts) + 1e-6)
-        self.history.restores.append(Restore(stop_time, copy_time))
+        self.history.add_restore(stop_time, copy_time, False)
         self.workload.switch_cluster(self.cluster)
         self.resume_teams()
         return stop_time
