@@ -19,6 +19,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     writer.check_conditions().await.map_err(|error| error.to_string())?;
     for (name, len, write_count) in OBJECTS {
         let (mut write_durations, mut read_durations) = (Vec::new(), Vec::new());
+        if reader.read(name).await?.is_some() {
+            return Err(format!("the store is in use: it has a {name}").into());
+        }
         let mut expected_version = None;
         for _ in 0..write_count {
             // Random bytes cannot be compressed.
@@ -28,7 +31,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             match writer.write(name, bytes.into(), expected_version.as_deref()).await? {
                 WriteOutcome::Written { version } => expected_version = Some(version),
                 WriteOutcome::Conflict => {
-                    return Err(format!("the store has another {name}").into());
+                    return Err(format!("another process writes {name}").into());
                 }
             }
             write_durations.push(start_time.elapsed());
