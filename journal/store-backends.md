@@ -1,9 +1,26 @@
 # Reservation store backends
 
-A replica reads its nearest store before each group of replies, up to 1,000 times a second, and the leader rewrites a
-record of up to 100 KB about once a second. So an unchanged read must be cheap, and a write must be an atomic compare-and-swap.
+Since 0.3.0 every reply waits for a write of a head: about 200 bytes, by compare-and-swap, one at a time. In 0.2.0 the request path
+only read the stores, and a record of up to 100 KB was written about once a second. [PostgreSQL](postgres-store.md) and
+[faults of the clients](store-faults.md) have their own entries.
+
+## Cost
+
+`cargo run --release -p leafsign-store --example time_store URL`, with the server on the same otherwise idle 32-core AMD EPYC virtual
+machine, where `pg_test_fsync` gave 0.12 to 0.16 ms per `fdatasync`. Ranges are over three alternating runs of 1,000 writes of a head,
+at 1faa1b5 (before) and 4b1d37b (after). "Loop" is ext4 with a journal on a loop device, mounted with `dirsync`.
+
+| store | before: median; p99, ms | after: median; p99, ms | the change |
+|---|---|---|---|
+| directory | 0.69-1.02; 1.0-1.5 | 0.32-0.34; 0.50-0.57 | an append instead of a rename |
+| PostgreSQL with TLS | | 0.36-0.47; 0.50-0.70 | |
+| PostgreSQL with TLS, loop | | 0.50-0.58; 0.83-0.92 | |
+| MinIO, not durable | 2.7-3.6; 3.7-5.6 | 3.4-5.1; 5.6-6.9 | a read before each write |
+| MinIO, loop | 7.1-8.1; 11-13 (two runs; the third failed on a connection reset) | 9.9-10.5; 14-15 | the same |
 
 ## The directory store
+
+The record keeps the layout of 0.2.0, whose processes share it during an upgrade.
 
 | option | result |
 |---|---|
@@ -15,6 +32,18 @@ record of up to 100 KB about once a second. So an unchanged read must be cheap, 
 
 A rename is visible before it is durable. A reader could act on a record that a power loss then takes back, so a reader syncs the
 directory once per new version. An unchanged read opens the file and compares its header, on the caller's thread.
+
+A head needed fewer syncs. These are medians of 600 bare system call sequences in Python, at a load average of 50:
+
+| option | root file system, no journal | loop device, with a journal | result |
+|---|---|---|---|
+| Write, sync, rename, sync the directory | 1.10 ms | 2.30 ms | The record's method. |
+| Overwrite in place, `fdatasync` | 0.22 ms | 0.42 ms | Rejected: the comparison needs a lock, and a paused process would block its successor. |
+| Append with `O_APPEND`, `fdatasync` | 0.29 ms | 1.09 ms | Kept. The first entry that expects the current version wins. |
+
+Compaction needs no lock either. Entries that end beyond 256 KiB do not count, so a full file's value is fixed, and the rename replaces it.
+The first version took the first valid line as the base, so with that line damaged a losing entry could have become the head. A test found it.
+A damaged last entry still looks like a torn write, and so like a store that was rolled back by one write.
 
 ## Buckets
 
@@ -28,18 +57,36 @@ directory once per new version. An unchanged read opens the file and compares it
 - S3's error responses echo the signed request, with the key ID and any session token. Errors keep only the response's code.
 
 MinIO is the test server: one port, and its first write succeeded after 0.5 s, against eight ports and 2.5 s for SeaweedFS 4.18.
-MinIO accepts `If-Match` on an absent object, which the probe does not test: a write that races with the emptying of such a store creates the record again.
 
-Google's backend has run only against the mock in the tests. Azure's has run once, with the example below, against the emulator
-Azurite 3.35. No backend has run against its provider's service.
+### `If-Match` on an absent object
 
-## Cost
+MinIO 2025.01.20 applies such a write. A process with an outdated version could thus recreate a deleted head with an old value.
 
-`cargo run -p leafsign-store --example time_store URL`, in the development profile, on a shared 32-core machine with a load average
-near 30. Ranges are over three alternating runs of 100 writes and 2,100 reads.
+| option | result |
+|---|---|
+| Refuse such servers | Every cluster that followed the 0.2.0 manual would stop. |
+| Read after the write | The old value is already there, and looks like a successful write. |
+| Read before each write, on every server | It would add 20 ms at S3 Standard's times. |
+| Recognize the `Server` header | A gateway hides it, and other servers may have the flaw. |
+| Read first only where a probe shows the flaw | Kept. Each process sends `If-Match` to `probe-absent` once; that object exists only where a server has applied it. |
 
-| 100 KB record | directory on ext4: median; p99 | MinIO over TLS on loopback: median; p99 |
+A deletion between that read and the write is still not noticed. The gap is about a millisecond, unless the process is paused there.
+The read at first hid from the probe that a server ignores `If-Match` altogether. The existing test caught that, and the probe now skips the read.
+
+### Other servers
+
+The example also passed once against SeaweedFS 4.18, which refuses `If-Match` on an absent object, and against the Azure emulator Azurite.
+Google's backend has run only against the mock in the tests. No backend has run against its provider's service.
+
+## Power loss
+
+Each test counts the record and a head up, shuts an ext4 image down without flushing its journal, and compares with the last acknowledged values.
+
+| store | lost writes in three cuts | control, which loses writes |
 |---|---|---|
-| unchanged read | 4.6-4.8 µs; 37-45 µs | 0.8-1.5 ms; 2.5-4.0 ms |
-| changed read | 0.34-0.45 ms; 1.3-4.9 ms | 1.9-2.3 ms; 5.2-7.2 ms |
-| write | 2.6-6.0 ms; 6.6-15.5 ms | 6.1-8.7 ms; 14-20 ms |
+| directory | 0 | a copied file that no reader has synced |
+| PostgreSQL | 0 | an update with `fsync = off` |
+| MinIO with `dirsync` | 0 | the default mount options, as the 0.2.0 manual had them |
+
+Since `dirsync` suffices, MinIO evidently syncs an object's data but not the rename that publishes it. No client can detect that, so it is a step in the manual and the changelog.
+The loop device does not model a drive's volatile cache: the tests find a missing sync, not a drive that ignores one.

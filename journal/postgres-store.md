@@ -1,0 +1,27 @@
+# PostgreSQL as a store
+
+## Problem
+
+A reply waits for about two writes of a head. S3 Standard takes 46 ms for one, and MinIO 10 ms once it is durable. PostgreSQL's
+conditional `UPDATE` takes [0.4 ms](store-backends.md#cost), of which the `fdatasync` is 0.14 ms and a round trip with TLS 0.14 ms.
+
+## Choices
+
+| question | options | chosen, and why |
+|---|---|---|
+| The version | A counter; `xmin`; a hash of the bytes; random | Random. The model showed that a counter recurs when a head is recreated, and so does `xmin` after a restore. A hash would allow pipelined writes, which 0.4 ms does not need. |
+| Connections | A pool; one per store; one per object | One per object, pipelined. During the upgrade a replica has dozens of reads in flight to a distant store, which a pool would turn into server processes. With one per store, a head would wait behind a 100 KB record. |
+| Connecting | Inside the call; in a task | A task. It takes about eight round trips, 1.1 s between continents, and a caller with a shorter timeout would never finish one. |
+| When to check durability | At startup; in each write's `RETURNING`; in its `WHERE` | In `WHERE`, and on each connection. A reload changes `fsync` under an open connection. With `RETURNING` the write is applied, and the replica's next read would take it for a success. |
+| `synchronous_commit = off` | Override it for the session; refuse | Refuse. A connection pooler can drop a session's setting, and the other settings cannot be overridden anyway. |
+| The table | Require it; create it | Create it if the role may, and otherwise print the statement. The manual's role may not. Its schema is fixed, so that host, port and database identify a store whatever the role's `search_path`. |
+| The default `sslmode` | `verify-full`; libpq's `prefer` | `prefer`, so that a URL that works in `psql` works here. `cluster init` warns of a remote server that is not verified. |
+| A password in the URL | Accept and redact; refuse | Refuse. URLs appear in logs, metrics and `cluster status`. |
+
+After 500 updates without a vacuum the table still has one page. A transaction that stays open in the store's database would stop that pruning,
+which is one reason for a dedicated server. Writes of a 100 KB record had a p99 of 10 ms against a median of 1 ms; the cause was not traced.
+
+`tokio-postgres` reads neither the environment nor the password file, and has no `verify-ca` or `verify-full`, so the crate adds those.
+Its `tcp_user_timeout` is in seconds where libpq's is in milliseconds, and it calls `keepalives_count` `keepalives_retries`.
+
+Not tested: a managed service, and a connection pooler. The statements are prepared, so a pooler must support that.
