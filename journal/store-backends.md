@@ -82,11 +82,13 @@ Google's backend has run only against the mock in the tests. No backend has run 
 
 Each test counts the record and a head up, shuts an ext4 image down without flushing its journal, and compares with the last acknowledged values.
 
-| store | lost writes in three cuts | control, which loses writes |
+| store | lost writes in five cuts | control, which loses writes |
 |---|---|---|
 | directory | 0 | a copied file that no reader has synced |
 | PostgreSQL | 0 | an update with `fsync = off` |
 | MinIO with `dirsync` | 0 | the default mount options, as the 0.2.0 manual had them |
 
 Since `dirsync` suffices, MinIO evidently syncs an object's data but not the rename that publishes it. No client can detect that, so it is a step in the manual and the changelog.
+At first every cut came during writes, and the MinIO control lost nothing in 2 of 12 runs: the next write's sync commits the journal.
+Three of the cuts now follow the last write.
 The loop device does not model a drive's volatile cache: the tests find a missing sync, not a drive that ignores one.

@@ -53,6 +53,12 @@ impl LoopDisk {
     /// Mounts the file system again, which replays its journal. No file may be open.
     pub fn restore_power(&self) {
         expect_success(Command::new("umount").arg(&self.mount_point));
+        // Another mount namespace may hold the failed file system, which `mount` would then reuse
+        // for the same image file.
+        let [image_path, copy_path] =
+            ["image", "copy"].map(|name| self.directory.path().join(name));
+        expect_success(Command::new("cp").arg("--sparse=always").args([&image_path, &copy_path]));
+        fs::rename(copy_path, image_path).unwrap();
         self.mount();
     }
 

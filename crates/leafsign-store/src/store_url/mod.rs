@@ -147,7 +147,7 @@ fn parse_location(text: &str) -> Result<Location, String> {
     }
     let provider = match url.scheme() {
         "postgres" | "postgresql" => return Database::parse(&url).map(Location::Database),
-        _ if has_user_info(&url) => {
+        "file" | "s3" | "gs" | "az" if has_user_info(&url) => {
             return Err(format!("it has a user name or password; {NO_CREDENTIALS}"));
         }
         "file" => return parse_directory(text, &url).map(Location::Directory),

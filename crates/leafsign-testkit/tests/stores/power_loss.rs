@@ -15,20 +15,24 @@ use crate::{HEAD, open_store, write_object};
 
 const MANUAL: &str = include_str!("../../../../docs/deployment.md");
 const MINIO_MOUNT_OPTIONS: &str = "defaults,dirsync";
-const ROUND_COUNT: usize = 3;
+/// Of each object, before a cut.
+const WRITE_COUNT: u64 = 20;
 
-/// Cuts the power while the record and a head count up, and returns how many acknowledged writes
+/// Cuts the power while and after the record and a head count up, and returns how many acknowledged writes
 /// were undone. `restart` stops the server, restores the power and starts the server.
 async fn count_lost_writes(url: &str, disk: &LoopDisk, restart: impl Fn()) -> u64 {
     let mut lost_count = 0;
     disk.sync_all();
-    for _ in 0..ROUND_COUNT {
+    // A later write's sync commits the whole journal, so only a cut after the last write reliably
+    // shows a missing sync. A cut during writes shows a torn one.
+    for is_during_writes in [false, true, false, true, false] {
         let mut writers = Vec::new();
         for name in [ObjectName::Record, HEAD] {
             let (sender, mut acknowledged) = watch::channel(0);
             let (store, start_value) = (open_store(url), read_counter(url, name).await);
-            let task = tokio::spawn(increment_until_failure(store, name, sender));
-            acknowledged.wait_for(|value| *value >= start_value + 20).await.unwrap();
+            let end_value = if is_during_writes { u64::MAX } else { start_value + WRITE_COUNT };
+            let task = tokio::spawn(increment_counter(store, name, end_value, sender));
+            acknowledged.wait_for(|value| *value >= start_value + WRITE_COUNT).await.unwrap();
             writers.push((name, acknowledged, task));
         }
         disk.cut_power();
@@ -44,17 +48,21 @@ async fn count_lost_writes(url: &str, disk: &LoopDisk, restart: impl Fn()) -> u6
     lost_count
 }
 
-async fn increment_until_failure(
+/// Stops at `end_value`, or at the first failure.
+async fn increment_counter(
     store: ReservationStore,
     name: ObjectName,
+    end_value: u64,
     acknowledged: watch::Sender<u64>,
 ) {
     let object = store.read(name).await.unwrap();
     let mut value = object.as_ref().map_or(0, |object| parse_counter(&object.bytes));
     let mut expected_version = object.map(|object| object.version);
     // The length makes a directory store replace a head's file every few writes.
-    while let Ok(WriteOutcome::Written { version }) =
-        store.write(name, format!("{:10000}", value + 1).into(), expected_version.as_deref()).await
+    while value < end_value
+        && let Ok(WriteOutcome::Written { version }) = store
+            .write(name, format!("{:10000}", value + 1).into(), expected_version.as_deref())
+            .await
     {
         (value, expected_version) = (value + 1, Some(version));
         acknowledged.send_replace(value);
