@@ -1,5 +1,7 @@
 # Links between nodes
 
+[link-paths.md](link-paths.md) replaces the rules for paths, for longer paths and for short queues, and some of the limits.
+
 ## Problem
 
 The log needs 2 to 3 MB/s per link, over round trips of 65 to 140 ms. ef22d01 forced Reno, which carries that only below 0.01% loss. No test saw it, because the fault

@@ -1,5 +1,7 @@
 # Catch-up and backups over long links
 
+The window below is gone: [link-paths.md](link-paths.md) leaves the yielding to the link.
+
 ## Problem
 Both kept one 4 MiB read in flight, because a read had to start at a record boundary, which only the previous reply revealed.
 Between regions that gave about 19 MB/s. On a slow link each reply was also a burst, which held heartbeats back for most of a second.
