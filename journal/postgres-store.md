@@ -9,7 +9,7 @@ conditional `UPDATE` takes [0.4 ms](store-backends.md#cost), of which the `fdata
 
 | question | options | chosen, and why |
 |---|---|---|
-| The version | A counter; `xmin`; a hash of the bytes; random | Random. The model showed that a counter recurs when a head is recreated, and so does `xmin` after a restore. A hash would allow pipelined writes, which 0.4 ms does not need. |
+| The version | A counter; `xmin`; random; a hash of the bytes, with or without a nonce | A hash with a nonce, in directories too. A counter recurs when a head is recreated, and `xmin` after a restore. The first version was random, until the model showed that a cloned virtual machine repeats the kernel's generator. Leaving the nonce out would allow pipelined writes, which 0.4 ms does not need. |
 | Connections | A pool; one per store; one per object | One per object, pipelined. During the upgrade a replica has dozens of reads in flight to a distant store, which a pool would turn into server processes. With one per store, a head would wait behind a 100 KB record. |
 | Connecting | Inside the call; in a task | A task. It takes about eight round trips, 1.1 s between continents, and a caller with a shorter timeout would never finish one. |
 | When to check durability | At startup; in each write's `RETURNING`; in its `WHERE` | In `WHERE`, and on each connection. A reload changes `fsync` under an open connection. With `RETURNING` the write is applied, and the replica's next read would take it for a success. |

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use sha2::{Digest, Sha256};
 
 pub(crate) const ID_BYTES: usize = 16;
 
@@ -61,9 +62,31 @@ impl fmt::Display for ObjectName {
     }
 }
 
+/// Returns the version for a write of `bytes`. Two writes of different bytes never share a version,
+/// even if clones of a virtual machine repeat the kernel's random numbers.
+pub(crate) fn generate_version(bytes: &[u8]) -> String {
+    derive_version(&generate_id(), bytes)
+}
+
+fn derive_version(nonce: &str, bytes: &[u8]) -> String {
+    hex::encode(&Sha256::new_with_prefix(nonce).chain_update(bytes).finalize()[..ID_BYTES])
+}
+
 /// Returns hexadecimal digits from the kernel's generator; a memory snapshot repeats a process's.
 pub(crate) fn generate_id() -> String {
     let mut bytes = [0; ID_BYTES];
     getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
     hex::encode(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_differs_if_the_nonce_or_the_bytes_do() {
+        let nonce = generate_id();
+        assert_ne!(derive_version(&nonce, b"first"), derive_version(&nonce, b"second"));
+        assert_ne!(generate_version(b"first"), generate_version(b"first"));
+    }
 }

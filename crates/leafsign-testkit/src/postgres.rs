@@ -141,8 +141,8 @@ impl PostgresServer {
 
     fn create_files(&self) {
         let certificate = SelfSigned::generate();
-        let rules = "local all all trust\nhostssl all certified 127.0.0.0/8 cert map=any\n\
-                     hostssl all all 127.0.0.0/8 scram-sha-256\n";
+        let rules = "local all all trust\nhostssl all certified all cert map=any\n\
+                     hostssl all all all scram-sha-256\n";
         let passwords = format!("*:*:*:*:{}\n", PASSWORD.replace(':', r"\:"));
         for (name, contents) in [
             ("server.crt", &*certificate.certificate_pem),

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::swap_file::{HEADER_BYTES, SwapFile};
-use crate::object::{BackendResult, Object, Versioned, WriteOutcome, generate_id};
+use crate::object::{BackendResult, Object, Versioned, WriteOutcome, generate_version};
 
 /// One write of a head in 500 replaces the file.
 const MAX_FILE_BYTES: u64 = 256 << 10;
@@ -74,7 +74,7 @@ impl LogFile {
         bytes: Bytes,
         expected_version: Option<&str>,
     ) -> io::Result<WriteOutcome> {
-        let version = generate_id();
+        let version = generate_version(&bytes);
         let line = encode_line(expected_version.unwrap_or("-"), &version, &bytes);
         let log = self.open_log(true)?;
         if log.as_ref().map(Log::get_version) != expected_version {

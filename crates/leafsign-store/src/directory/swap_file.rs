@@ -21,7 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use crate::object::{BackendResult, ID_BYTES, Object, Versioned, WriteOutcome, generate_id};
+use crate::object::{BackendResult, ID_BYTES, Object, Versioned, WriteOutcome, generate_version};
 
 const HEADER_PREFIX: &str = "leafsign-store 1 ";
 pub(super) const HEADER_BYTES: usize = HEADER_PREFIX.len() + 2 * ID_BYTES + 1;
@@ -80,7 +80,7 @@ impl SwapFile {
             return Ok(WriteOutcome::Conflict);
         }
         create_directory(&self.directory)?;
-        let version = generate_id();
+        let version = generate_version(&bytes);
         let [staged_path, pending_path] = [STAGED_SUFFIX, PENDING_SUFFIX]
             .map(|suffix| self.directory.join(format!("{}.{version}{suffix}", self.name)));
         let result = stage_file(&staged_path, &version, &bytes)

@@ -9,7 +9,7 @@ use tokio_postgres::{Client, Statement};
 use super::config::ConnectConfig;
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
-use crate::object::{BackendResult, Versioned, WriteOutcome, generate_id};
+use crate::object::{BackendResult, Versioned, WriteOutcome, generate_version};
 use crate::store_url::Database;
 
 /// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
@@ -100,8 +100,8 @@ impl Connection {
         bytes: &[u8],
         expected_version: Option<&str>,
     ) -> BackendResult<WriteOutcome> {
-        // Unlike a counter, a random version does not recur after the database is restored.
-        let (version, Statements { insert, update, .. }) = (generate_id(), &self.statements);
+        let (version, Statements { insert, update, .. }) =
+            (generate_version(bytes), &self.statements);
         let row_count = match expected_version {
             Some(expected) => {
                 self.client.execute(update, &[&name, &version, &bytes, &expected]).await?

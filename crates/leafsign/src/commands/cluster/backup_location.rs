@@ -16,6 +16,7 @@ use leafsign_store::{StoreUrl, describe_error, is_object_absent, open_bucket};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 
+use crate::UsageError;
 use crate::time::format_time;
 
 #[derive(Clone)]
@@ -46,6 +47,10 @@ pub struct SourceOptions {
 
 impl BackupLocation {
     pub fn parse(argument: &std::path::Path) -> anyhow::Result<Self> {
+        ensure!(
+            argument.as_os_str() != "-",
+            UsageError("a backup is a directory or a bucket, so it cannot be `-`".into())
+        );
         let Some(text) = argument.to_str().filter(|text| text.contains("://")) else {
             return Ok(Self::Directory(argument.to_owned()));
         };
