@@ -160,6 +160,16 @@ pub struct ReplicaFrame {
     pub message: ReplicaMessage,
 }
 
+impl ReplicaFrame {
+    /// Returns whether the encoded `frame` has an [`Outcome::Admin`], without decoding that.
+    pub fn is_admin_reply(frame: &[u8]) -> bool {
+        const APPLIED_VARIANT: u32 = 1;
+        const ADMIN_VARIANT: u32 = 4;
+        let head = crate::decode::<(u64, u32, u64, Mark, u32)>(frame);
+        matches!(head, Ok((_, APPLIED_VARIANT, _, _, ADMIN_VARIANT)))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
     Heartbeat(HeartbeatReply),
@@ -331,5 +341,24 @@ impl From<&TreeSeed> for TreeSecret {
 impl fmt::Debug for TreeSeed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("TreeSeed").field("params", &self.params).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod frame_tests {
+    use super::*;
+
+    #[test]
+    fn recognizes_an_admin_reply_by_its_head() {
+        let is_admin_reply = |outcome| {
+            let mark = Mark { position: Default::default(), hash: [4; 16] };
+            let message = ReplicaMessage::Applied { sequence: 4, mark, outcome };
+            ReplicaFrame::is_admin_reply(&crate::encode(&ReplicaFrame { wall_time_ms: 1, message }))
+        };
+        assert!(is_admin_reply(Outcome::Admin {
+            operation_id: 0,
+            result: Err(Refusal::KeyFrozen)
+        }));
+        assert!(!is_admin_reply(Outcome::Sealed(String::new())));
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::signer::{ReplicaFrame, SignRequest};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link};
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use crate::core::{
     create_unavailable_problem,
 };
 use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, sign_messages};
+use crate::page_thread::PageThread;
 use crate::pool::{Pool, estimate_pass_cost};
 use crate::spool::SpoolFile;
 
@@ -33,10 +34,14 @@ use crate::spool::SpoolFile;
 /// that a cancelled replay is dropped before its subtree is computed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 
+/// A longer reply to an admin call is decoded on the page thread.
+const MAX_INLINE_REPLY_BYTES: usize = 4 << 10;
+
 pub(crate) struct Engine {
     state: Mutex<State>,
     pub links: Vec<Link>,
     pub pool: Pool<SignTask>,
+    pub page_thread: PageThread,
     /// A copy of [`Core::is_overloaded`], which needs no lock.
     is_overloaded: AtomicBool,
     /// Tells the timer task that `State::timer_deadline` has become earlier.
@@ -91,6 +96,7 @@ impl Engine {
         let core_config = config.to_core_config();
         let thread_count = core_config.thread_count;
         let core = Core::new(core_config, saved, SessionId(generate_random()), read_clocks());
+        let page_thread = PageThread::start()?;
         let engine = Arc::new_cyclic(|this: &Weak<Self>| {
             let connect = |(slot, address): (Slot, &String)| {
                 let (frame_engine, reset_engine) = (this.clone(), this.clone());
@@ -121,6 +127,7 @@ impl Engine {
                 .into(),
                 links: (0..).map(Slot).zip(&config.ledgers).map(connect).collect(),
                 pool: Pool::new(thread_count),
+                page_thread,
                 is_overloaded: AtomicBool::new(false),
                 timer_reset: Notify::new(),
                 runtime: tokio::runtime::Handle::current(),
@@ -204,6 +211,14 @@ impl Engine {
     }
 
     fn handle_frame(&self, slot: Slot, frame: &Bytes) {
+        if frame.len() <= MAX_INLINE_REPLY_BYTES || !ReplicaFrame::is_admin_reply(frame) {
+            return self.decode_frame(slot, frame);
+        }
+        let (engine, frame) = (self.clone_handle(), frame.clone());
+        self.page_thread.push_closure(move || engine.decode_frame(slot, &frame));
+    }
+
+    fn decode_frame(&self, slot: Slot, frame: &Bytes) {
         match leafsign_protocol::decode(frame) {
             Ok(frame) => self.handle_input(Input::Frame { slot, frame }),
             Err(error) => tracing::warn!(%slot, %error, "ignoring a frame"),

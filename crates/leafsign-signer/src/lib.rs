@@ -13,6 +13,7 @@ mod engine;
 mod error;
 mod http;
 mod metrics;
+mod page_thread;
 mod pool;
 mod process;
 mod spool;

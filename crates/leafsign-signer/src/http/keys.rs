@@ -88,7 +88,7 @@ async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Js
 async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Response> {
     let limit = check_page_len(query.limit, MAX_PAGE_LEN)?;
     let page = call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys);
-    Ok(encode_page(&caller, page.keys.len(), page).await)
+    Ok(encode_page(&caller, page).await)
 }
 
 /// Get a key's status
@@ -166,7 +166,7 @@ async fn unfreeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Jso
 async fn search_audit(caller: Caller, Query(query): Query<AuditQuery>) -> ApiResult<Response> {
     check_page_len(query.limit, MAX_AUDIT_PAGE_LEN)?;
     let page = call_ledger!(caller, AdminRequest::SearchAudit(query), Audit);
-    Ok(encode_page(&caller, page.records.len(), page).await)
+    Ok(encode_page(&caller, page).await)
 }
 
 pub(super) async fn fetch_key(caller: &Caller, name: String) -> ApiResult<KeyStatus> {

@@ -9,10 +9,6 @@ use utoipa::IntoParams;
 
 use super::extract::Caller;
 use super::problem::{ApiResult, create_invalid_request_error};
-use crate::pool::estimate_pass_cost;
-
-/// Encoding an item as JSON takes about as long as hashing this many bytes.
-const ITEM_COST_BYTES: usize = 2048;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -45,14 +41,11 @@ pub(super) fn check_page_len(limit: Option<u32>, max_len: u32) -> ApiResult<u32>
     Ok(limit)
 }
 
-/// Encodes `page` in the caller's turn on the pool, since it would block a network thread for milliseconds.
 pub(super) async fn encode_page(
     caller: &Caller,
-    item_count: usize,
     page: impl Serialize + Send + 'static,
 ) -> Response {
     let encode = move || serde_json::to_vec(&page).expect("a page has only string keys");
-    let cost = estimate_pass_cost(item_count * ITEM_COST_BYTES);
-    let body = caller.api.engine.pool.run_closure(caller.client, cost, encode).await;
+    let body = caller.api.engine.page_thread.run_closure(encode).await;
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }

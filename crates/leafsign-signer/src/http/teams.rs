@@ -147,7 +147,7 @@ async fn list_tokens(
 ) -> ApiResult<Response> {
     let request = AdminRequest::ListTokens { team, page: Appended(query.into_request()?) };
     let Page { items: tokens, next: Appended(next) } = call_ledger!(caller, request, Tokens);
-    Ok(encode_page(&caller, tokens.len(), TokenList { tokens, next }).await)
+    Ok(encode_page(&caller, TokenList { tokens, next }).await)
 }
 
 /// Revoke a token, on every signer
@@ -174,5 +174,5 @@ async fn set_suspended(
 
 async fn request_teams(caller: Caller, request: AdminRequest) -> ApiResult<Response> {
     let Page { items: teams, next: Appended(next) } = call_ledger!(caller, request, Teams);
-    Ok(encode_page(&caller, teams.len(), TeamList { teams, next }).await)
+    Ok(encode_page(&caller, TeamList { teams, next }).await)
 }
