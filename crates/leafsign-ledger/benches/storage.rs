@@ -25,6 +25,8 @@ use report::{BATCH_LEN, COLUMNS, compute_percentiles_ms, format_row, read_rss_mb
 /// 256 MiB of archive.
 const BATCHES_PER_CHECKPOINT: u64 = 1750;
 const RETRY_COUNT: u64 = 20_000;
+/// Two seconds of 250,000 bindings a second.
+const RECENT_COUNT: u64 = 500_000;
 const COLD_SAMPLE_COUNT: usize = 20;
 const KEY_COUNT: u64 = 1000;
 /// The default page of an audit search.
@@ -85,6 +87,11 @@ fn main() -> Result<()> {
     let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let cpu_time = Duration::try_from(cpu_time)?.div_f64(binding_count as f64);
     eprintln!("CPU time per binding, all threads: {cpu_time:.2?}");
+    let (start, recent_count) = (Instant::now(), binding_count.min(RECENT_COUNT));
+    for _ in 0..RETRY_COUNT {
+        check_retry(&archive, binding_count - 1 - fastrand::u64(..recent_count))?;
+    }
+    eprintln!("recent retry: {:.2?}", start.elapsed() / RETRY_COUNT as u32);
     report_memory("all keys active", &archive)?;
     let (len, disk_len) = (archive.len(), sum_file_lens(directory.path())?);
     eprintln!("records: {} MB, indexes: {} MB", len / 1_000_000, (disk_len - len) / 1_000_000);
@@ -243,7 +250,7 @@ fn measure_warm_retries(archive: &Archive, binding_count: u64) -> Result<()> {
     check_all()?;
     let start = Instant::now();
     check_all()?;
-    eprintln!("warm retry: {:.2?}", start.elapsed() / RETRY_COUNT as u32);
+    eprintln!("warm retry, repeated: {:.2?}", start.elapsed() / RETRY_COUNT as u32);
     Ok(())
 }
 

@@ -82,19 +82,19 @@ fn scrub_repairs_records_and_indexes_that_nobody_reads() {
 
 /// The scrub can find the damage first, so the test repeats until a lookup has.
 #[test]
-fn leader_and_follower_wait_for_the_repair_of_a_retried_binding() {
+fn leader_waits_for_the_repair_of_a_retried_binding() {
     let mut recorded = RecordedCluster::start();
     let cluster = &recorded.fixture.cluster;
     let leader = cluster.wait_for_leader();
     let [first, second, intact] = [0, 1, 2].map(|step| cluster.get_ledger((leader + step) % 3));
-    wait_until("both appliers have waited", || {
+    wait_until("the leader's applier has waited", || {
         flip_binding_bit(first, "round-0-7");
         flip_binding_bit(second, "round-0-7");
         recorded.assert_retries_match(1);
         assert_repaired(first, intact);
         assert_repaired(second, intact);
-        let has_waited = |node: &Node| node.read_log().contains("applying waits for the repair");
-        (has_waited(first) && has_waited(second)).then_some(())
+        // A follower reads a retried binding only if it is the signer's home.
+        first.read_log().contains("applying waits for the repair").then_some(())
     });
     recorded.assert_nothing_lost();
 }
@@ -147,16 +147,23 @@ fn reports_a_record_that_no_replica_has_and_keeps_signing() {
 
 #[test]
 fn exhausted_key_has_no_filter_and_answers_retries() {
-    let fixture = Fixture::start_with_key(create_builder(), "--params h5w8 --max-rate 1000");
+    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 200");
+    let fixture = Fixture::start_with_key(builder, "--params h5w8 --max-rate 1000");
     let signatures = fixture.sign_batch_on(0, "request", 31);
     fill_chunk(&fixture);
+    // Until a restart, the offset cache answers the retries without any filter.
+    for node in &fixture.cluster.ledgers {
+        node.wait_for_checkpoint();
+        node.restart();
+        fixture.cluster.wait_until_ready();
+    }
     let wait_for_filters = |is_loaded: bool| {
-        for node in &fixture.cluster.ledgers {
-            wait_until("the filters are loaded or freed", || {
-                ((read_gauge(&fixture, node, "archive_filter_bytes") > 0) == is_loaded)
-                    .then_some(())
-            });
-        }
+        wait_until("the filters are loaded or freed", || {
+            let mut nodes = fixture.cluster.ledgers.iter();
+            let has_filter =
+                nodes.any(|node| read_gauge(&fixture, node, "archive_filter_bytes") > 0);
+            (has_filter == is_loaded).then_some(())
+        });
     };
     let assert_retries_match = || {
         for (retry, expected) in fixture.sign_batch_on(0, "request", 31).iter().zip(&signatures) {

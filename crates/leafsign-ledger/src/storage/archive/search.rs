@@ -16,6 +16,8 @@ use crate::storage::error::ensure_argument;
 const MIN_READ_COST: u64 = 64 << 10;
 /// What one skipped index entry counts toward `max_read_len`.
 const ENTRY_COST: u64 = 8;
+/// Windows that the disk reads at once. The count starts at 1, since a page may need only a few.
+const MAX_PREFETCH_COUNT: usize = 64;
 
 /// The conditions that a record must all meet. An event meets none but those on time.
 #[derive(Clone, Debug, Default)]
@@ -174,18 +176,34 @@ impl Search<'_> {
         let window_len = if table == Table::Digest { 1 } else { WINDOW_LEN };
         let first_offset = self.position.saturating_sub(window_len - 1);
         let mut cursor = run.seek(table, *terms.start(), first_offset)?;
-        while let entry = cursor.get_entry()
-            && terms.contains(&entry.term)
-            && entry.offset < range.end
-            && !self.is_finished()
-        {
-            if is_candidate(&entry) {
-                self.scan_window(entry.offset..range.end.min(entry.offset + window_len))?;
-            } else {
-                self.skip_to(entry.offset);
-                self.add_cost(ENTRY_COST);
+        let (mut entries, mut group_len) = (Vec::new(), 1);
+        while !self.is_finished() {
+            while let entry = cursor.get_entry()
+                && terms.contains(&entry.term)
+                && entry.offset < range.end
+                && entries.len() < group_len
+            {
+                entries.push((
+                    entry.offset..range.end.min(entry.offset + window_len),
+                    is_candidate(&entry),
+                ));
+                cursor.advance()?;
             }
-            cursor.advance()?;
+            if entries.is_empty() {
+                break;
+            }
+            for (window, _) in entries.iter().filter(|(_, is_candidate)| *is_candidate) {
+                self.segments.prefetch_records(window.clone());
+            }
+            for (window, is_candidate) in entries.drain(..) {
+                if is_candidate {
+                    self.scan_window(window)?;
+                } else if !self.is_finished() {
+                    self.skip_to(window.start);
+                    self.add_cost(ENTRY_COST);
+                }
+            }
+            group_len = (4 * group_len).min(MAX_PREFETCH_COUNT);
         }
         Ok(())
     }

@@ -24,6 +24,8 @@ const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64 + 16;
 const MAX_OPEN_FILE_COUNT: usize = 32;
 /// Further damage is found by the scrub.
 const MAX_SUSPECT_COUNT: usize = 64;
+/// Normally holds the rest of a scan's last record.
+const SCAN_MARGIN_LEN: usize = 512;
 const SCAN_READ_LEN: usize = 256 << 10;
 
 pub struct Segments {
@@ -84,6 +86,17 @@ impl Segments {
         Ok(bytes)
     }
 
+    /// Starts the disk reads of a later [`Self::scan_records`] of `starts`, which reports any error.
+    pub fn prefetch_records(&self, starts: Range<u64>) {
+        let end = (starts.end + SCAN_MARGIN_LEN as u64).min(self.get_flushed_len());
+        let len = end.saturating_sub(starts.start) as usize;
+        for (number, position, range) in self.split_range(starts.start, len) {
+            if let Ok(file) = self.open_segment(number) {
+                file.prefetch_range(position, range.len() as u64);
+            }
+        }
+    }
+
     /// Implements `ArchiveReader::read_intact`, and records a failure as suspected damage.
     pub fn read_records(&self, offset: u64, end: u64, max_len: usize) -> Result<Vec<u8>> {
         let flushed_len = self.get_flushed_len();
@@ -114,8 +127,7 @@ impl Segments {
     ) -> Result<ControlFlow<u64, u64>> {
         let mut offset = starts.start;
         while offset < starts.end {
-            // The margin normally holds the rest of the last record.
-            let max_len = ((starts.end - offset) as usize + 512).min(SCAN_READ_LEN);
+            let max_len = ((starts.end - offset) as usize + SCAN_MARGIN_LEN).min(SCAN_READ_LEN);
             let bytes = self.read_first_frame(offset, self.get_flushed_len(), max_len)?;
             let base_offset = offset;
             for item in parse_records_at(&bytes, base_offset) {

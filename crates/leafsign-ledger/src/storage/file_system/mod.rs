@@ -38,6 +38,9 @@ pub trait File: Send + Sync + 'static {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
     fn sync(&self) -> Result<()>;
 
+    /// Starts reading a range into the page cache, and returns at once.
+    fn prefetch_range(&self, _offset: u64, _len: u64) {}
+
     fn read_range(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];
         self.read_at(offset, &mut bytes)?;

@@ -120,6 +120,13 @@ impl File for OsFile {
         self.handle.read_exact_at(output, offset).map_err(describe_error("read", &self.path))
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, len: u64) {
+        if let len @ Some(_) = std::num::NonZero::new(len) {
+            _ = rustix::fs::fadvise(&self.handle, offset, len, rustix::fs::Advice::WillNeed);
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.handle.write_all_at(bytes, offset).map_err(describe_error("write", &self.path))
     }

@@ -37,12 +37,17 @@ impl ZeroedBytes {
         u64::from_ne_bytes(words[index & (words.len() - 1)])
     }
 
+    /// Replaces the word that `get_word` returns.
+    #[inline]
+    pub fn set_word(&mut self, index: usize, value: u64) {
+        let words = self.as_chunks_mut().0;
+        words[index & (words.len() - 1)] = value.to_ne_bytes();
+    }
+
     /// Sets `bits` in the word that `get_word` returns.
     #[inline]
     pub fn set_bits(&mut self, index: usize, bits: u64) {
-        let words = self.as_chunks_mut().0;
-        let word = &mut words[index & (words.len() - 1)];
-        *word = (u64::from_ne_bytes(*word) | bits).to_ne_bytes();
+        self.set_word(index, self.get_word(index) | bits);
     }
 }
 

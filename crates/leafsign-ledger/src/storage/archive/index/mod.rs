@@ -10,6 +10,7 @@ mod catalog;
 mod filter;
 mod memory;
 mod memtable;
+mod offset_cache;
 mod recent;
 mod run;
 mod run_file;
@@ -29,6 +30,7 @@ pub use self::catalog::Catalog;
 use self::catalog::TaskKind;
 use self::filter::Filter;
 use self::memtable::Memtable;
+use self::offset_cache::OffsetCache;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 pub use self::run::{Run, remove_other_files};
 use self::terms::{END_TERM, Request, Table, TermHasher, ZONE_LEN, mix_bits};
@@ -71,6 +73,7 @@ pub struct RequestIndex {
     open_memtable: Memtable,
     spare_memtables: Vec<Memtable>,
     recent_filter: RecentFilter,
+    offset_cache: OffsetCache,
     closed_chunk_count: u64,
     published_chunk_count: u64,
     /// Where the next zone starts, at the earliest.
@@ -108,6 +111,7 @@ impl RequestIndex {
             open_memtable: Memtable::new(offset, catalog.segments.get_chunk_len()),
             spare_memtables: Vec::new(),
             recent_filter: RecentFilter::new(offset, catalog.segments.get_chunk_len()),
+            offset_cache: OffsetCache::new(catalog.segments.get_chunk_len()),
             closed_chunk_count: chunk_count,
             published_chunk_count: chunk_count,
             zone_end: 0,
@@ -116,6 +120,7 @@ impl RequestIndex {
         };
         if has_workers {
             index.recent_filter.populate_memory();
+            index.offset_cache.populate_memory();
         }
         for (name, kind) in WORKERS.into_iter().filter(|_| has_workers) {
             let catalog = index.catalog.clone();
@@ -179,6 +184,7 @@ impl RequestIndex {
             let hash = self.compute_hash(binding);
             self.open_memtable.insert_request(hash, range.start);
             self.recent_filter.insert_request(hash);
+            self.offset_cache.insert_offset(hash, range.start);
         }
         self.open_memtable.range.end = range.end;
         let chunk_len = self.catalog.segments.get_chunk_len();
@@ -304,18 +310,40 @@ impl RequestIndex {
         {
             return Ok(None);
         }
+        // The indexes below report any damage.
+        if let Some(offset) = self.offset_cache.find_offset(hash)
+            && let Ok(Some(binding)) = read_binding(writer, offset)
+            && get_request(&binding) == request
+        {
+            return Ok(Some(binding));
+        }
+        let Some((offset, binding)) = self.search_indexes(writer, term, request)? else {
+            return Ok(None);
+        };
+        self.offset_cache.insert_offset(hash, offset);
+        Ok(Some(binding))
+    }
+
+    /// Returns the latest binding of `request`, with its offset.
+    fn search_indexes(
+        &mut self,
+        writer: &Writer,
+        term: u64,
+        request @ (_, key_id, _): Request,
+    ) -> Result<Option<(u64, BindingRecord)>> {
+        let hash = mix_bits(term, key_id);
         let search_end = self.recent_filter.get_search_end(hash);
         let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
         for memtable in memtables.rev().filter(|memtable| memtable.range.start < search_end) {
             let offsets = Vec::from_iter(memtable.find_offsets(hash));
-            if let Some(binding) = self.find_latest_match(writer, &offsets, hash, request)? {
-                return Ok(Some(binding));
+            if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
+                return Ok(Some(found));
             }
         }
         for index in (0..self.runs.partition_point(|view| view.start < search_end)).rev() {
             let offsets = self.find_run_offsets(index, term, key_id)?;
-            if let Some(binding) = self.find_latest_match(writer, &offsets, hash, request)? {
-                return Ok(Some(binding));
+            if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
+                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -353,15 +381,10 @@ impl RequestIndex {
         offsets: &[u64],
         hash: u64,
         request: Request,
-    ) -> Result<Option<BindingRecord>> {
+    ) -> Result<Option<(u64, BindingRecord)>> {
         for &offset in offsets.iter().rev() {
-            let records = writer.read_records(offset, BINDING_READ_LEN)?;
-            let binding = match parse_records_at(&records, offset).next() {
-                Some(Ok((_, Record::Binding(binding))))
-                    if self.compute_hash(&binding) >> 32 == hash >> 32 =>
-                {
-                    binding
-                }
+            let binding = match read_binding(writer, offset)? {
+                Some(binding) if self.compute_hash(&binding) >> 32 == hash >> 32 => binding,
                 // A valid record in the wrong place. Opening its segment again checks the header.
                 _ => {
                     self.catalog.segments.close_files();
@@ -369,8 +392,8 @@ impl RequestIndex {
                     return Err(self.catalog.segments.report_damage(offset, detail));
                 }
             };
-            if (binding.team_id, binding.key_id, &*binding.request_id) == request {
-                return Ok(Some(binding));
+            if get_request(&binding) == request {
+                return Ok(Some((offset, binding)));
             }
         }
         Ok(None)
@@ -415,4 +438,17 @@ impl RunView {
     fn new(run: Arc<Run>) -> Self {
         Self { start: run.get_coverage().range.start, run, filters: HashMap::default() }
     }
+}
+
+/// Returns `None` if the record at `offset` is no binding.
+fn read_binding(writer: &Writer, offset: u64) -> Result<Option<BindingRecord>> {
+    let records = writer.read_records(offset, BINDING_READ_LEN)?;
+    Ok(match parse_records_at(&records, offset).next() {
+        Some(Ok((_, Record::Binding(binding)))) => Some(binding),
+        _ => None,
+    })
+}
+
+fn get_request(binding: &BindingRecord) -> Request<'_> {
+    (binding.team_id, binding.key_id, &binding.request_id)
 }
