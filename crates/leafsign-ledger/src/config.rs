@@ -61,6 +61,8 @@ pub struct Policy {
     /// Growth of the log or the archive that triggers a checkpoint. It bounds the log on disk and in
     /// memory, and the replay after a restart.
     pub max_unsaved_bytes: u64,
+    /// Old trees move to the archive in blocks of this many slices. As many stay in the state.
+    pub block_slice_count: u32,
 }
 
 impl Default for Policy {
@@ -70,6 +72,7 @@ impl Default for Policy {
             max_target_per_spent_leaf: 8,
             reserved_seconds: 6,
             max_unsaved_bytes: 64 << 20,
+            block_slice_count: 1024,
         }
     }
 }

@@ -205,6 +205,9 @@ impl LedgerState {
                 ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
                 self.extension.placement = Some(placement.into());
             }
+            Decision::ArchiveTrees { key_index, tree_count } => {
+                self.archive_trees(key_index, tree_count as usize, records)?
+            }
             Decision::SetCoveredPosition(position) => {
                 ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
                 self.extension.covered_position = position;

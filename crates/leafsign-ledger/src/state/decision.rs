@@ -134,6 +134,11 @@ pub enum Decision {
     PlaceStores(Box<StorePlacement>),
     /// Follows a restore's [`Self::StartEpoch`].
     SetCoveredPosition(Option<LogPosition>),
+    /// Moves at most `tree_count` of the key's oldest finished trees to the archive.
+    ArchiveTrees {
+        key_index: KeyIndex,
+        tree_count: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,7 +34,7 @@ pub struct Key {
     pub is_reuse_suspected: bool,
     pub last_spent_at_ms: u64,
     pub tree_wait_count: u64,
-    /// The built trees that sign messages, by tree index.
+    /// The built trees that sign messages, by tree index, except those in [`super::TreeBlocks`].
     pub trees: RedBlackTreeMapSync<u32, Tree>,
     /// The first tree at or after the frontier's that is not certified.
     pub first_uncertified: u64,

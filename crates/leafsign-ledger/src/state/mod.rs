@@ -24,6 +24,7 @@ mod teams;
 #[cfg(test)]
 pub mod tests;
 mod tokens;
+mod tree_blocks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub use self::signing::{Lookup, create_audit_record};
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
 pub use self::tokens::{Token, Tokens};
+pub use self::tree_blocks::{TreeBlocks, TreeLocation};
 use crate::ReplicaError;
 use crate::consensus::{Log, Members};
 pub use crate::reservations::CeilingId;
@@ -112,6 +114,7 @@ pub struct Extension {
     /// The highest mark in the heads that the latest restore claimed. A commit above it in an earlier
     /// epoch shows that the stores had been rolled back.
     pub covered_position: Option<LogPosition>,
+    pub tree_blocks: TreeBlocks,
 }
 
 /// The part of the state that is small enough to copy after every entry.

@@ -19,6 +19,8 @@ pub enum BlobKind {
     Leaves = 4,
     /// The first 8 bytes of the hashes of consecutive entries.
     EntryHashes = 5,
+    /// The indexes and offsets of old trees of one key.
+    Trees = 6,
 }
 
 /// Append-only storage of everything that grows with the number of signatures.

@@ -45,15 +45,12 @@ impl Applier {
         tree_id: TreeId,
         claim: &TreeClaim,
     ) -> Result<Option<Job>, StorageError> {
-        let Some(tree) = self.find_certified_tree(tree_id) else { return Ok(None) };
-        Ok(self.is_claim_valid(tree_id, claim)?.then(|| {
-            Job::new(Lane::Tree, move |context| {
-                Ok(JobOutput::TreeData {
-                    to,
-                    message: Box::new(ReplicaMessage::Tree(tree.read_material(context)?)),
-                })
-            })
-        }))
+        let job = self.create_tree_job(Lane::Tree, tree_id, move |tree, context| {
+            let message = Box::new(ReplicaMessage::Tree(tree.read_material(context)?));
+            Ok(JobOutput::TreeData { to, message })
+        });
+        let Some(job) = job else { return Ok(None) };
+        Ok(self.is_claim_valid(tree_id, claim)?.then_some(job))
     }
 
     pub(super) fn read_leaves(
@@ -62,13 +59,12 @@ impl Applier {
         tree_id: TreeId,
         subtrees: Range<u32>,
     ) -> Option<Job> {
-        let tree = self.find_certified_tree(tree_id)?;
-        Some(Job::new(Lane::Tree, move |context| {
+        self.create_tree_job(Lane::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
             let leaf_hashes = tree.read_leaf_hashes(context, subtrees)?.into();
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
             Ok(JobOutput::TreeData { to, message })
-        }))
+        })
     }
 
     /// Recomputes the subtree of a leaf that a signer disputes.
@@ -78,15 +74,15 @@ impl Applier {
         tree_id: TreeId,
         leaf_index: u32,
     ) -> Option<Job> {
-        let tree = self.find_certified_tree(tree_id)?;
-        let params = tree.key.params.bottom();
-        (u64::from(leaf_index) < params.leaf_count()).then(|| {
-            Job::new(Lane::Hash, move |context| {
-                let faulty_leaves = tree.find_faulty_leaves(context, leaf_index)?;
-                tracing::error!(?tree_id, leaf_index, ?faulty_leaves, "a signer disputes a leaf");
-                let subtree_index = leaf_index >> params.subtree_height();
-                Ok(JobOutput::LeafChecked { to, tree_id, subtree_index, faulty_leaves })
-            })
+        self.create_tree_job(Lane::Hash, tree_id, move |tree, context| {
+            let params = tree.key.params.bottom();
+            if u64::from(leaf_index) >= params.leaf_count() {
+                return Ok(JobOutput::None);
+            }
+            let faulty_leaves = tree.find_faulty_leaves(context, leaf_index)?;
+            tracing::error!(?tree_id, leaf_index, ?faulty_leaves, "a signer disputes a leaf");
+            let subtree_index = leaf_index >> params.subtree_height();
+            Ok(JobOutput::LeafChecked { to, tree_id, subtree_index, faulty_leaves })
         })
     }
 
@@ -122,10 +118,20 @@ impl Applier {
         })
     }
 
-    fn find_certified_tree(&self, TreeId { key_id, tree_index }: TreeId) -> Option<StoredTree> {
-        let key = self.state.find_key_by_id(key_id)?;
-        let tree = key.find_certified_tree(tree_index)?.clone();
-        Some(StoredTree { tree_index, key: key.identity.clone(), tree })
+    /// Calls `run` only for a tree that can sign.
+    fn create_tree_job(
+        &self,
+        lane: Lane,
+        TreeId { key_id, tree_index }: TreeId,
+        run: impl FnOnce(StoredTree, &JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,
+    ) -> Option<Job> {
+        let key_index = *self.state.key_ids.get(&key_id)?;
+        let location = self.state.locate_certified_tree(key_index, tree_index)?;
+        let key = self.state.get_key(key_index).identity.clone();
+        Some(Job::new(lane, move |context| match location.read_tree(&context.get_archive())? {
+            Some(tree) => run(StoredTree { tree_index, key, tree }, context),
+            None => Ok(JobOutput::None),
+        }))
     }
 
     fn is_claim_valid(&self, tree_id: TreeId, claim: &TreeClaim) -> Result<bool, StorageError> {

@@ -260,6 +260,7 @@ impl Schedule {
             lease_duration: Duration::from_millis(choose(&mut self.rng, &[100, 1000, 8000])),
             max_target_per_spent_leaf: choose(&mut self.rng, &[1, 4, 32]),
             reserved_seconds: choose(&mut self.rng, &[1, 6, 60]),
+            block_slice_count: choose(&mut self.rng, &[1, 3, 1024]),
             max_unsaved_bytes: choose(&mut self.rng, &[4 << 10, 64 << 20]),
         };
         let old_slot = world

@@ -5,7 +5,9 @@ use std::time::Duration;
 use leafsign_ledger::Policy;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{AlteredState, Build, Fault, MAIN_KEY, NodeId, Settings, World};
+use leafsign_testkit::simulator::{
+    AlteredState, Answer, Build, Fault, MAIN_KEY, NodeId, Settings, World,
+};
 
 use crate::script::*;
 
@@ -234,4 +236,24 @@ fn backs_up_no_altered_state() {
 
 fn create_retaining_nothing_settings() -> Settings {
     Settings { log_retention_len: 0, ..create_settings() }
+}
+
+#[test]
+fn answers_retries_from_archived_trees_on_a_new_signer() {
+    assert_passes(&Settings { key_params: "h10w1/h5w1", ..create_loaded_settings(3) }, |world| {
+        let policy = Policy { block_slice_count: 1, ..Policy::default() };
+        for slot in world.list_slots() {
+            install_under_load(world, slot, Build { policy, ..Build::default() })?;
+        }
+        let requests = Vec::from_iter((0..200).map(|_| world.create_sign_request(MAIN_KEY)));
+        for _ in 0..2 {
+            for request in &requests {
+                let answer = world.call_signer(0, request.clone(), 5000)?;
+                assert!(matches!(answer, Some(Answer::Signature(..))), "{answer:?}");
+            }
+            kill(world, vec![NodeId::Signer(0)], 0);
+            world.run_for(2000)?;
+        }
+        Ok(())
+    });
 }

@@ -1,4 +1,4 @@
-//! The leader's periodic decisions: silent sessions, idle leases, expired tokens, checkpoints and
+//! The leader's periodic decisions: silent sessions, idle leases, expired tokens, old trees, checkpoints and
 //! the cluster's version.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ use crate::state::{Answer, Decision, KeyIndex, Origin, StateDigest};
 const SWEEP_CHECK_COUNT: u32 = 20;
 /// An expired token is listed, and its secret refused for a new token, for this long.
 const EXPIRED_TOKEN_RETENTION_MS: u64 = 3_600_000;
+/// Blocks of trees per key and sweep: 4,096 trees a second.
+const MAX_SWEPT_BLOCK_COUNT: usize = 4;
 const MAX_REMOVED_TOKEN_COUNT: usize = 256;
 /// Closing a session visits every key, and a lost region silences hundreds at once.
 const MAX_EXPIRED_SESSION_COUNT: usize = 16;
@@ -74,6 +76,7 @@ impl Leader {
             .step_by(SWEEP_CHECK_COUNT as usize)
         {
             self.shrink_idle_leases(KeyIndex(key_index));
+            self.archive_old_trees(KeyIndex(key_index));
         }
         let expired = self
             .state
@@ -91,6 +94,21 @@ impl Leader {
         {
             tracing::info!(cluster_version, "raising the cluster's version");
             self.decide(Decision::RaiseVersion { cluster_version });
+        }
+    }
+
+    fn archive_old_trees(&mut self, key_index: KeyIndex) {
+        let slice_count = self.state.get_key(key_index).get_layout().get_slice_count();
+        let tree_count = self.policy.block_slice_count.div_ceil(slice_count);
+        for _ in 0..MAX_SWEPT_BLOCK_COUNT {
+            let (key, min_count) = (self.state.get_key(key_index), 2 * tree_count as usize);
+            let is_due = self.state.header.has_heads()
+                && key.trees.size() >= min_count
+                && key.list_finished_trees().take(min_count).count() == min_count;
+            if !is_due {
+                return;
+            }
+            self.decide(Decision::ArchiveTrees { key_index, tree_count });
         }
     }
 

@@ -298,3 +298,25 @@ fn refuses_an_entry_and_a_state_of_a_higher_cluster_version() {
         Batch::decode(&payload, version).is_ok() && LedgerState::decode(&state, version).is_ok()
     );
 }
+
+#[test]
+fn archives_only_trees_below_the_frontier_and_still_finds_them() {
+    let mut fixture = Fixture::new("h5w8/h5w8", 100);
+    fixture.certify_trees(200);
+    let archive_trees = |tree_count| Decision::ArchiveTrees { key_index: KEY, tree_count };
+    fixture.apply_valid([Decision::RaiseVersion { cluster_version: HEADS_VERSION }]);
+    fixture.assert_refused([archive_trees(1)]);
+    fixture.apply_valid([create_lease(0..100)]);
+    let read_trees = |fixture: &Fixture| {
+        let read_tree = |index| {
+            let location = fixture.state.locate_certified_tree(KEY, index)?;
+            location.read_tree(&fixture.archive.create_reader()).unwrap()
+        };
+        leafsign_protocol::encode(&Vec::from_iter((0..10).map(read_tree)))
+    };
+    let expected = read_trees(&fixture);
+    fixture.apply_valid([archive_trees(2), archive_trees(9)]);
+    assert!(fixture.get_key().trees.keys().copied().eq(3..7));
+    assert_eq!(read_trees(&fixture), expected);
+    assert_eq!(fixture.sign_one("a", Verdict::Bind(0)), Ok(0));
+}

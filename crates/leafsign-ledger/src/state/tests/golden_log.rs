@@ -171,6 +171,7 @@ fn create_log() -> Vec<Entry> {
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceStores(Box::default()),
         Decision::SetCoveredPosition(Some(fixture.get_mark().position)),
+        Decision::ArchiveTrees { key_index: KEY, tree_count: 1 },
         Decision::Checkpoint,
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
         Decision::CloseSession { session_id: SessionId(1) },

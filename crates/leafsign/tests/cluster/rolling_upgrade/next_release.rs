@@ -63,6 +63,7 @@ async fn run_replica(config_path: &Path) {
             max_target_per_spent_leaf: 4,
             reserved_seconds: 3,
             max_unsaved_bytes: 1 << 20,
+            block_slice_count: 1,
         },
         max_cluster_version: current.max_cluster_version + 1,
         ..current

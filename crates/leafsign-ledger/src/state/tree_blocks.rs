@@ -1,0 +1,89 @@
+//! Moves a key's old trees from the state to the archive, so that the state does not grow with the
+//! count of signatures. Only retries and leaves that a lease has returned still need such a tree.
+
+use leafsign_protocol::{decode, encode};
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+
+use super::LedgerState;
+use super::check::{ApplyError, CheckFailure, ensure};
+use super::decision::KeyIndex;
+use super::key::{Key, Tree};
+use super::records::{BlobKind, Records};
+use crate::storage::{ArchiveReader, MAX_BLOB_LEN, StorageError};
+
+/// The most encoded bytes of a tree with one slice, and so per slice.
+const MAX_SLICE_BYTES: usize = 40;
+
+/// The archive offset of each block of trees, by its key and its last tree's index.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TreeBlocks(RedBlackTreeMapSync<(KeyIndex, u32), u64>);
+
+/// Where a tree's offsets are.
+#[derive(Clone, Debug)]
+pub enum TreeLocation {
+    State(Tree),
+    Block { offset: u64, tree_index: u32 },
+}
+
+impl TreeLocation {
+    /// Returns `None` if the block has no certified tree of that index.
+    pub fn read_tree(self, archive: &ArchiveReader) -> Result<Option<Tree>, StorageError> {
+        let (offset, tree_index) = match self {
+            Self::State(tree) => return Ok(Some(tree)),
+            Self::Block { offset, tree_index } => (offset, tree_index),
+        };
+        let trees: Vec<(u32, Tree)> = decode(&archive.read_blob(offset)?)
+            .map_err(|error| StorageError::from_corruption("a block of trees", error))?;
+        let tree = trees.into_iter().find(|(index, _)| *index == tree_index).map(|(_, tree)| tree);
+        Ok(tree.filter(|tree| tree.certificate_offset.is_some()))
+    }
+}
+
+impl Key {
+    /// Returns the trees that no decision reads or changes any more, oldest first.
+    pub fn list_finished_trees(&self) -> impl Iterator<Item = (&u32, &Tree)> {
+        let end = self.first_uncertified.min(self.leaves.frontier / self.get_tree_len());
+        let has_lower_trees = self.identity.params.lower().is_some();
+        self.trees.range(..if has_lower_trees { end as u32 } else { 0 })
+    }
+}
+
+impl LedgerState {
+    /// Returns `None` if the state shows that the tree cannot sign.
+    pub fn locate_certified_tree(
+        &self,
+        key_index: KeyIndex,
+        tree_index: u32,
+    ) -> Option<TreeLocation> {
+        let mut blocks =
+            self.extension.tree_blocks.0.range((key_index, tree_index)..=(key_index, u32::MAX));
+        match blocks.next() {
+            Some((_, &offset)) => Some(TreeLocation::Block { offset, tree_index }),
+            None => self
+                .get_key(key_index)
+                .find_certified_tree(tree_index)
+                .cloned()
+                .map(TreeLocation::State),
+        }
+    }
+
+    pub(super) fn archive_trees(
+        &mut self,
+        key_index: KeyIndex,
+        tree_count: usize,
+        records: &mut Records<'_>,
+    ) -> Result<(), ApplyError> {
+        ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
+        let key = self.get_key_mut(key_index)?;
+        let trees = key.list_finished_trees().take(tree_count);
+        let trees = Vec::from_iter(trees.map(|(index, tree)| (*index, tree.clone())));
+        let slice_count = trees.len() * key.get_layout().get_slice_count() as usize;
+        let &(last_index, _) = trees.last().ok_or(CheckFailure::UnknownSubject)?;
+        ensure(slice_count < MAX_BLOB_LEN / MAX_SLICE_BYTES, CheckFailure::LeavesOverLimit)?;
+        let offset = records.append_blob(BlobKind::Trees, &encode(&trees))?;
+        trees.iter().for_each(|(index, _)| _ = key.trees.remove_mut(index));
+        self.extension.tree_blocks.0.insert_mut((key_index, last_index), offset);
+        Ok(())
+    }
+}
