@@ -229,12 +229,14 @@ impl Raft {
         }
         self.election.votes.insert(from.slot, vote);
         self.lead_if_elected(now);
-        if has_leader || self.is_leader() || !self.log.get_members().is_voter(from) {
+        // Two replicas that both lack each other's marks would pass the vote back and forth forever.
+        let may_vote = !has_leader && !self.is_leader() && self.is_intact();
+        if !may_vote || !self.log.get_members().is_voter(from) {
             return;
         }
         if is_ahead(last, self.log.get_last()) {
             self.cast_vote(now, get_next_ballot(ballot, from));
-        } else if ballot > self.vote && self.can_campaign(ballot) && self.is_intact() {
+        } else if ballot > self.vote && self.can_campaign(ballot) {
             self.cast_vote(now, ballot);
         }
     }
