@@ -79,6 +79,12 @@ impl Replica {
             OperatorRequest::RefillStores { are_stores_lost: true } if !self.is_committing() => {
                 return self.request_recovery(caller, Recovery::Refill, actions);
             }
+            OperatorRequest::RefillStores { .. } | OperatorRequest::MoveStores { .. }
+                if let Some(cause) = self.find_seal_cause() =>
+            {
+                let error = OperatorError::Refused(format!("the ledger is sealed: {cause}"));
+                return self.answer_caller(caller, Err(error), actions);
+            }
             OperatorRequest::RefillStores { are_stores_lost } => {
                 self.propose_for(caller, Request::RefillStores { are_stores_lost })
             }

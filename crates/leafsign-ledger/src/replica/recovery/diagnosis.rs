@@ -51,10 +51,18 @@ pub fn diagnose_group(
         HeadAccess::Owned(head) | HeadAccess::Contested(head) => Some(head),
         _ => None,
     });
+    let missing_heads = statuses.iter().filter(|status| {
+        status.head.0.is_some_and(|report| matches!(report.access, HeadAccess::Missing))
+    });
+    let are_heads_missing = is_majority(missing_heads.count(), nodes.replica_count);
     let describe_loss = |loss| {
         let are_stores_behind = header.has_heads()
             && are_heads_behind(heads.clone(), nodes.replica_count, nodes.highest_commit);
-        if are_stores_behind { SealCause::StoresRolledBack } else { SealCause::RolledBack(loss) }
+        if are_stores_behind || (header.has_heads() && are_heads_missing) {
+            SealCause::StoresRolledBack
+        } else {
+            SealCause::RolledBack(loss)
+        }
     };
     let too_few_disks = |eligible_count: usize| SealCause::TooFewDisks {
         eligible_count: eligible_count as u8,

@@ -10,7 +10,7 @@ use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
 use super::report::{ClusterReport, are_heads_behind};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
-use crate::replica::seal_cause::SealCause;
+use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{Record, RecordedKey, StorePlacement};
 use crate::state::{CeilingId, Decision, EpochCause, EpochStart, HEADS_VERSION, LedgerState};
 
@@ -155,6 +155,8 @@ pub fn plan_recovery(
     let missing_keys = absent_keys
         .iter()
         .filter(|key| restore.is_some() && !state.absent_ceilings.contains_key(&key.id));
+    let mut missing_keys = Vec::from_iter(missing_keys.map(RecordedKey::format_name));
+    missing_keys.sort_unstable();
     let description = RecoveryPlan {
         epoch,
         chosen_slot: nodes.slot,
@@ -165,7 +167,7 @@ pub fn plan_recovery(
         receipt: restore
             .map(|request| create_receipt(nodes, state, request, epoch, &bounds, &absent_ceilings))
             .transpose()?,
-        missing_keys: Appended(missing_keys.map(RecordedKey::format_name).collect()),
+        missing_keys: Appended(missing_keys),
     };
     check_key_losses(&description, recovery)?;
 
@@ -330,7 +332,14 @@ fn check_stores(
                 || is_behind_log
                 || nodes.lost_answer_time_ms > Some(covered_until_ms)
         }
-        false => are_heads_behind(stores.list_heads(), nodes.replica_count, nodes.highest_commit),
+        false => {
+            // Intact heads let no history commit past an entry that another one has committed.
+            let last_position = state.history.get_mark().map(|mark| mark.position);
+            let is_overtaken = matches!(nodes.loss, Some(Loss::MissingEntry(position))
+                if header.has_heads() && Some(position) <= last_position);
+            is_overtaken
+                || are_heads_behind(stores.list_heads(), nodes.replica_count, nodes.highest_commit)
+        }
     };
     match trusts_stores && (are_stores_behind || lost_epoch > Some(header.epoch)) {
         true => Err(SealCause::StoresRolledBack.into()),
