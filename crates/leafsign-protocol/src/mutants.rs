@@ -1,6 +1,6 @@
 //! Deliberate defects, each of which removes one safety rule, to show that the simulator notices.
 //!
-//! This module exists only with the `mutants` feature, which only the test kit enables.
+//! This module exists only with the `mutants` feature, which only tests enable.
 
 use std::cell::Cell;
 

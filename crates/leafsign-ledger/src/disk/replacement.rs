@@ -43,3 +43,90 @@ pub(super) fn finish_replacement(
     file_system.remove_file(FILE_NAME)?;
     Ok(file_system.sync_directory()?)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Arc;
+
+    use leafsign_protocol::{Ballot, Mark};
+
+    use super::*;
+    use crate::disk::Disk;
+    use crate::state::CLUSTER_VERSION;
+    use crate::storage::{MemoryFileSystem, StorageOptions};
+
+    const KEPT_COUNT: usize = 3;
+
+    /// Segments hold about two entries, so that a replacement removes and creates files.
+    fn open_disk(file_system: &MemoryFileSystem) -> Result<Disk, ReplicaError> {
+        let options = StorageOptions { log_segment_len: 300, ..StorageOptions::default() };
+        Disk::open(&(Arc::new(file_system.clone()) as _), &options, CLUSTER_VERSION)
+    }
+
+    fn extend_entries(mut entries: Vec<Entry>, count: usize, byte: u8) -> Vec<Entry> {
+        for _ in 0..count {
+            let previous = entries.last().map(|entry| entry.mark);
+            entries.push(Entry::new(previous, Ballot::default(), 0, None, &[byte; 100]));
+        }
+        entries
+    }
+
+    fn find_last_mark(entries: &[Entry]) -> Option<Mark> {
+        entries.last().map(|entry| entry.mark)
+    }
+
+    #[test]
+    fn leaves_the_old_or_the_new_log_after_a_crash_at_every_operation() {
+        let old = extend_entries(Vec::new(), 8, 1);
+        for added_count in [0, 4] {
+            let new = extend_entries(old[..KEPT_COUNT].to_vec(), added_count, 2);
+            let mut interrupted_marks = BTreeSet::new();
+            for operation_count in 0.. {
+                let mut is_finished = false;
+                for seed in 0..40 {
+                    let file_system = MemoryFileSystem::new();
+                    let mut files = open_disk(&file_system).unwrap().log_files;
+                    for (index, entry) in (0..).zip(&old) {
+                        files.append(index, &entry.bytes).unwrap();
+                    }
+                    files.create_sync_job().run().unwrap();
+                    file_system.set_operation_limit(Some(operation_count));
+                    is_finished = replace_entries(
+                        &file_system,
+                        &mut files,
+                        KEPT_COUNT as u64,
+                        &new[KEPT_COUNT..],
+                    )
+                    .is_ok();
+                    // The restart crashes too. With seed 0 only the process does.
+                    for operation_limit in [Some(seed / 2), None] {
+                        if seed > 0 {
+                            file_system.lose_power(seed);
+                        }
+                        file_system.set_operation_limit(operation_limit);
+                        if operation_limit.is_some() {
+                            _ = open_disk(&file_system);
+                        }
+                    }
+
+                    let Disk { log, mut log_files, .. } = open_disk(&file_system).unwrap();
+                    match is_finished {
+                        true => assert_eq!(log.get_last(), find_last_mark(&new)),
+                        false => _ = interrupted_marks.insert(log.get_last()),
+                    }
+                    // No later restart repeats the replacement.
+                    let next = Entry::new(log.get_last(), Ballot::default(), 0, None, &[]);
+                    log_files.append(log.get_next_index(), &next.bytes).unwrap();
+                    log_files.create_sync_job().run().unwrap();
+                    file_system.lose_power(seed);
+                    assert_eq!(open_disk(&file_system).unwrap().log.get_last(), Some(next.mark));
+                }
+                if is_finished {
+                    break;
+                }
+            }
+            assert_eq!(interrupted_marks, [find_last_mark(&old), find_last_mark(&new)].into());
+        }
+    }
+}

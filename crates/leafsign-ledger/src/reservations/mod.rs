@@ -20,7 +20,7 @@ mod record;
 mod record_set;
 mod record_write;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 pub use leafsign_store::ObjectName;
 

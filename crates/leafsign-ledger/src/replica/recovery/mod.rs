@@ -4,6 +4,8 @@ mod catch_up;
 mod claims;
 mod cold_start;
 mod diagnosis;
+#[cfg(test)]
+mod diagnosis_tests;
 mod plan;
 #[cfg(test)]
 mod plan_tests;

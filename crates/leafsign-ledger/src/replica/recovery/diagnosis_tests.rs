@@ -1,0 +1,167 @@
+//! The cause that the operator is given for each state of the heads and the disks.
+
+use leafsign_protocol::operator::{NodeVersion, Role};
+use leafsign_protocol::{Appended, Ballot, Epoch, Mark, Slot, Term};
+
+use super::diagnosis::{Diagnosis, diagnose_group};
+use super::plan_tests::create_node_report;
+use super::report::NodeReport;
+use crate::consensus::{Entry, Log, Members};
+use crate::replica::messages::{DiskReport, HeadAccess, HeadReport, PeerStatus};
+use crate::replica::seal_cause::{Loss, SealCause};
+use crate::reservations::Head;
+use crate::state::{HEADS_VERSION, Header};
+
+const TOO_FEW_DISKS: Diagnosis =
+    Diagnosis::Sealed(SealCause::TooFewDisks { eligible_count: 1, replica_count: 3 });
+
+/// Three replicas whose logs and heads end at `marks[1]`, and of which slot 0 diagnoses.
+struct Fixture {
+    marks: [Mark; 3],
+    log: Log,
+    nodes: NodeReport,
+    heads: [Head; 3],
+    cluster_version: u32,
+    delayed_slots: Vec<Slot>,
+    may_campaign: bool,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let nodes = create_node_report(0);
+        let mut previous = None;
+        let marks = [(); 3]
+            .map(|()| *previous.insert(Entry::new(previous, Ballot::default(), 0, None, &[]).mark));
+        let ids = [0, 1, 2].map(|slot| nodes.participants[slot].id);
+        Self {
+            marks,
+            log: Log::new(Some(marks[1]), Members::new(ids.into())),
+            nodes,
+            heads: ids.map(|id| Head { id, mark: Some(marks[1]), ..Head::default() }),
+            cluster_version: HEADS_VERSION,
+            delayed_slots: Vec::new(),
+            may_campaign: true,
+        }
+    }
+
+    /// The first slots answer with `accesses`, and the others do not.
+    fn diagnose(&self, accesses: &[HeadAccess]) -> Diagnosis {
+        let statuses = self.nodes.participants.iter().zip(accesses);
+        let statuses = Vec::from_iter(statuses.map(|(disk, access)| create_status(disk, *access)));
+        let header = Header { cluster_version: self.cluster_version, ..Header::default() };
+        let statuses = Vec::from_iter(&statuses);
+        diagnose_group(
+            &header,
+            &self.log,
+            &statuses,
+            &self.delayed_slots,
+            &self.nodes,
+            self.may_campaign,
+        )
+    }
+
+    fn diagnose_owned(&self) -> Diagnosis {
+        self.diagnose(&self.heads.map(HeadAccess::Owned))
+    }
+}
+
+fn create_status(disk: &DiskReport, access: HeadAccess) -> PeerStatus {
+    let head = HeadReport {
+        access,
+        store_id: 0,
+        can_write_records: true,
+        is_electable: false,
+        is_confirmed: false,
+    };
+    PeerStatus {
+        version: NodeVersion { release: "1".into(), max_cluster_version: HEADS_VERSION },
+        role: Role::Follower,
+        vote: Ballot::default(),
+        members: Default::default(),
+        is_committing: false,
+        is_ready: false,
+        is_lagging: false,
+        is_disk_full: false,
+        applied: None,
+        entry_time_ms: 0,
+        last_refused_index: None,
+        refusal_hash: 0,
+        digest: None,
+        heard_count: 0,
+        round_trip_sum_us: 0,
+        seal_cause: None,
+        disk: disk.clone(),
+        head: Appended(Some(head)),
+    }
+}
+
+#[test]
+fn elects_with_a_majority_of_heads_unless_every_process_has_restarted() {
+    let mut fixture = Fixture::new();
+    let [first, second, _] = fixture.heads.map(HeadAccess::Owned);
+    assert_eq!(fixture.diagnose(&[first, second]), Diagnosis::Electable);
+    assert_eq!(fixture.diagnose(&[first, second, HeadAccess::Missing]), Diagnosis::Electable);
+    fixture.may_campaign = false;
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(SealCause::NoSurvivor));
+    fixture.log = Log::new(None, Members::default());
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(SealCause::NoHistory));
+}
+
+#[test]
+fn does_not_seal_while_a_store_a_clone_or_a_delayed_replica_can_end_the_outage() {
+    let mut fixture = Fixture::new();
+    let (own, missing) = (HeadAccess::Owned(fixture.heads[0]), HeadAccess::Missing);
+    for access in [HeadAccess::Unavailable, HeadAccess::Contested(fixture.heads[1])] {
+        assert_eq!(fixture.diagnose(&[own, access, missing]), Diagnosis::Unavailable);
+    }
+    assert_eq!(fixture.diagnose(&[own, missing]), TOO_FEW_DISKS);
+    fixture.delayed_slots.push(Slot(2));
+    assert_eq!(fixture.diagnose(&[own, missing]), Diagnosis::Unavailable);
+}
+
+#[test]
+fn reports_a_rollback_only_once_no_missing_replica_could_be_elected() {
+    let mut fixture = Fixture::new();
+    fixture.heads[1].mark = Some(fixture.marks[2]);
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Electable);
+    assert_eq!(fixture.diagnose(&fixture.heads.map(HeadAccess::Owned)[..2]), TOO_FEW_DISKS);
+    fixture.heads[2].mark = Some(fixture.marks[2]);
+    let loss = Loss::MissingEntry(fixture.marks[2].position);
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(SealCause::RolledBack(loss)));
+}
+
+#[test]
+fn blames_the_stores_if_their_heads_lack_a_commit_that_a_node_knows() {
+    let mut fixture = Fixture::new();
+    let position = fixture.marks[2].position;
+    (fixture.nodes.loss, fixture.nodes.highest_commit) =
+        (Some(Loss::MissingEntry(position)), Some(position));
+    fixture.may_campaign = false;
+    let expected = Diagnosis::Sealed(SealCause::StoresRolledBack);
+    assert_eq!(fixture.diagnose_owned(), expected);
+    assert_eq!(fixture.diagnose(&[HeadAccess::Missing; 3]), expected);
+}
+
+#[test]
+fn names_the_epoch_that_has_claimed_most_heads() {
+    let (mut fixture, epoch) = (Fixture::new(), Epoch { number: 9, nonce: 0 });
+    fixture.heads[1..].iter_mut().for_each(|head| head.vote.term = Term { epoch, number: 0 });
+    let expected = SealCause::RolledBack(Loss::LaterEpoch(epoch));
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(expected));
+}
+
+#[test]
+fn tells_lost_heads_from_an_unfinished_upgrade() {
+    let mut fixture = Fixture::new();
+    fixture.heads[1].id.nonce += 1;
+    let accesses = [
+        HeadAccess::Owned(fixture.heads[0]),
+        HeadAccess::Owned(fixture.heads[1]),
+        HeadAccess::Missing,
+    ];
+    assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::StoresEmpty));
+    fixture.cluster_version -= 1;
+    assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::UpgradePending));
+    fixture.nodes.participants[1..].iter_mut().for_each(|disk| disk.is_quorum_eligible = false);
+    assert_eq!(fixture.diagnose(&accesses), TOO_FEW_DISKS);
+}

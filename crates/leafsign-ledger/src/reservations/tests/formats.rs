@@ -1,0 +1,124 @@
+use leafsign_protocol::{Ballot, LogPosition, Mark, ReplicaId, Slot, Term};
+
+use super::*;
+use crate::KeyEncryptionKey;
+use crate::reservations::envelope::{FormatError, TAG_BYTES, append_tag};
+
+/// The record that `leafsign dev` of release 0.2.0 wrote for two keys, and its key-encryption key.
+const RELEASED_RECORD: &[u8] = include_bytes!("../../../tests/data/record-format-1");
+const RELEASED_KEY: &str = include_str!("../../../tests/data/record-format-1-key-encryption.key");
+
+const MAX_EPOCH: Epoch = Epoch { number: u64::MAX, nonce: u32::MAX };
+const MAX_TERM: Term = Term { epoch: MAX_EPOCH, number: u64::MAX };
+const MAX_ID: ReplicaId = ReplicaId { slot: Slot(4), nonce: u64::MAX };
+const MAX_BALLOT: Ballot = Ballot { term: MAX_TERM, leader: MAX_ID };
+const MAX_MARK: Mark = Mark {
+    position: LogPosition { term: MAX_TERM, leader: MAX_ID, index: u64::MAX },
+    hash: [9; 16],
+};
+const HEAD: Head = Head {
+    origin: ORIGIN,
+    id: MAX_ID,
+    vote: MAX_BALLOT,
+    mark: Some(MAX_MARK),
+    marked_at_ms: 5,
+    counter: 6,
+};
+
+/// Returns a record whose header is as long as one can be.
+fn create_record() -> Record {
+    Record {
+        origin: MAX_EPOCH,
+        store_id: u64::MAX,
+        store_ids: (u64::MAX - 2..=u64::MAX).collect(),
+        owner: MAX_EPOCH,
+        mark: Some(RecordedMark { mark: MAX_MARK, elapsed_us: u64::MAX, wall_time_ms: u64::MAX }),
+        term: Some(RecordedTerm { ballot: MAX_BALLOT, previous: MAX_MARK }),
+        pending_restore: Some(MAX_EPOCH),
+        lost_epoch: Some(MAX_EPOCH),
+        is_format_1: false,
+        keys: vec![RecordedKey { id: CeilingId([1; 7]), ceiling: 7, name: "firmware".into() }],
+        generation: 3,
+        successor_urls: Some(vec!["s3://bucket/prefix".into()]),
+        resumed_epoch: Some(ORIGIN),
+    }
+}
+
+fn is_foreign(name: ObjectName, bytes: &[u8]) -> bool {
+    matches!(Content::decode(name, bytes, &create_key()), Content::Foreign(_))
+}
+
+#[test]
+fn decodes_what_it_encodes() {
+    let key = create_key();
+    assert_eq!(Head::decode(&HEAD.encode(&key), &key), Ok(HEAD));
+    assert_eq!(Record::decode(&create_record().encode(&key), &key), Ok(create_record()));
+}
+
+#[test]
+fn refuses_every_bit_flip_truncation_and_extension() {
+    let (key, format_1) = (create_key(), Record { is_format_1: true, ..create_record() });
+    for (name, bytes) in [
+        (ObjectName::Head(4), HEAD.encode(&key)),
+        (ObjectName::Record, create_record().encode(&key)),
+        (ObjectName::Record, format_1.encode(&key)),
+    ] {
+        assert!(!is_foreign(name, &bytes) && is_foreign(name, &[&bytes[..], &[0]].concat()));
+        for bit_index in 0..8 * bytes.len() {
+            let mut damaged = bytes.to_vec();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(is_foreign(name, &damaged), "{name}, bit_index {bit_index}");
+        }
+        // One prefix of a record, its header, ends with a valid tag.
+        for byte_count in 0..bytes.len() {
+            assert!(is_foreign(name, &bytes[..byte_count]), "{name}, byte_count {byte_count}");
+        }
+    }
+}
+
+#[test]
+fn refuses_another_key_another_name_and_a_later_format() {
+    let (key, other_key) = (create_key(), hmac::Key::new(hmac::HMAC_SHA256, b"other"));
+    assert!(is_foreign(ObjectName::Head(4), &HEAD.encode(&other_key)));
+    assert!(is_foreign(ObjectName::Record, &create_record().encode(&other_key)));
+    assert!(is_foreign(ObjectName::Head(3), &HEAD.encode(&key)));
+    assert!(is_foreign(ObjectName::Record, &HEAD.encode(&key)));
+    assert!(is_foreign(ObjectName::Head(4), &create_record().encode(&key)));
+
+    let raise_version = |bytes: Bytes| {
+        let mut bytes = bytes[..bytes.len() - TAG_BYTES].to_vec();
+        bytes[b"leafsign".len()] += 1;
+        append_tag(&mut bytes, &key);
+        bytes
+    };
+    let [head, record] = [HEAD.encode(&key), create_record().encode(&key)].map(raise_version);
+    assert_eq!(Head::decode(&head, &key), Err(FormatError::UnsupportedVersion(129)));
+    assert_eq!(Record::decode(&record, &key), Err(FormatError::UnsupportedVersion(3)));
+}
+
+#[test]
+fn reads_and_rewrites_a_record_of_release_0_2_0_byte_for_byte() {
+    let key = KeyEncryptionKey::new(&hex::FromHex::from_hex(RELEASED_KEY.trim()).unwrap());
+    let record = Record::decode(RELEASED_RECORD, key.get_record_key()).unwrap();
+    assert!(record.is_format_1 && record.mark.is_some() && record.term.is_some());
+    assert_eq!(record.store_ids, [record.store_id].into());
+    // `key list` showed 2 and 1 spent leaves, and 16,446 and 4 reserved ones.
+    assert_eq!(Vec::from_iter(record.keys.iter().map(|key| key.ceiling)), [16_448, 5]);
+    assert_eq!(record.encode(key.get_record_key()), RELEASED_RECORD);
+}
+
+#[test]
+fn merges_keys_by_their_highest_ceiling_and_keeps_names() {
+    let create_key = |id, ceiling, name: &str| RecordedKey {
+        id: CeilingId([id; 7]),
+        ceiling,
+        name: name.into(),
+    };
+    let mut record = Record::default();
+    assert!(record.merge_keys([create_key(3, 5, "c"), create_key(1, 9, "")]));
+    assert!(!record.merge_keys([create_key(3, 4, ""), create_key(1, 9, "")]));
+    assert!(record.merge_keys([create_key(1, 0, "a")]));
+    assert!(record.merge_keys([create_key(3, 6, "")]));
+    assert!(record.merge_keys([create_key(2, 0, "b")]));
+    assert_eq!(record.keys, [create_key(1, 9, "a"), create_key(2, 0, "b"), create_key(3, 6, "c")]);
+}

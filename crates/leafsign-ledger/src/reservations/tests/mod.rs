@@ -1,0 +1,54 @@
+//! The objects' formats and their writers, against stores in memory.
+
+mod formats;
+mod head_writer;
+mod record_write;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use aws_lc_rs::hmac;
+use bytes::Bytes;
+use leafsign_protocol::Epoch;
+
+use super::*;
+
+const ORIGIN: Epoch = create_epoch(1);
+
+const fn create_epoch(number: u64) -> Epoch {
+    Epoch { number, nonce: 0 }
+}
+
+fn create_key() -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, b"key")
+}
+
+/// An object's version is its bytes, as with an ETag.
+#[derive(Default)]
+struct MemoryStores(BTreeMap<ObjectAddress, Bytes>);
+
+impl MemoryStores {
+    fn find_content(&self, address: &ObjectAddress) -> Option<Content> {
+        Some(Content::decode(address.name, self.0.get(address)?, &create_key()))
+    }
+
+    fn apply_request(&mut self, request: &StoreRequest) -> StoreResponse {
+        let stored = self.0.get(&request.address).map(|bytes| (bytes.clone(), hex::encode(bytes)));
+        let result = match &request.operation {
+            StoreOperation::Read => StoreResult::Read(stored),
+            StoreOperation::Write { bytes, expected_version }
+                if *expected_version == stored.map(|(_, version)| version) =>
+            {
+                self.0.insert(request.address.clone(), bytes.clone());
+                StoreResult::Written { version: hex::encode(bytes) }
+            }
+            StoreOperation::Write { .. } => StoreResult::Conflict,
+        };
+        StoreResponse { sequence: request.sequence, result: Ok(result) }
+    }
+}
+
+fn fail_request(objects: &mut Objects, now: Duration, request: &StoreRequest) {
+    let response = StoreResponse { sequence: request.sequence, result: Err("timeout".into()) };
+    objects.handle_response(now, response);
+}

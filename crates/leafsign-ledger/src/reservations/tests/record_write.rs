@@ -1,0 +1,201 @@
+use super::*;
+use crate::timing::STATUS_INTERVAL;
+
+const OWNER: Epoch = create_epoch(5);
+const KEY_ID: CeilingId = CeilingId([1; 7]);
+const ALL: [usize; 3] = [0, 1, 2];
+
+struct Fixture {
+    set: RecordSet,
+    objects: Objects,
+    stores: MemoryStores,
+    now: Duration,
+}
+
+fn create_record(ceiling: u64) -> Record {
+    let keys = vec![RecordedKey { id: KEY_ID, ceiling, name: "key".into() }];
+    Record { origin: ORIGIN, owner: OWNER, generation: 1, keys, ..Record::default() }
+}
+
+impl Fixture {
+    fn new(records: [Option<Record>; 3]) -> Self {
+        let set = RecordSet::new(&["a", "b", "c"].map(String::from));
+        let (objects, stores) = (Objects::new(create_key()), MemoryStores::default());
+        let mut fixture = Self { set, objects, stores, now: Duration::ZERO };
+        for (index, record) in records.into_iter().enumerate() {
+            record.into_iter().for_each(|record| fixture.set_stored(index, record));
+        }
+        fixture
+    }
+
+    fn with_ceiling(ceiling: u64) -> Self {
+        Self::new(ALL.map(|_| Some(create_record(ceiling))))
+    }
+
+    /// Gives `record` the IDs of the store and of the set, unless it has others.
+    fn set_stored(&mut self, index: usize, mut record: Record) {
+        let (store_id, address) = self.set.list_stores().nth(index).unwrap();
+        if record.store_id == 0 {
+            record.store_id = store_id;
+        }
+        if record.store_ids.is_empty() {
+            record.store_ids.clone_from(self.set.get_store_ids());
+        }
+        self.stores.0.insert(address.clone(), record.encode(&create_key()));
+    }
+
+    fn find_stored(&self, index: usize) -> Option<Record> {
+        match self.stores.find_content(self.set.list_stores().nth(index)?.1)? {
+            Content::Record(record) => Some(Record::clone(&record)),
+            content => panic!("expected a record, got {content:?}"),
+        }
+    }
+
+    fn list_ceilings(&self) -> [Option<u64>; 3] {
+        ALL.map(|index| self.find_stored(index)?.find_ceiling(KEY_ID))
+    }
+
+    fn start_write(&self, value: Record, creation_rule: CreationRule) -> RecordWrite {
+        RecordWrite::new(self.set.clone(), value, creation_rule)
+    }
+
+    /// Advances `write` until it can do no more, while only the stores `indexes` answer.
+    fn run_write(&mut self, write: &mut RecordWrite, indexes: &[usize]) {
+        for _ in 0..10 {
+            self.now += STATUS_INTERVAL;
+            write.advance_write(self.now, &mut self.objects);
+            for request in self.objects.take_requests() {
+                let index =
+                    self.set.list_stores().position(|(_, address)| *address == request.address);
+                match indexes.contains(&index.unwrap()) {
+                    true => {
+                        self.objects.handle_response(self.now, self.stores.apply_request(&request))
+                    }
+                    false => fail_request(&mut self.objects, self.now, &request),
+                }
+            }
+        }
+    }
+
+    fn write_record(&mut self, value: Record, creation_rule: CreationRule) -> RecordWrite {
+        let mut write = self.start_write(value, creation_rule);
+        self.run_write(&mut write, &ALL);
+        write
+    }
+}
+
+#[test]
+fn is_accepted_by_a_majority_and_goes_on_for_the_last_store() {
+    let mut fixture = Fixture::with_ceiling(10);
+    let mut write = fixture.start_write(create_record(20), CreationRule::Never);
+    for (index, expected) in [(false, false), (true, false), (true, true)].into_iter().enumerate() {
+        fixture.run_write(&mut write, &[index]);
+        assert_eq!((write.is_accepted(), write.is_complete()), expected, "store {index}");
+    }
+    assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
+}
+
+#[test]
+fn merges_with_a_write_that_it_has_not_seen() {
+    let mut fixture = Fixture::with_ceiling(10);
+    fixture.write_record(create_record(10), CreationRule::Never);
+    let mut other = Record { lost_epoch: Some(ORIGIN), ..create_record(30) };
+    other.merge_keys([RecordedKey { id: CeilingId([2; 7]), ceiling: 7, name: "other".into() }]);
+    fixture.set_stored(0, other.clone());
+    assert!(fixture.write_record(create_record(20), CreationRule::Never).is_complete());
+    assert_eq!(fixture.list_ceilings(), [Some(30), Some(20), Some(20)]);
+    let stored = fixture.find_stored(0).unwrap();
+    assert_eq!((stored.keys, stored.lost_epoch), (other.keys, other.lost_epoch));
+}
+
+#[test]
+fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
+    let (record, successor_urls) = (create_record(99), Some(vec!["d".to_owned()]));
+    for (description, stored) in [
+        ("claimed", Record { owner: create_epoch(6), ..record.clone() }),
+        (
+            "claimed in an earlier set",
+            Record { owner: create_epoch(6), generation: 0, ..record.clone() },
+        ),
+        ("of another cluster", Record { origin: create_epoch(2), ..record.clone() }),
+        ("retired", Record { successor_urls, ..record.clone() }),
+        ("of a later generation", Record { generation: 2, ..record.clone() }),
+        ("of another set", Record { store_ids: [1].into(), ..record }),
+    ] {
+        let mut fixture = Fixture::with_ceiling(10);
+        // The writer has read the records before they change.
+        fixture.write_record(create_record(10), CreationRule::Never);
+        (1..3).for_each(|index| fixture.set_stored(index, stored.clone()));
+        let expected = fixture.find_stored(1);
+        assert!(
+            !fixture.write_record(create_record(20), CreationRule::Always).is_accepted(),
+            "{description}"
+        );
+        assert_eq!(fixture.find_stored(1), expected, "{description}");
+    }
+}
+
+#[test]
+fn takes_over_the_records_of_an_earlier_epoch() {
+    let earlier = Record { owner: ORIGIN, pending_restore: Some(ORIGIN), ..create_record(10) };
+    let retired = Record { successor_urls: Some(vec!["d".into()]), ..earlier.clone() };
+    let mut fixture = Fixture::new([Some(earlier.clone()), Some(earlier), Some(retired)]);
+    assert!(fixture.write_record(create_record(10), CreationRule::Never).is_complete());
+    for index in ALL {
+        let Record { owner, pending_restore, successor_urls, .. } =
+            fixture.find_stored(index).unwrap();
+        assert_eq!((owner, pending_restore, successor_urls), (OWNER, None, None));
+    }
+}
+
+#[test]
+fn fills_an_empty_store_only_when_its_rule_allows() {
+    let copied = Record { store_id: 1, ..create_record(99) };
+    let left_behind = Record { generation: 0, ..create_record(99) };
+    for stored in [None, Some(copied), Some(left_behind)] {
+        let mut fixture = Fixture::new([Some(create_record(10)), stored.clone(), stored]);
+        let expected = fixture.find_stored(1);
+        assert!(!fixture.write_record(create_record(20), CreationRule::Never).is_accepted());
+        assert_eq!(fixture.find_stored(1), expected);
+        assert!(fixture.write_record(create_record(20), CreationRule::Always).is_complete());
+        assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
+    }
+}
+
+#[test]
+fn refills_only_after_new_observations_of_all_other_stores() {
+    for is_claimed in [false, true] {
+        let mut fixture = Fixture::new([Some(create_record(10)), Some(create_record(10)), None]);
+        fixture.write_record(create_record(10), CreationRule::Never);
+        if is_claimed {
+            fixture.set_stored(1, Record { owner: create_epoch(6), ..create_record(10) });
+        }
+        let rule = CreationRule::AfterOtherStores(fixture.objects.get_next_sequence());
+        let mut write = fixture.start_write(create_record(10), rule);
+        fixture.run_write(&mut write, &[0, 2]);
+        assert_eq!(fixture.find_stored(2), None);
+        fixture.run_write(&mut write, &ALL);
+        assert_eq!(fixture.find_stored(2).is_some(), !is_claimed);
+
+        // One command refills once.
+        fixture.stores.0.retain(|address, _| &*address.url != "c");
+        fixture.set.refresh_records(fixture.now, &mut fixture.objects, 0, Duration::ZERO);
+        fixture.run_write(&mut write, &ALL);
+        assert_eq!(fixture.find_stored(2), None);
+    }
+}
+
+#[test]
+fn never_returns_a_record_to_format_1() {
+    let format_1 = Record { is_format_1: true, generation: 0, ..create_record(10) };
+    let format_2 = Record { is_format_1: false, ..format_1.clone() };
+    let mut fixture =
+        Fixture::new([Some(format_1.clone()), Some(format_1), Some(format_2.clone())]);
+    let list_formats =
+        |fixture: &Fixture| ALL.map(|index| fixture.find_stored(index).unwrap().is_format_1);
+    let value = Record { is_format_1: true, generation: 0, ..create_record(20) };
+    assert!(fixture.write_record(value, CreationRule::Never).is_complete());
+    assert_eq!(list_formats(&fixture), [true, true, false]);
+    assert!(fixture.write_record(format_2, CreationRule::Never).is_complete());
+    assert_eq!((list_formats(&fixture), fixture.list_ceilings()), ([false; 3], [Some(20); 3]));
+}
