@@ -42,10 +42,6 @@ pub(crate) type BackendResult<T> = Result<T, Box<dyn std::error::Error + Send + 
 pub(crate) trait Object: Send + Sync {
     async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>>;
 
-    async fn read_prefix(self: Arc<Self>, len: usize) -> BackendResult<Option<Bytes>> {
-        Ok(self.read().await?.map(|object| object.bytes.slice(..len.min(object.bytes.len()))))
-    }
-
     async fn write(
         self: Arc<Self>,
         bytes: Bytes,

@@ -56,11 +56,6 @@ impl ReservationStore {
         self.convert_result(self.get_object(name).read().await)
     }
 
-    /// Like [`Self::read`] of the record, but transfers only the first `len` bytes.
-    pub async fn read_prefix(&self, len: usize) -> Result<Option<Bytes>, StoreError> {
-        self.convert_result(self.get_object(ObjectName::Record).read_prefix(len).await)
-    }
-
     /// Replaces the object if its version is `expected_version`; `None` expects it to be absent.
     /// After an error or a cancellation, the write may still be applied.
     pub async fn write(

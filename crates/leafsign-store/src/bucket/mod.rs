@@ -112,14 +112,6 @@ impl Object for BucketObject {
         }
     }
 
-    async fn read_prefix(self: Arc<Self>, len: usize) -> BackendResult<Option<Bytes>> {
-        let options = GetOptions { range: Some((0..len as u64).into()), ..GetOptions::default() };
-        match self.client.store.get_opts(&self.path, options).await {
-            Err(error) if is_object_absent(&error) => Ok(None),
-            response => Ok(Some(response?.bytes().await?)),
-        }
-    }
-
     async fn write(
         self: Arc<Self>,
         bytes: Bytes,

@@ -10,12 +10,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{ETAG, IF_MATCH, IF_NONE_MATCH, LAST_MODIFIED, RANGE};
+use http::header::{ETAG, IF_MATCH, IF_NONE_MATCH, LAST_MODIFIED};
 use http::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use rand_distr::{Distribution, LogNormal};
 
-use super::responses::{apply_range, create_error_response};
+use super::responses::create_error_response;
 use crate::mock_server::{HttpResult, MockServer};
 
 /// The 99th percentile of the standard normal distribution.
@@ -104,7 +104,7 @@ impl State {
         if request.headers().get(IF_NONE_MATCH).is_some_and(|value| *value == etag) {
             return Ok(response.status(StatusCode::NOT_MODIFIED).body(Bytes::new())?);
         }
-        Ok(apply_range(response.body(bytes)?, request.headers().get(RANGE)))
+        Ok(response.body(bytes)?)
     }
 
     fn write_object(&self, request: &Request<Bytes>) -> HttpResult {

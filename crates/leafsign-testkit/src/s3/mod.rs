@@ -9,7 +9,7 @@ mod server;
 
 pub use self::mock::{S3Mock, ServiceClass};
 pub use self::proxy::{FaultProxy, ProxyCounters, StoreFault};
-pub use self::responses::{apply_range, create_error_response};
+pub use self::responses::create_error_response;
 pub use self::server::{
     ACCESS_KEY_ID, BUCKET, S3Server, SECRET_ACCESS_KEY, format_store_url, write_credentials,
 };

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, HOST, RANGE};
+use http::header::{AUTHORIZATION, HOST};
 use http::{HeaderName, Method, Request, Response, StatusCode};
 use leafsign_store::object_store::ClientOptions;
 use leafsign_store::object_store::aws::{AwsAuthorizer, AwsCredential};
 use leafsign_store::object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use parking_lot::Mutex;
 
-use super::responses::{apply_range, create_error_response};
+use super::responses::create_error_response;
 use super::server::{ACCESS_KEY_ID, S3Server, SECRET_ACCESS_KEY, format_store_url};
 use crate::mock_server::{ANY_LOOPBACK_PORT, HttpResult, MockServer};
 
@@ -125,7 +125,7 @@ impl Shared {
             StoreFault::Stale => {
                 let response = self.send_once(&active, Method::GET, request.uri().path()).await?;
                 if is_read {
-                    return Ok(apply_range(response, request.headers().get(RANGE)));
+                    return Ok(response);
                 }
             }
             StoreFault::IgnoresCondition(header) => {

@@ -12,7 +12,6 @@ const WRITER_COUNT: usize = 5;
 
 pub async fn check_compare_and_swap(url: &str) {
     let (writer, reader) = (open_store(url), open_store(url));
-    assert_eq!(reader.read_prefix(8).await, Ok(None));
     for name in [ObjectName::Record, HEAD, ObjectName::Head(10)] {
         assert_eq!(reader.read(name).await, Ok(None));
         let first = write_object(&writer, name, "", None).await;
@@ -31,7 +30,6 @@ pub async fn check_compare_and_swap(url: &str) {
         assert_conflict(&writer, ObjectName::Head(2), Some(&third)).await;
         assert_eq!(reader.read(ObjectName::Head(2)).await, Ok(None));
     }
-    assert_eq!(writer.read_prefix(3).await, Ok(Some("thi".into())));
 }
 
 /// One call that is dropped, or that times out, must discard every connection.

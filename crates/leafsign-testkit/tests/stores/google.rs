@@ -6,11 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::header::{ETAG, IF_NONE_MATCH, LAST_MODIFIED, RANGE};
+use http::header::{ETAG, IF_NONE_MATCH, LAST_MODIFIED};
 use http::{Method, Request, Response, StatusCode};
 use leafsign_store::ObjectName;
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, HttpResult, MockServer};
-use leafsign_testkit::s3::{apply_range, create_error_response};
+use leafsign_testkit::s3::create_error_response;
 use parking_lot::Mutex;
 
 use crate::{assert_conflict, contract, open_store, write_record};
@@ -79,6 +79,5 @@ async fn handle_request(objects: Objects, request: Request<Bytes>) -> HttpResult
     if request.headers.get(IF_NONE_MATCH).is_some_and(|value| *value == etag) {
         return Ok(response.status(304).body(Bytes::new())?);
     }
-    let response = response.body(if is_write { Bytes::new() } else { bytes.clone() })?;
-    Ok(apply_range(response, request.headers.get(RANGE)))
+    Ok(response.body(if is_write { Bytes::new() } else { bytes.clone() })?)
 }
