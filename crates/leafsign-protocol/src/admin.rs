@@ -158,11 +158,11 @@ pub struct KeyStatus {
     pub skipped: u64,
     pub leased: u64,
     pub remaining: u64,
-    /// The part of `skipped` that restores and other cold starts passed over.
+    /// The part of `skipped` that restores and upgrades passed over.
     pub skipped_by_restore: u64,
     /// The part of `skipped` that a faulty signer built wrongly.
     pub skipped_by_faulty_tree: u64,
-    /// Unspent leaves below the ceiling in the reservation stores, which a cold start would skip.
+    /// Unspent leaves below the ceiling in the reservation stores, which a restore would skip.
     #[serde(default)]
     pub reserved: u64,
     /// Whether two histories of the ledger may have used one of its leaves.

@@ -9,15 +9,14 @@ use leafsign_bench::report::{Report, Second};
 use leafsign_testkit::cluster::kill_children_on_panic;
 use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
-    FaultKind, Step, count_cold_start_skips, create_standard_schedule, draw_schedule,
-    list_liveness_violations,
+    FaultKind, Step, create_standard_schedule, draw_schedule, list_liveness_violations,
 };
 use leafsign_testkit::faults::{FaultRun, RunConfig, scenarios};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-/// Exits with status 1 after a violation, a failed request, a leaf skipped without a cold start, a
-/// pause above 3 s beside a healthy majority or, under churn, a tree wait.
+/// Exits with status 1 after a violation, a failed request, a skipped leaf, a pause above 3 s
+/// beside a healthy majority or, under churn, a tree wait.
 #[derive(Parser)]
 struct Args {
     #[command(flatten)]
@@ -106,8 +105,7 @@ fn main() -> ExitCode {
         );
     }
     let defect_count =
-        report.violations.count() + report.total.failed_count + report.total.skipped_leaves
-            - count_cold_start_skips(&report);
+        report.violations.count() + report.total.failed_count + report.total.skipped_leaves;
     ExitCode::from(u8::from(defect_count + tree_wait_count > 0 || !pauses.is_empty()))
 }
 

@@ -101,22 +101,11 @@ pub fn draw_schedule(kinds: &[FaultKind], interval: Duration, rng: &mut impl Rng
     (0..).zip(kinds).map(create_step).collect()
 }
 
-/// Returns the leaves that were skipped at the one [`FaultKind::AllReplicasRestart`] of a run.
-pub fn count_cold_start_skips(report: &Report) -> u64 {
-    let name = FaultKind::AllReplicasRestart.get_name();
-    let windows = report.fault_windows.iter().skip_while(|window| !window.name.starts_with(&name));
-    // The keys' counters may be read only in the next fault's window.
-    windows.take(2).map(|window| window.skipped_leaves).sum()
-}
-
 /// Returns the windows of `report` in which a region's clients received no signature for longer than
 /// [`MAX_SIGNING_PAUSE`], although a healthy majority existed.
 pub fn list_liveness_violations(report: &Report) -> impl Iterator<Item = &Figures> {
-    let cold_start_name = FaultKind::AllReplicasRestart.get_name();
-    report.fault_windows.iter().filter(move |window| {
-        !window.name.starts_with(&cold_start_name)
-            && Duration::from_millis(window.longest_gap_ms) > MAX_SIGNING_PAUSE
-    })
+    let windows = report.fault_windows.iter();
+    windows.filter(|window| Duration::from_millis(window.longest_gap_ms) > MAX_SIGNING_PAUSE)
 }
 
 impl FaultKind {

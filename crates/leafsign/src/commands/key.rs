@@ -267,7 +267,10 @@ fn format_status(key: &KeyStatus) -> String {
         ("backup", backup.into()),
         (
             "reserved",
-            format!("{} skipped by a cold start", format_share(key.reserved, key.capacity)),
+            format!(
+                "{} unspent below the ceiling in the stores",
+                format_share(key.reserved, key.capacity)
+            ),
         ),
         ("restore cost", format!("{restore_cost} skipped by a restore of any age")),
         ("created", format_time(key.created_at_ms)),

@@ -88,8 +88,7 @@ fn certificate_survives_crashes_at_tree_boundary() {
             certificate
         );
     }
-    // The cold start skips the reserve, which is at most 1/256 of the key.
-    assert!(fixture.get_status().skipped <= 4);
+    assert_eq!(fixture.get_status().skipped, 0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use leafsign_bench::report::Report;
 use leafsign_testkit::faults::network::Loss;
 use leafsign_testkit::faults::overload::{SlowLinks, run_slow_links};
 use leafsign_testkit::faults::schedule::{
-    FaultKind, Step, count_cold_start_skips, create_standard_schedule, draw_schedule,
+    FaultKind, Step, create_standard_schedule, draw_schedule,
 };
 use leafsign_testkit::faults::{FaultRun, RunConfig, StoreKind, scenarios};
 use rand::SeedableRng;
@@ -36,10 +36,7 @@ fn assert_promises_hold(report: &Report) {
     println!("{report}");
     assert_eq!(report.violations.count(), 0);
     assert_eq!(report.total.failed_count, 0);
-    // Only a cold start skips leaves: at most 1/256 of each of the three keys.
-    let cold_start_skips = count_cold_start_skips(report);
-    assert_eq!(report.total.skipped_leaves, cold_start_skips);
-    assert!(cold_start_skips <= 3 * (1 << 20) / 256);
+    assert_eq!(report.total.skipped_leaves, 0);
     let coverage = &report.coverage;
     assert_eq!(coverage.independently_verified, coverage.signatures);
     assert!(

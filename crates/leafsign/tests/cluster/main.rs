@@ -27,6 +27,8 @@ mod output_streams;
 mod postgres;
 mod recovery;
 mod recovery_fixture;
+mod recovery_key_losses;
+mod recovery_moves;
 mod recovery_rollbacks;
 mod recovery_stores;
 mod revocations;

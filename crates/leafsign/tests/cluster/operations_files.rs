@@ -113,6 +113,57 @@ fn names_the_field_and_the_fix_of_a_mistake_in_the_spec() {
 }
 
 #[test]
+fn head_stores_follow_the_regions_unless_the_spec_lists_them() {
+    let five_ledgers = get_manual_spec()
+        .replace("[\"10.1.0.1\"]", "[\"10.1.0.1\", \"10.1.0.2\"]")
+        .replace("[\"10.2.0.1\"]", "[\"10.2.0.1\", \"10.2.0.2\"]");
+    let four_regions = format!("{five_ledgers}[[regions]]\nname = \"asia\"\n");
+    for (spec, expected) in [
+        // Without the field, slot N has store N modulo the store count.
+        (get_manual_spec().to_owned(), None),
+        (four_regions, None),
+        (five_ledgers, Some(vec![0, 0, 1, 1, 2])),
+        (format!("head_stores = [2, 0, 1]\n{}", get_manual_spec()), Some(vec![2, 0, 1])),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        expect_success(&mut create_init(directory.path(), &spec));
+        let files = read_files(&directory.path().join("cluster"));
+        for node in ["ledger-0", "ledger-1", "ledger-2"] {
+            let config: toml::Table = files[&Path::new(node).join("config.toml")].parse().unwrap();
+            assert_eq!(config.get("head_stores").cloned(), expected.clone().map(Into::into));
+        }
+    }
+}
+
+#[test]
+fn refuses_head_stores_that_cannot_hold_every_head() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, regions) = get_manual_spec().split_once("\n\n").unwrap();
+    let create_spec = |field: &str| {
+        format!("reservation_stores = ['s3://a/p', 's3://b/p', 'gs://c/p']\n{field}\n{regions}")
+    };
+    let expected_count = "list one index below 3 for each of the 3 replicas";
+    for (field, expected) in [
+        ("head_stores = [0, 1]", expected_count),
+        ("head_stores = [0, 1, 3]", expected_count),
+        ("head_stores = [0, 1, -1]", "invalid value"),
+        ("head_stores = [0, 2, 1]", "gs://c/p"),
+        ("", "gs://c/p"),
+    ] {
+        let error = expect_failure(&mut create_init(directory.path(), &create_spec(field)), 1);
+        assert!(error.contains("head_stores") && error.contains(expected), "{field}: {error}");
+    }
+    expect_success(&mut create_init(directory.path(), &create_spec("head_stores = [0, 1, 1]")));
+
+    let path = directory.path().join("cluster/ledger-0/config.toml");
+    let config = std::fs::read_to_string(&path).unwrap().replace("[0, 1, 1]", "[0, 1, 2]");
+    std::fs::write(&path, config).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_leafsign"));
+    let error = expect_failure(command.args(["ledger", "--config"]).arg(path), 1);
+    assert!(error.contains("`head_stores`") && error.contains("gs://c/p"), "{error}");
+}
+
+#[test]
 fn spec_without_stores_gets_the_upgrade_step() {
     let directory = tempfile::tempdir().unwrap();
     let (_, spec) = get_manual_spec().split_once("\n\n").unwrap();

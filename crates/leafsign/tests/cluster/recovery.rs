@@ -12,7 +12,7 @@ const LOST_MACHINE: &str = "A machine is lost";
 const FULL_RESTART: &str = "Everything restarted";
 const DISK_ROLLBACK: &str = "Disks were rolled back";
 const BACKUP_RESTORE: &str = "Restore from a backup";
-pub const EMPTY_STORE: &str = "A store lost its record";
+pub const EMPTY_STORE: &str = "A store was emptied";
 pub const STORE_MOVE: &str = "Moving to other stores";
 pub const LOST_STORES: &str = "The stores were lost too";
 pub const SUSPECT_KEY: &str = "A key is suspect";
@@ -91,6 +91,7 @@ fn replaces_a_machine_without_a_restart_and_refuses_the_old_one() {
 #[test]
 fn resumes_by_itself_while_any_node_survives() {
     let mut recorded = RecordedCluster::start();
+    let epoch = recorded.get_epoch();
     for (replica_count, signer_count) in [(2, 0), (2, 1), (2, 2), (3, 1)] {
         let cluster = &recorded.fixture.cluster;
         let nodes =
@@ -98,7 +99,7 @@ fn resumes_by_itself_while_any_node_survives() {
         nodes().for_each(Node::kill);
         nodes().for_each(Node::start);
         recorded.run_shell("leafsign cluster status --wait");
-        recorded.assert_cold_started();
+        recorded.assert_resumed(epoch);
     }
 }
 
@@ -107,6 +108,7 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
     let mut recorded = RecordedCluster::start();
     recorded.sign_round();
     recorded.assert_failure("leafsign recover --nothing-lost", "not sealed");
+    let epoch = recorded.get_epoch();
     let cluster = &recorded.fixture.cluster;
     cluster.list_nodes().for_each(Node::kill);
     recorded.assert_failure("leafsign cluster status", "no replica answers");
@@ -126,18 +128,17 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
 
     cluster.get_ledger(2).start();
     let output = Runbook::open(FULL_RESTART).run_step(&recorded, "");
-    assert!(output.contains("was last written at") && output.contains("SKIPPED"), "{output}");
-    recorded.assert_cold_started();
-    let row = output.lines().find(|line| line.starts_with("key ")).unwrap();
-    assert_eq!(
-        row.split_whitespace().nth(1),
-        Some(&*recorded.fixture.get_status().skipped.to_string())
+    assert!(
+        output.contains("were last written at") && output.contains("No leaf is skipped"),
+        "{output}"
     );
+    recorded.assert_resumed(epoch);
 }
 
 #[test]
 fn reports_no_rollback_while_the_only_current_replica_is_missing() {
     let mut recorded = RecordedCluster::start();
+    let epoch = recorded.get_epoch();
     recorded.fixture.cluster.get_ledger(0).kill();
     recorded.sign_round();
     let cluster = &recorded.fixture.cluster;
@@ -150,13 +151,14 @@ fn reports_no_rollback_while_the_only_current_replica_is_missing() {
 
     cluster.get_ledger(2).start();
     recorded.run_shell("leafsign cluster status --wait");
-    recorded.assert_cold_started();
+    recorded.assert_resumed(epoch);
 }
 
 #[test]
 fn restore_suspends_teams_and_keeps_a_suspension_by_name() {
     let mut recorded = RecordedCluster::start();
     recorded.run_shell("leafsign team create builders --keys key; leafsign team create leaked; leafsign team suspend leaked");
+    recorded.sign_round();
     recorded.fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("old"));
     recorded.sign_round();
     RecordedCluster::restore_nodes(&recorded.fixture.cluster.ledgers, "old");
@@ -169,7 +171,7 @@ fn restore_suspends_teams_and_keeps_a_suspension_by_name() {
         "never overwritten",
     );
     let plan = recorded.run_shell(&format!("{restore} --dry-run"));
-    assert!(plan.contains("was last written at") && plan.contains("SKIPPED"), "{plan}");
+    assert!(plan.contains("were last written at") && plan.contains("SKIPPED"), "{plan}");
     recorded.wait_until_sealed(ROLLED_BACK);
     recorded.assert_failure("cat receipt-*.json", "No such file");
 
@@ -186,7 +188,7 @@ fn restore_suspends_teams_and_keeps_a_suspension_by_name() {
     assert_eq!(list_suspensions(), [false, true]);
     recorded.run_shell("leafsign team resume leaked");
     assert_eq!(list_suspensions(), [false, false]);
-    recorded.assert_restored(1);
+    recorded.assert_restored(2);
 
     recorded.run_shell("leafsign cluster receipt --output copy.json; cmp receipt-*.json copy.json");
     let report = recorded

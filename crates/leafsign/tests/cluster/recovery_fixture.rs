@@ -1,14 +1,17 @@
 //! A cluster that remembers every signature it returned, and runs the commands of the manual.
 
 use std::collections::VecDeque;
+use std::path::Path;
 
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::Signature;
+use leafsign_protocol::Epoch;
 use leafsign_testkit::cluster::{ClusterBuilder, Node, wait_until};
 
 use crate::signing_fixture::{Fixture, create_builder};
 
 pub const ROLLED_BACK: &str = "the ledger was rolled back";
+pub const EMPTY_STORES: &str = "have lost their heads or their record";
 
 const ROUND_LEN: usize = 50;
 const RUNBOOKS: &str = include_str!("../../../../docs/recovery.md");
@@ -18,13 +21,18 @@ pub struct RecordedCluster {
     public_key: Vec<u8>,
     checker: LeafChecker<String>,
     rounds: Vec<Vec<Signature>>,
-    /// The key's `skipped` after the last cold start.
+    /// The key's `skipped` after the last restore.
     skipped_count: u64,
 }
 
 /// The shell blocks of one section of docs/recovery.md that have not run yet.
 pub struct Runbook {
     blocks: VecDeque<&'static str>,
+}
+
+/// Returns the URLs of the stores `0`, `1` and `2` in `parent`.
+pub fn list_directory_stores(parent: &Path) -> Vec<String> {
+    (0..3).map(|index| format!("file://{}/{index}", parent.display())).collect()
 }
 
 impl RecordedCluster {
@@ -47,18 +55,22 @@ impl RecordedCluster {
         cluster
     }
 
-    /// Like [`Self::sign_unaccepted_round`], and then waits until the stores have accepted a later
-    /// mark. A restore keeps only such bindings, and `--nothing-lost` is refused without them.
+    /// Starts a cluster with three directory stores in `parent`, and signs one round.
+    pub fn start_with_directories(parent: &Path) -> Self {
+        Self::start_with(create_builder().reservation_stores(list_directory_stores(parent)))
+    }
+
+    /// Like [`Self::sign_final_round`], and then commits later entries. A restore keeps only the
+    /// bindings that such an entry, or a node's mark, shows to be committed.
     pub fn sign_round(&mut self) {
-        self.sign_unaccepted_round();
-        // A revocation is answered once its mark is accepted.
+        self.sign_final_round();
         let Fixture { runtime, client, .. } = &self.fixture;
         let token = runtime.block_on(client.create_token("admin", None)).unwrap();
         runtime.block_on(client.revoke_token("admin", &token.id)).unwrap();
     }
 
     /// Signs new messages on the next signer, and checks them against all earlier signatures.
-    pub fn sign_unaccepted_round(&mut self) {
+    pub fn sign_final_round(&mut self) {
         let round_index = self.rounds.len();
         let signatures = self.request_round(round_index, round_index);
         for (index, signature) in signatures.iter().enumerate() {
@@ -95,17 +107,17 @@ impl RecordedCluster {
         );
     }
 
-    /// Asserts that one cold start has kept every binding, and has skipped no more than a reserve.
-    pub fn assert_cold_started(&mut self) {
-        let earlier_skipped_count = self.skipped_count;
-        self.assert_restored(self.rounds.len());
-        let max_reserve = self.fixture.get_status().capacity / 256;
-        assert!(
-            self.skipped_count - earlier_skipped_count <= max_reserve,
-            "skipped_count {}",
-            self.skipped_count
-        );
+    /// Asserts that the ledger serves in `epoch` again, and that nothing is lost or skipped.
+    pub fn assert_resumed(&mut self, epoch: Epoch) {
+        self.fixture.cluster.wait_until_ready();
         self.assert_nothing_lost();
+        assert_eq!(self.get_epoch(), epoch);
+    }
+
+    /// Returns the epoch of the highest log.
+    pub fn get_epoch(&self) -> Epoch {
+        let statuses = self.fixture.cluster.get_statuses().into_iter().flatten();
+        statuses.filter_map(|status| status.last_log).max().unwrap().term.epoch
     }
 
     /// Asserts that signing goes on past every earlier leaf, and that `skipped` is the whole gap.

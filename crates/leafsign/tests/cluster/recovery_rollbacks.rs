@@ -8,26 +8,24 @@ use leafsign_testkit::cluster::{Node, copy_directory, expect_success, wait_until
 
 use crate::operations::{fetch_ready_status, read_metric};
 use crate::recovery::{LOST_STORES, SUSPECT_KEY};
-use crate::recovery_fixture::{RecordedCluster, Runbook};
+use crate::recovery_fixture::{EMPTY_STORES, RecordedCluster, Runbook};
 use crate::signing_fixture::{Fixture, create_builder};
 
 const RESTORED: &str = "leafsign recover --restored --yes";
 const BACKUP: &str = "leafsign cluster backup --output-directory backup";
 
 #[test]
-fn nothing_lost_after_a_rollback_of_all_disks_reuses_no_leaf() {
+fn refuses_nothing_lost_after_a_rollback_of_the_last_answered_entry() {
     let mut recorded = RecordedCluster::start();
     recorded.copy_all_data("old");
-    // The stores may or may not get a mark of this round, so either command can be the one that works.
-    recorded.sign_unaccepted_round();
-    recorded.restore_all_nodes("old");
-    recorded.run_shell(&format!("leafsign recover --nothing-lost || {RESTORED}"));
-    recorded.assert_restored(1);
-
-    recorded.restore_all_nodes("old");
-    recorded.assert_rolled_back();
-    recorded.recover_restored();
-    recorded.assert_restored(1);
+    // The heads hold an entry before it is answered, so even the last one is missed.
+    recorded.sign_final_round();
+    for _ in 0..2 {
+        recorded.restore_all_nodes("old");
+        recorded.assert_rolled_back();
+        recorded.recover_restored();
+        recorded.assert_restored(1);
+    }
 }
 
 #[test]
@@ -58,7 +56,10 @@ fn restore_without_a_lost_entry_or_a_survivor_asks_about_the_stores() {
     cluster.list_nodes().for_each(Node::start);
     recorded.assert_failure(RESTORED, "Pass --stores-intact");
     recorded.run_shell(&format!("{RESTORED} --stores-intact"));
-    recorded.assert_cold_started();
+    recorded.assert_restored(1);
+    let status = recorded.fixture.get_status();
+    assert!(status.skipped <= status.capacity / 256, "more than a reserve is skipped: {status:?}");
+    recorded.assert_nothing_lost();
 }
 
 #[test]
@@ -115,7 +116,7 @@ fn drill_with_a_copy_of_the_store_is_refused() {
         .iter()
         .for_each(|node| node.edit_config([("reservation_stores", urls.clone().into())]));
     drill.cluster.list_nodes().for_each(Node::start);
-    drill.assert_failure(&format!("{RESTORED} --stores-intact --take-over"), 1, "have no record");
+    drill.assert_failure(&format!("{RESTORED} --stores-intact --take-over"), 1, EMPTY_STORES);
 }
 
 #[test]
@@ -191,7 +192,7 @@ fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
     recorded.sign_round();
     let lose_store = |recorded: &RecordedCluster, nodes: &[&Node], label: &str| {
         nodes.iter().for_each(|node| node.kill());
-        recorded.run_shell("rm reservation-store/record");
+        recorded.run_shell("rm reservation-store/{record,head-*}");
         RecordedCluster::restore_nodes(nodes.iter().copied(), label);
         recorded.wait_until_sealed("--stores-lost");
     };
@@ -201,7 +202,7 @@ fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
     for command in
         ["leafsign recover --nothing-lost", RESTORED, &format!("{RESTORED} --stores-intact")]
     {
-        recorded.assert_failure(command, "have no record");
+        recorded.assert_failure(command, EMPTY_STORES);
     }
     recorded.assert_failure(
         &format!("{restore} --no-earlier-restore --stopped-at 2020-01-01T00:00:00Z"),
@@ -240,9 +241,11 @@ fn restores_without_stores_skip_by_time_and_need_the_latest_receipt() {
 
 #[test]
 fn freezes_the_keys_that_two_histories_may_have_used() {
-    // An answer is covered for 5 s after the record's mark, plus twice this tolerance.
-    let (builder, margin) =
-        (create_builder().ledger_toml("timing.max_clock_error_ms = 2000"), Duration::from_secs(9));
+    // An answer is covered for 5.5 s after the heads' marks, plus twice this tolerance.
+    let (builder, margin) = (
+        create_builder().ledger_toml("timing.max_clock_error_ms = 2000"),
+        Duration::from_millis(9500),
+    );
     let mut recorded = RecordedCluster::start_with(builder);
     recorded.run_shell("leafsign key create idle --params h10w4/h10w4 --max-rate 100");
     let cluster = &recorded.fixture.cluster;
@@ -281,7 +284,10 @@ fn freezes_the_keys_that_two_histories_may_have_used() {
     let idle = recorded.fixture.run_json("key status idle");
     assert_eq!(idle["reuse_suspected"], false);
     // Its burst, and its max_rate for the lost history and three times the clocks' tolerance.
-    assert!(idle["skipped"].as_u64() >= Some(1024 + 100 * (margin.as_secs() + 1 + 6)), "{idle}");
+    assert!(
+        idle["skipped"].as_u64() >= Some(1024 + margin.as_millis() as u64 / 10 + 100 * (1 + 6)),
+        "{idle}"
+    );
     cluster.wait_until_ready();
     assert_eq!(
         recorded.fixture.post_message(0, "key", "frozen", b"frozen").get_error().1,

@@ -7,19 +7,19 @@ use leafsign_testkit::cluster::{Node, expect_failure, wait_until};
 use leafsign_testkit::s3::{FaultProxy, S3Server, StoreFault};
 
 use crate::operations::read_metric;
-use crate::recovery::{EMPTY_STORE, STORE_MOVE};
+use crate::recovery::EMPTY_STORE;
 use crate::recovery_fixture::{RecordedCluster, Runbook};
 use crate::signing_fixture::create_builder;
 
 /// Stores on one server, each behind a proxy of its own.
-struct Stores {
-    proxies: Vec<FaultProxy>,
-    urls: Vec<String>,
-    server: S3Server,
+pub struct Stores {
+    pub proxies: Vec<FaultProxy>,
+    pub urls: Vec<String>,
+    pub server: S3Server,
 }
 
 impl Stores {
-    fn start(store_count: usize) -> Self {
+    pub fn start(store_count: usize) -> Self {
         let server = S3Server::start();
         let proxies: Vec<_> = (0..store_count).map(|_| FaultProxy::start(&server)).collect();
         let urls = proxies
@@ -30,7 +30,7 @@ impl Stores {
         Self { proxies, urls, server }
     }
 
-    fn start_cluster(&self) -> RecordedCluster {
+    pub fn start_cluster(&self) -> RecordedCluster {
         RecordedCluster::start_with(create_builder().reservation_stores(self.urls.clone()))
     }
 
@@ -51,7 +51,7 @@ fn signs_while_one_store_of_three_fails_and_refuses_without_two() {
     let stores = Stores::start(3);
     let mut recorded = stores.start_cluster();
     stores.proxies[0].set_fault(StoreFault::Stale);
-    stores.wait_for_state(&recorded, 0, "stale");
+    recorded.wait_for_status("degraded", "ledger-0 cannot vote with its head");
     recorded.assert_nothing_lost();
     stores.proxies[0].set_fault(StoreFault::Unreachable);
     stores.wait_for_state(&recorded, 0, "unavailable");
@@ -62,7 +62,9 @@ fn signs_while_one_store_of_three_fails_and_refuses_without_two() {
     assert_eq!(recorded.fixture.post_message(0, "key", "round-3-0", b"round-3-0").status, 503);
     recorded.wait_for_status("unavailable", "a majority of the reservation stores");
     stores.proxies[0].set_fault(StoreFault::None);
-    recorded.fixture.cluster.wait_until_ready();
+    let cluster = &recorded.fixture.cluster;
+    cluster.wait_for_signers(&Vec::from_iter(&cluster.signers));
+    recorded.wait_for_status("degraded", &format!("store {} is unavailable", stores.urls[1]));
     recorded.assert_nothing_lost();
 }
 
@@ -94,14 +96,20 @@ fn stale_store_of_three_hides_no_rollback() {
     stores.proxies[0].set_fault(StoreFault::None);
     stores.proxies[1..].iter().for_each(|proxy| proxy.set_fault(StoreFault::Unreachable));
     recorded.restore_all_nodes("old");
-    let cause = "no majority of the reservation stores";
-    recorded.wait_until_sealed(cause);
-    for options in ["--nothing-lost", "--restored --yes --stores-lost --no-earlier-restore"] {
-        recorded.assert_failure(&format!("leafsign recover {options} --timeout 0"), cause);
-    }
+    recorded.wait_for_status("unavailable", "needs a majority of the reservation stores");
+    recorded.assert_failure("leafsign recover --nothing-lost --timeout 0", "waiting for");
+    recorded.assert_failure(
+        "leafsign recover --restored --yes --stores-lost --no-earlier-restore --timeout 0",
+        "no majority of the reservation stores",
+    );
+    assert_eq!(recorded.fixture.post_message(0, "key", "stale", b"stale").status, 503);
     stores.proxies[1].set_fault(StoreFault::None);
-    recorded.assert_rolled_back();
-    recorded.recover_restored();
+    // Only the third head can tell whether the second one's mark was committed.
+    stores.wait_for_state(&recorded, 1, "current");
+    recorded.assert_failure("leafsign recover --nothing-lost --timeout 3", "waiting for");
+    assert_eq!(recorded.fixture.post_message(0, "key", "stale", b"stale").status, 503);
+    recorded.run_shell("leafsign recover --restored --yes");
+    stores.proxies[2].set_fault(StoreFault::None);
     recorded.assert_restored(1);
 }
 
@@ -115,14 +123,9 @@ fn emptied_stores_are_refilled_only_by_a_command() {
     stores.wait_for_state(&recorded, 2, "empty");
     Runbook::open(EMPTY_STORE).run_step(&recorded, "");
     stores.wait_for_state(&recorded, 2, "current");
-
-    stores.proxies[1..].iter().for_each(|proxy| proxy.set_fault(StoreFault::Emptied));
-    recorded.wait_for_status("unavailable", "refill-stores");
-    recorded.assert_failure("leafsign cluster refill-stores", "pass --stores-lost");
-    assert_eq!(recorded.fixture.post_message(0, "key", "empty", b"empty").status, 503);
-    recorded
-        .run_shell("leafsign cluster refill-stores --stores-lost; leafsign cluster status --wait");
-    recorded.fixture.cluster.wait_until_ready();
+    // The replica's new head is now part of every majority.
+    recorded.run_shell("leafsign cluster status --wait");
+    stores.proxies[0].set_fault(StoreFault::Unreachable);
     recorded.assert_nothing_lost();
 }
 
@@ -148,86 +151,5 @@ fn store_that_ignores_conditions_is_not_used() {
     recorded.wait_for_status("degraded", "condition");
     stores.wait_for_state(&recorded, 1, "unavailable");
     recorded.fixture.cluster.wait_until_ready();
-    recorded.assert_nothing_lost();
-}
-
-#[test]
-fn moves_to_other_stores_and_retires_the_old_one() {
-    let stores = Stores::start(3);
-    let mut recorded = RecordedCluster::start();
-    recorded.copy_all_data("old");
-    let old_urls = recorded.fixture.cluster.reservation_stores.clone();
-    move_stores(&mut recorded, stores.urls.clone());
-
-    // The old disks with the old configuration cannot start beside the moved ledger.
-    let ledgers = &recorded.fixture.cluster.ledgers;
-    let set_urls = |urls: &[String]| {
-        ledgers
-            .iter()
-            .for_each(|node| node.edit_config([("reservation_stores", urls.to_vec().into())]))
-    };
-    set_urls(&old_urls);
-    recorded.restore_all_nodes("old");
-    for options in [
-        "--nothing-lost",
-        "--restored --yes",
-        "--restored --yes --stores-lost --no-earlier-restore",
-    ] {
-        recorded
-            .assert_failure(&format!("leafsign recover {options}"), "has moved to other stores");
-    }
-    // The same stores, reached with another credentials file.
-    recorded
-        .run_shell(&format!("cp '{}' credentials", stores.server.get_credentials_path().display()));
-    let paths = [
-        stores.server.get_credentials_path(),
-        recorded.fixture.cluster.directory().join("credentials"),
-    ];
-    let [old_path, new_path] = paths.map(|path| path.display().to_string());
-    set_urls(&Vec::from_iter(stores.urls.iter().map(|url| url.replace(&old_path, &new_path))));
-    recorded.restore_all_nodes("old");
-    recorded.recover_restored();
-    recorded.assert_restored(1);
-}
-
-#[test]
-fn replaces_one_failed_store_of_three() {
-    let stores = Stores::start(3);
-    let mut recorded = stores.start_cluster();
-    stores.proxies[2].set_fault(StoreFault::Unreachable);
-    let mut urls = stores.urls.clone();
-    urls[2] = stores.server.get_store_url("d");
-    move_stores(&mut recorded, urls);
-    // The new store is now part of every majority.
-    stores.proxies[0].set_fault(StoreFault::Unreachable);
-    recorded.assert_nothing_lost();
-}
-
-/// Follows the runbook, after a first attempt that times out.
-fn move_stores(recorded: &mut RecordedCluster, urls: Vec<String>) {
-    recorded.fixture.cluster.reservation_stores = urls;
-    let cluster = &recorded.fixture.cluster;
-    cluster.write_spec();
-    let mut runbook = Runbook::open(STORE_MOVE);
-    runbook.run_step(recorded, "");
-    recorded.assert_failure(
-        "leafsign cluster move-stores spec.toml --timeout 3",
-        "run the command again",
-    );
-    let progress_path = cluster.directory().join("progress");
-    std::thread::scope(|scope| {
-        scope.spawn(|| runbook.run_step(recorded, "exec 2> progress"));
-        for node in &cluster.ledgers {
-            wait_until("the command asks for the restart", || {
-                std::fs::read_to_string(&progress_path)
-                    .ok()?
-                    .contains(&format!("Restart {}", node.name))
-                    .then_some(())
-            });
-            assert!(node.terminate().success());
-            node.start();
-        }
-    });
-    cluster.wait_until_ready();
     recorded.assert_nothing_lost();
 }

@@ -9,7 +9,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use leafsign_client::{Client, ClientConfig};
 use leafsign_ledger::storage::{OsFileSystem, RaftLog, StorageOptions};
 use leafsign_protocol::{LogPosition, decode, encode};
-use leafsign_testkit::cluster::{PortBlock, Process, expect_failure, expect_success, wait_until};
+use leafsign_testkit::cluster::{
+    PortBlock, Process, copy_directory, expect_failure, expect_success, wait_until,
+};
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -128,10 +130,11 @@ fn backup_restores_with_its_receipt_before_any_upgrade() {
 
     fixture.restore_backup();
     let _dev = fixture.start_dev("", "sealed");
-    let error = expect_failure(&mut create_command(fixture.get_path(), RECOVER_RESTORED), 1);
+    let error = fixture.run_failing(RECOVER_RESTORED);
     assert!(error.contains("--no-earlier-restore is false"), "{error}");
-    fixture
-        .run(&RECOVER_RESTORED.replace("--no-earlier-restore", "--receipt restored/receipt.json"));
+    fixture.restore_by_time(
+        &RECOVER_RESTORED.replace("--no-earlier-restore", "--receipt restored/receipt.json"),
+    );
     fixture.check_replicas_agree();
     let latest_leaf = fixture.manifest.requests.last().unwrap().leaf_index;
     let key = fixture.get_key("wide");
@@ -144,8 +147,9 @@ fn backup_restores_with_its_receipt_before_any_upgrade() {
     fixture.check_audit_chain();
 }
 
+/// Release 0.1.0 ignores the stores, and may have signed from this backup since the upgrade.
 #[test]
-fn backup_restores_after_the_upgrade_without_a_skip_by_time() {
+fn backup_restores_after_the_upgrade_only_with_a_skip_by_time() {
     let fixture = Fixture::extract("killed");
     let dev = fixture.start_dev(" --nothing-lost", "ready");
     let lost_leaves = fixture.check_new_leaves(&["two-level", "one-level", "wide"]);
@@ -153,16 +157,30 @@ fn backup_restores_after_the_upgrade_without_a_skip_by_time() {
 
     fixture.restore_backup();
     let _dev = fixture.start_dev("", "sealed");
-    fixture.run(RECOVER_RESTORED);
+    fixture.restore_by_time(RECOVER_RESTORED);
     fixture.check_replicas_agree();
-    assert_eq!(fixture.get_key("unused")["remaining"], 1024);
     for (name, lost_leaf) in lost_leaves {
         let key = fixture.get_key(&name);
         let frontier = key["capacity"].as_u64().unwrap() - key["remaining"].as_u64().unwrap();
-        assert!((lost_leaf + 1..lost_leaf + 64).contains(&frontier), "{key}");
+        assert!(frontier > lost_leaf && frontier >= key["burst"].as_u64().unwrap(), "{key}");
     }
     fixture.run("team resume --all");
     fixture.check_tokens_and_retries(&fixture.read_manifest("backup"));
+}
+
+#[test]
+fn second_upgrade_of_the_same_disks_is_refused() {
+    let fixture = Fixture::extract("killed");
+    let [data, copy] = ["cluster/data", "old-data"].map(|name| fixture.get_path().join(name));
+    copy_directory(&data, &copy);
+    let dev = fixture.start_dev(" --nothing-lost", "ready");
+    fixture.check_new_leaves(&["wide"]);
+    assert!(dev.terminate().success());
+
+    copy_directory(&copy, &data);
+    let _dev = fixture.start_dev("", "sealed");
+    let error = fixture.run_failing("recover --nothing-lost");
+    assert!(error.contains("--restored"), "{error}");
 }
 
 #[test]
@@ -210,6 +228,18 @@ impl Fixture {
 
     fn run(&self, args: &str) -> String {
         expect_success(&mut create_command(self.get_path(), args))
+    }
+
+    fn run_failing(&self, args: &str) -> String {
+        expect_failure(&mut create_command(self.get_path(), args), 1)
+    }
+
+    /// Runs the restore `args`, which must first name the keys that its skip exhausts.
+    fn restore_by_time(&self, args: &str) {
+        let error = self.run_failing(args);
+        assert!(error.contains("--accept-key-loss frozen,one-level,two-level,unused"), "{error}");
+        // Whether `wide` is exhausted depends on the age of the fixtures.
+        self.run(&format!("{args} --accept-key-loss frozen,one-level,two-level,unused,wide"));
     }
 
     fn run_json(&self, args: &str) -> Value {

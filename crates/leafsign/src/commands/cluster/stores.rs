@@ -70,7 +70,7 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     ensure!(
         is_finished(&status),
         "after {:?}, not every replica votes with a head in the new stores. The move goes on by \
-         itself; run the command again to wait for it\n{status}",
+         itself; follow any advice below, and run the command again to wait for it\n{status}",
         operator.timeout
     );
     let advice = "\nThe old stores are retired; keep their records. A restore uses the configured stores, so \

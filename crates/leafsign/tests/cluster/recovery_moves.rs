@@ -1,0 +1,222 @@
+//! Moves to other reservation stores: whole, interrupted, and followed by a restore on the old ones.
+
+use http::{Method, StatusCode};
+use leafsign_protocol::operator::HeadStatus;
+use leafsign_testkit::cluster::{Node, wait_until};
+use leafsign_testkit::s3::{FaultProxy, StoreFault};
+
+use crate::recovery::STORE_MOVE;
+use crate::recovery_fixture::{RecordedCluster, Runbook, list_directory_stores};
+use crate::recovery_stores::Stores;
+use crate::signing_fixture::create_builder;
+
+const MOVE: &str = "leafsign cluster move-stores spec.toml";
+const INIT: &str = "leafsign cluster init spec.toml --output-directory .";
+const REFUSES_WRITES: StoreFault =
+    StoreFault::Refuses(Method::PUT, StatusCode::FORBIDDEN, "AccessDenied");
+
+#[test]
+fn moves_to_other_stores_under_load_and_retires_the_old_one() {
+    let stores = Stores::start(3);
+    let mut recorded = RecordedCluster::start();
+    recorded.copy_all_data("old");
+    let (epoch, old_urls) = (recorded.get_epoch(), set_spec_stores(&mut recorded, &stores.urls));
+    let mut runbook = Runbook::open(STORE_MOVE);
+    let command = recorded.fixture.cluster.spawn_command(MOVE.split(' ').skip(1));
+    // No request fails, and no replica is restarted.
+    while command.is_running() {
+        recorded.sign_round();
+    }
+    assert!(command.wait_for_exit().success(), "{}", command.read_log());
+    runbook.run_step(&recorded, "");
+    recorded.wait_for_status("ready", "the configuration of ledger-0 names other stores");
+    runbook.run_step(&recorded, "");
+    restart_replicas(&recorded);
+    assert!(!recorded.wait_for_status("ready", "").contains("warning"));
+    recorded.assert_resumed(epoch);
+
+    assert_restore_refused(&recorded, &old_urls);
+    // The same stores, reached with another credentials file.
+    let old_path = stores.server.get_credentials_path();
+    let new_path = recorded.fixture.cluster.directory().join("credentials");
+    std::fs::copy(&old_path, &new_path).unwrap();
+    let [old_path, new_path] = [old_path, new_path].map(|path| path.display().to_string());
+    let urls = Vec::from_iter(stores.urls.iter().map(|url| url.replace(&old_path, &new_path)));
+    restore_with_stores(&recorded, &urls);
+    recorded.recover_restored();
+    recorded.assert_restored(1);
+}
+
+#[test]
+fn replaces_one_failed_store_of_three() {
+    let stores = Stores::start(3);
+    let mut recorded = stores.start_cluster();
+    stores.proxies[2].set_fault(StoreFault::Unreachable);
+    let mut urls = stores.urls.clone();
+    urls[2] = stores.server.get_store_url("d");
+    set_spec_stores(&mut recorded, &urls);
+    // A replica that gets the new configuration early still uses the stores that its log names.
+    recorded.run_shell(INIT);
+    recorded.fixture.cluster.get_ledger(2).restart();
+    let status = recorded.wait_for_status("degraded", "the configuration of ledger-2 names other");
+    assert!(!status.contains("refill-stores"), "{status}");
+    recorded.run_shell(MOVE);
+    // The new store is now part of every majority.
+    stores.proxies[0].set_fault(StoreFault::Unreachable);
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn move_does_not_finish_before_the_old_stores_are_retired() {
+    let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
+    let mut recorded = start_with_heads_in_first_store(&stores);
+    set_spec_stores(&mut recorded, &list_directory_stores(directory.path()));
+    recorded.run_shell(INIT);
+    recorded.fixture.cluster.get_ledger(1).restart();
+    recorded.run_shell("leafsign cluster status --wait");
+    set_faults(&stores.proxies[1..], REFUSES_WRITES);
+    for _ in 0..2 {
+        recorded.assert_failure(&format!("{MOVE} --timeout 3"), "run the command again");
+    }
+    assert!((0..3).all(|index| !directory.path().join(format!("{index}/record")).exists()));
+
+    set_faults(&stores.proxies, StoreFault::None);
+    recorded.run_shell(MOVE);
+    recorded.assert_nothing_lost();
+    assert_restore_refused(&recorded, &stores.urls);
+}
+
+#[test]
+fn move_continues_after_a_crash_of_every_replica_in_each_step() {
+    let (old, new) = (Stores::start(3), Stores::start(3));
+    let mut recorded = start_with_heads_in_first_store(&old);
+    let epoch = recorded.get_epoch();
+    set_spec_stores(&mut recorded, &new.urls);
+    let cluster = &recorded.fixture.cluster;
+    let crash_replicas = || {
+        cluster.ledgers.iter().for_each(Node::kill);
+        cluster.ledgers.iter().for_each(Node::start);
+    };
+    let wait_for_head = |description, is_expected: &dyn Fn(HeadStatus) -> bool| {
+        wait_until(description, || {
+            let mut heads = cluster.get_statuses().into_iter().filter_map(|status| status?.head.0);
+            heads.any(is_expected).then_some(())
+        })
+    };
+
+    set_faults(&old.proxies[1..], REFUSES_WRITES);
+    let command = cluster.spawn_command(MOVE.split(' ').skip(1));
+    wait_for_head("the retirement starts", &|head| head.destination_urls.is_some());
+    drop(command);
+    crash_replicas();
+
+    set_faults(&new.proxies, REFUSES_WRITES);
+    set_faults(&old.proxies, StoreFault::None);
+    wait_until("the ledger fills the new stores", || {
+        (cluster.get_cluster_status()["stores"][0]["url"] == new.urls[0]).then_some(())
+    });
+    crash_replicas();
+
+    // The last store answers only after the others are filled.
+    set_faults(&new.proxies[..2], StoreFault::None);
+    wait_for_head("a head moves", &|head| new.urls.contains(&head.url));
+    crash_replicas();
+    set_faults(&new.proxies, StoreFault::None);
+
+    // Nothing tells that store from one that was filled and then emptied.
+    recorded.wait_for_status("degraded", &format!("store {} has no record", new.urls[2]));
+    recorded.run_shell(&format!("leafsign cluster refill-stores; {MOVE}"));
+    recorded.assert_resumed(epoch);
+    assert_restore_refused(&recorded, &old.urls);
+}
+
+#[test]
+fn moves_back_to_retired_stores_and_refuses_those_of_another_cluster() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut recorded = RecordedCluster::start_with_directories(directories[0].path());
+    recorded.copy_all_data("old");
+    let (epoch, first_urls) = (recorded.get_epoch(), list_directory_stores(directories[0].path()));
+    let other = create_builder().signer_count(1).start();
+    set_spec_stores(&mut recorded, &other.reservation_stores);
+    recorded.assert_failure(MOVE, "nothing was moved");
+    recorded.run_shell("leafsign cluster status --wait");
+    drop(other);
+
+    let second_urls = list_directory_stores(directories[1].path());
+    for urls in [&second_urls, &first_urls] {
+        set_spec_stores(&mut recorded, urls);
+        recorded.run_shell(MOVE);
+        recorded.assert_resumed(epoch);
+    }
+    assert_restore_refused(&recorded, &second_urls);
+    restore_with_stores(&recorded, &first_urls);
+    recorded.assert_rolled_back();
+    recorded.recover_restored();
+    recorded.assert_restored(1);
+}
+
+#[test]
+fn moves_a_head_between_the_same_stores() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut recorded = RecordedCluster::start_with_directories(directory.path());
+    let (epoch, urls) = (recorded.get_epoch(), list_directory_stores(directory.path()));
+    recorded.run_shell(&format!("sed -i '1i head_stores = [1, 2, 0]' spec.toml; {MOVE}"));
+    let statuses = recorded.fixture.cluster.get_statuses().into_iter();
+    let head_urls = Vec::from_iter(statuses.map(|status| status.unwrap().head.0.unwrap().url));
+    assert_eq!(head_urls, [1, 2, 0].map(|index| urls[index].as_str()));
+    recorded.run_shell(INIT);
+    restart_replicas(&recorded);
+    assert!(!recorded.wait_for_status("ready", "").contains("warning"));
+    recorded.assert_resumed(epoch);
+}
+
+/// Returns a cluster that commits while stores 1 and 2 fail, and whose nodes have a copy `old`.
+fn start_with_heads_in_first_store(stores: &Stores) -> RecordedCluster {
+    let recorded = stores.start_cluster();
+    recorded.run_shell(&format!("sed -i '1i head_stores = [0, 0, 0]' spec.toml; {MOVE}"));
+    recorded.copy_all_data("old");
+    recorded
+}
+
+fn set_faults(proxies: &[FaultProxy], fault: StoreFault) {
+    proxies.iter().for_each(|proxy| proxy.set_fault(fault.clone()));
+}
+
+/// Writes spec.toml with `urls`, and returns its earlier stores.
+fn set_spec_stores(recorded: &mut RecordedCluster, urls: &[String]) -> Vec<String> {
+    let cluster = &mut recorded.fixture.cluster;
+    let earlier_urls = std::mem::replace(&mut cluster.reservation_stores, urls.to_vec());
+    cluster.write_spec();
+    earlier_urls
+}
+
+fn restart_replicas(recorded: &RecordedCluster) {
+    for node in &recorded.fixture.cluster.ledgers {
+        assert!(node.terminate().success());
+        node.start();
+        recorded.run_shell("leafsign cluster status --wait");
+    }
+}
+
+/// Restarts every node on its copy `old`, with `urls` in the replicas' configuration.
+fn restore_with_stores(recorded: &RecordedCluster, urls: &[String]) {
+    for node in &recorded.fixture.cluster.ledgers {
+        node.edit_config([("reservation_stores", urls.to_vec().into())]);
+    }
+    recorded.restore_all_nodes("old");
+}
+
+/// Asserts that no command lets the copies `old` sign with the stores `retired_urls`.
+#[track_caller]
+fn assert_restore_refused(recorded: &RecordedCluster, retired_urls: &[String]) {
+    restore_with_stores(recorded, retired_urls);
+    recorded.assert_rolled_back();
+    for command in [
+        "recover --restored --yes",
+        "recover --restored --yes --stores-intact --take-over",
+        "recover --restored --yes --stores-lost --no-earlier-restore",
+        "cluster refill-stores --stores-lost",
+    ] {
+        recorded.assert_failure(&format!("leafsign {command}"), "has moved to other stores");
+    }
+}
