@@ -72,7 +72,11 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
     assert!(recorded.run_shell(&format!("{verify} --backup backup")).contains("NOT checked"));
     recorded.assert_failure(&format!("{verify} --backup data/ledger-0"), "not a backup");
     recorded.assert_failure(&format!("{verify} --backup absent"), "not a directory");
-    recorded.assert_failure("leafsign cluster backup --output-directory -", "cannot be `-`");
+    recorded.fixture.assert_failure(
+        "leafsign cluster backup --output-directory -",
+        2,
+        "cannot be `-`",
+    );
 }
 
 #[test]
