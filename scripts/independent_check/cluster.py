@@ -322,7 +322,10 @@ class Cluster:
             raise TimeoutError(f"the cluster is not ready after {READY_TIMEOUT_S} s: {status}")
 
     def wait_until_sealed(self) -> None:
-        wait_until("sealed state", lambda: self.get_state() == "sealed")
+        try:
+            wait_until("sealed state", lambda: self.get_state() == "sealed")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {self.run_operator_command(None, 'cluster', 'status').stdout}") from None
 
     def _describe_node(self, role: str, index: int, port: int | None) -> Node:
         name = f"{role}-{index}"

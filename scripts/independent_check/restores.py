@@ -112,8 +112,9 @@ class Restores:
         if self.loses_stores:
             steps.insert(0, ("recent copy of every node; the stores are older", self.restore_with_older_stores))
         for name, step in steps:
-            with record_step(self.history, name):
-                step()
+            if cluster.step_filter in name:
+                with record_step(self.history, name):
+                    step()
         with record_step(self.history, "last restore, which brings back the key `late`"):
             self.restore_everything(newer)
 
@@ -295,7 +296,8 @@ class Restores:
             suspension.latest = time.monotonic()
         time.sleep(self.generator.uniform(2, 5))
 
-    def run_recover(self, expected_status: int | None, *options: object) -> None:
+    def run_recover(self, expected_status: int | None, *options: object) -> bool:
+        """Returns whether the command succeeded."""
         earlier = ("--receipt", self.receipts[-1]) if self.receipts else ("--no-earlier-restore",)
         if self.loses_stores:
             options = ("--stores-lost", *earlier, *options)
@@ -307,3 +309,4 @@ class Restores:
             self.history.expect_equal(
                 f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, expected_status
             )
+        return result.returncode == 0

@@ -34,14 +34,15 @@ def run_wrong_answers(cluster: Cluster, seed: int) -> None:
         ],
         ("all disks go back 6 s", answers.roll_back_everything),
         ("all disks and one store go back", partial(answers.roll_back_with_store, StoreFault.NONE)),
-        ("the same, and another store is down", partial(answers.roll_back_with_store, StoreFault.CLOSES_CONNECTIONS)),
+        ("disks and one store go back; another store is down", partial(answers.roll_back_with_store, StoreFault.CLOSES_CONNECTIONS)),
     ]
     answers.generator.shuffle(steps)
     # Last, because only the descendants of a skip by time can trust the stores again.
     steps.append(("false --stores-lost, --no-earlier-restore and --stopped-at", partial(answers.deny_stores, backup)))
     for name, step in steps:
-        with record_step(cluster.history, name):
-            step()
+        if cluster.step_filter in name:
+            with record_step(cluster.history, name):
+                step()
     workload.settle_requests()
 
 
@@ -101,9 +102,18 @@ class WrongAnswers(Restores):
         self.cluster.stores[rolled_back].replace_objects(disks.store_contents[rolled_back])
         self.cluster.stores[other].set_fault(other_fault)
         self.cluster.start_nodes(self.cluster.nodes)
+        if other_fault != StoreFault.NONE:
+            # Two heads have failed, so the ledger may be `unavailable`. Refusing a restore and running it are both safe.
+            time.sleep(2)
+            for options in FALSE_ANSWERS:
+                expect_refusal(self.cluster, *options)
+            is_restored = self.run_recover(None, "--stores-intact", "--timeout", 10)
+            self.cluster.stores[other].set_fault(StoreFault.NONE)
+            if is_restored:
+                self.resume_teams()
+                return
         self.refuse_false_answers()
         self.run_recover(0, "--stores-intact")
-        self.cluster.stores[other].set_fault(StoreFault.NONE)
         self.resume_teams()
 
     def deny_stores(self, backup: Copy) -> None:
