@@ -41,9 +41,11 @@ def request_signature(config_path: Path, key: str, message: bytes) -> bytes:
                     return bytes(response.read())
             except urllib.error.HTTPError as error:
                 last_error = error.read().decode()
-                if error.code not in (429, 502, 503, 504):
-                    sys.exit(f"refused: {last_error}")
-                retry_after_seconds = int(error.headers.get("Retry-After", "1"))
+                # Any other type of error comes from a gateway, so another endpoint may work.
+                if error.headers.get_content_type() == "application/problem+json":
+                    if error.code not in (429, 503):
+                        sys.exit(f"refused: {last_error}")
+                    retry_after_seconds = int(error.headers.get("Retry-After", "1"))
             except (OSError, http.client.HTTPException) as error:
                 last_error = f"{endpoint}: {error}"
         time.sleep(retry_after_seconds)
