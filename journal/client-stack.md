@@ -91,6 +91,19 @@ An export could fetch ranges of the log side by side, but a cursor is known only
 | `audit export` | 2.44 (2.43-2.55) | 2.39 (2.18-2.41) | None. Each page still waits for the previous one's cursor. |
 | `sign`, 1 GiB | 3.84 (3.69-4.26) | **4.99** (4.92-5.05) | Slower: the signer's three hashes had moved into its pool, with a barrier after each 512 KiB, and used one core between them. |
 
+Variants of the signer for that last row, on the same kind of VM, three runs each, in this order:
+
+| variant | `sign`, 1 GiB, s |
+|---|---|
+| The barrier | 4.66 (4.60-5.26) |
+| The barrier after each 4 MiB | 4.65 (4.43-4.74) |
+| A queue of 4 chunks per hasher | 4.43 (4.31-4.78) |
+| A queue of 12 | 4.31 (4.19-4.57); rejected, since one upload would hold most of the spool's memory |
+| A queue of 4, and HTTP/2 frames of 64 KiB instead of 16: chosen | 4.12 (3.95-4.38) |
+
+The guess that the barrier explained the whole loss was wrong. The result is still slower than 0879095, and four times one hash pass. The upload, the signer's pass and the client's pass
+follow each other, so three passes (2.2 s) are the limit of this protocol; on the shared machine the upload took about 2 s, mostly in the kernel. The larger frame lets a connection buffer 48 KiB more.
+
 ## Searching by a file
 A record holds the SHA-256 of the message, and with `--prehash` the message is a digest. The CLI therefore runs one query per form and merges them by time. Records stay unchanged, so old ones are found too.
 A signature with two levels identifies its key through the upper level. One with a single level contains neither the key's identifier nor its root, so it needs the file or the key's name.

@@ -17,7 +17,7 @@ use leafsign_protocol::signer::{ReplicaFrame, SignRequest};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::SignerConfig;
 use crate::budget::Reservation;
@@ -25,11 +25,13 @@ use crate::core::{
     Action, CallId, Client, Context, Core, Input, Priority, SavedState, Time,
     create_unavailable_problem,
 };
-use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, sign_messages};
+use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 use crate::page_thread::PageThread;
 use crate::pool::{Pool, estimate_pass_cost};
-use crate::spool::SpoolFile;
+use crate::spool::{Chunk, SpoolFile};
 
+/// Chunks of a spooled message that wait for one hasher, and that it hashes in one turn.
+const MAX_HASHED_CHUNK_COUNT: usize = 4;
 /// Least time between two searches for callers that have gone, each after a step. It is short so
 /// that a cancelled replay is dropped before its subtree is computed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
@@ -317,34 +319,57 @@ impl Engine {
         self.handle_input(Input::SignJobsFinished(vec![receipt]));
     }
 
-    /// Each chunk takes its turn in the pool, while the next one is read.
+    /// The file is read once, and each hasher consumes its own queue of the chunks.
     async fn sign_file(
         &self,
         client: Client,
         job: &SignJob,
         file: &SpoolFile,
     ) -> Result<Signature, SignJobError> {
-        let (mut hashers, mut offset) = (job.create_hashers(), 0);
-        let mut read_result = file.read_chunk(offset).await;
-        loop {
-            let chunk = Arc::new(read_result.map_err(|error| SignJobError::Read(error.kind()))?);
-            if chunk.bytes.is_empty() {
-                break;
+        let mut senders = Vec::new();
+        let [first, second, third] = job.create_hashers().map(|hasher| {
+            let (sender, receiver) = mpsc::channel(MAX_HASHED_CHUNK_COUNT);
+            senders.push(sender);
+            self.hash_chunks(client, hasher, receiver)
+        });
+        let read_chunks = async move {
+            let mut offset = 0;
+            loop {
+                let chunk = Arc::new(file.read_chunk(offset).await?);
+                if chunk.bytes.is_empty() {
+                    return Ok::<_, io::Error>(());
+                }
+                offset += chunk.bytes.len() as u64;
+                for sender in &senders {
+                    let result = sender.send(chunk.clone()).await;
+                    assert!(result.is_ok(), "a hasher runs until its sender is dropped");
+                }
             }
-            offset += chunk.bytes.len() as u64;
-            // Only the closures keep the chunk, so its memory is free before the next is needed.
-            let [first, second, third] = hashers.map(move |mut hasher| {
-                let chunk = chunk.clone();
-                self.pool.run_closure(client, estimate_pass_cost(chunk.bytes.len()), move || {
-                    hasher.update(&chunk.bytes);
-                    hasher
-                })
-            });
-            read_result = file.read_chunk(offset).await;
-            hashers = [first.await, second.await, third.await];
-        }
-        let job = job.clone();
+        };
+        let (result, first, second, third) = tokio::join!(read_chunks, first, second, third);
+        result.map_err(|error| SignJobError::Read(error.kind()))?;
+        let (job, hashers) = (job.clone(), [first, second, third]);
         self.pool.run_closure(client, job.estimate_cost(), move || job.sign_stream(hashers)).await
+    }
+
+    /// The chunks that have queued up take one turn in the pool.
+    async fn hash_chunks(
+        &self,
+        client: Client,
+        mut hasher: StreamHasher,
+        mut receiver: mpsc::Receiver<Arc<Chunk>>,
+    ) -> StreamHasher {
+        let mut queued = Vec::new();
+        while receiver.recv_many(&mut queued, MAX_HASHED_CHUNK_COUNT).await > 0 {
+            let chunks = std::mem::take(&mut queued);
+            let cost = estimate_pass_cost(chunks.iter().map(|chunk| chunk.bytes.len()).sum());
+            let update_hasher = move || {
+                chunks.into_iter().for_each(|chunk| hasher.update(&chunk.bytes));
+                hasher
+            };
+            hasher = self.pool.run_closure(client, cost, update_hasher).await;
+        }
+        hasher
     }
 
     async fn consume_sign_tasks(self: Arc<Self>) {

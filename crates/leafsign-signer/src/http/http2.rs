@@ -28,6 +28,8 @@ use super::requests::{Connection, MAX_HEADER_BYTES};
 
 const INITIAL_WINDOW_BYTES: u32 = 128 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// A client flushes each frame, so the default of 16 KiB slows an upload. See journal/client-stack.md.
+const MAX_FRAME_BYTES: u32 = INITIAL_WINDOW_BYTES / 2;
 const MAX_STREAM_COUNT: u32 = 4096;
 /// Stream errors in the life of a connection, after which it is closed with all its requests.
 /// Frames of cancelled streams count, so an ordinary client causes thousands in one failover.
@@ -58,6 +60,7 @@ async fn serve_streams(
     let handshake = h2::server::Builder::new()
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
+        .max_frame_size(MAX_FRAME_BYTES)
         // Clients reset the streams of attempts that time out, many at once after a stall.
         .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .max_local_error_reset_streams(Some(MAX_ERROR_RESET_COUNT))
