@@ -25,7 +25,7 @@ const BYTES_PER_COMPRESSION: usize = 32;
 const RUNTIME_BATCH_COST: usize = 8 * 34 * 256;
 const THREAD_BATCH_COST: usize = 4 * RUNTIME_BATCH_COST;
 /// Credit per cost of a signature. The excess makes up for the pauses between tree jobs.
-const CREDIT_RATIO: f64 = 1.25;
+const CREDIT_RATIO: f64 = 1.125;
 /// Bounds the credit either way, and so the burst of building that can delay requests.
 const MAX_CREDIT_PER_CORE: f64 = 4.0 * THREAD_BATCH_COST as f64;
 
@@ -106,7 +106,7 @@ impl<T> Pool<T> {
             state.push_item(Flow::Signatures(client), cost, Item::Signature(task, cost));
             state.signature_cost += cost;
         }
-        let batch_count = state.signature_cost.div_ceil(RUNTIME_BATCH_COST);
+        let batch_count = state.get_runtime_cost().div_ceil(RUNTIME_BATCH_COST);
         let needed_count = batch_count.min(count_runtime_threads(self.core_count));
         let new_count = needed_count.saturating_sub(state.consumer_count);
         state.consumer_count += new_count;
@@ -118,10 +118,11 @@ impl<T> Pool<T> {
     /// what arrives while the threads are busy.
     pub fn take_batch(&self) -> Option<(Vec<T>, bool)> {
         let state = &mut *self.state.lock();
-        let batch = self.pop_signatures(state, None, RUNTIME_BATCH_COST);
+        let max_cost = state.get_runtime_cost().min(RUNTIME_BATCH_COST);
+        let batch = self.pop_signatures(state, None, max_cost);
         state.consumer_count -= usize::from(batch.is_empty());
         self.wake_thread(state);
-        (!batch.is_empty()).then_some((batch, state.signature_cost > 0))
+        (!batch.is_empty()).then_some((batch, state.get_runtime_cost() > 0))
     }
 
     /// Runs `work` on a thread of the pool, in `client`'s turn. Dropping the future cancels it.
@@ -269,6 +270,13 @@ enum Source {
 }
 
 impl<T> State<T> {
+    /// Returns the cost of the signatures that the runtime may take. Only it can run handshakes, so
+    /// while some wait, it signs only if the pool's threads fall behind.
+    fn get_runtime_cost(&self) -> usize {
+        let reserved_cost = if self.are_handshakes_waiting { 2 * THREAD_BATCH_COST } else { 0 };
+        self.signature_cost.saturating_sub(reserved_cost)
+    }
+
     /// Deadlines have had their effect in the core's stages, so each flow is first-in, first-out.
     fn push_item(&mut self, flow: Flow, cost: usize, item: Item<T>) {
         self.queue.push_group(flow, Duration::MAX, cost, [item]);
@@ -346,6 +354,19 @@ mod tests {
     }
 
     #[test]
+    fn threads_take_all_signatures_that_the_runtime_leaves_for_handshakes() {
+        let fixture = Fixture::new(2);
+        fixture.pool.set_handshakes_waiting(true);
+        assert_eq!(fixture.push_signatures(1, 1, SIGNATURE_COST), 0);
+        assert_eq!(fixture.run_round(), ["signatures"]);
+        assert_eq!(fixture.push_signatures(1, 65, SIGNATURE_COST), 1);
+        assert_eq!(fixture.pool.take_batch(), Some((vec![1], false)));
+        assert_eq!(fixture.pool.take_batch(), None);
+        while !fixture.run_round().is_empty() {}
+        assert!(fixture.pool.state.lock().queue.is_empty());
+    }
+
+    #[test]
     fn cheap_signatures_pass_the_costly_ones_of_another_client() {
         let fixture = Fixture::new(2);
         fixture.push_signatures(1, 100, RUNTIME_BATCH_COST);
@@ -376,7 +397,7 @@ mod tests {
             let names: Vec<_> = (0..400).flat_map(|_| fixture.run_round()).collect();
             let [signed_count, built_count] = ["signatures", "slice"]
                 .map(|expected| names.iter().filter(|&&name| name == expected).count());
-            assert!(built_count.abs_diff(signed_count * 5 / 4) <= 2, "{built_count} slices");
+            assert!(built_count.abs_diff(signed_count * 9 / 8) <= 2, "{built_count} slices");
         }
     }
 }

@@ -71,6 +71,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &Cork<S> {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+        // HTTP/2 marks its own end. TLS's alert would cost a packet, mostly to a client that has left.
+        Pin::new(&mut *self.0.lock()).poll_flush(context)
     }
 }

@@ -25,8 +25,9 @@ const MIN_FETCH_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A token of which only the form and the algorithm are checked.
-pub(super) struct UnverifiedToken<'a> {
-    text: &'a str,
+#[derive(Clone)]
+pub(super) struct UnverifiedToken {
+    text: String,
     header: Header,
     pub issuer: String,
 }
@@ -55,8 +56,8 @@ struct Fetch {
     result: Result<Arc<[Jwk]>, String>,
 }
 
-impl<'a> UnverifiedToken<'a> {
-    pub fn parse(text: &'a str) -> Result<Self, Problem> {
+impl UnverifiedToken {
+    pub fn parse(text: &str) -> Result<Self, Problem> {
         #[derive(Deserialize)]
         struct Claims {
             iss: String,
@@ -79,7 +80,7 @@ impl<'a> UnverifiedToken<'a> {
         if token.header.crit.is_some() {
             return Err(refuse_token("has critical header extensions, which are not supported"));
         }
-        Ok(Self { text, header: token.header, issuer: token.claims.iss })
+        Ok(Self { text: text.to_owned(), header: token.header, issuer: token.claims.iss })
     }
 
     /// Returns `None` if none of `keys` has signed the token.
@@ -107,7 +108,7 @@ impl<'a> UnverifiedToken<'a> {
         let keys =
             keys.iter().filter(is_candidate).filter_map(|key| DecodingKey::from_jwk(key).ok());
         for key in keys.filter(|key| key.family() == self.header.alg.family()) {
-            match jsonwebtoken::decode(self.text, &key, &validation) {
+            match jsonwebtoken::decode(&self.text, &key, &validation) {
                 Ok(token) => return Ok(Some(VerifiedToken::new(&token.claims))),
                 Err(error) => match error.kind() {
                     ErrorKind::InvalidSignature => {}
@@ -145,7 +146,7 @@ impl IssuerKeys {
     /// Returns `None` if no cached key has signed `token`.
     pub fn verify_with_cached_keys(
         &self,
-        token: &UnverifiedToken<'_>,
+        token: &UnverifiedToken,
     ) -> Result<Option<VerifiedToken>, Problem> {
         let cached =
             self.issuers.lock().get(&token.issuer).and_then(|issuer| issuer.keys.lock().clone());
@@ -160,7 +161,7 @@ impl IssuerKeys {
     /// Sends requests to the token's issuer, so a login rule must name it.
     pub async fn verify_with_current_keys(
         &self,
-        token: &UnverifiedToken<'_>,
+        token: &UnverifiedToken,
     ) -> Result<VerifiedToken, Problem> {
         let issuer = self.issuers.lock().entry(token.issuer.clone()).or_default().clone();
         // Other callers share the fetch, so it must outlive one that disconnects.

@@ -7,16 +7,14 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
 use leafsign_flow::{DelayWindow, Permit, Stage};
 use leafsign_process::bind_listener;
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use leafsign_transport::Credentials;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::unconstrained;
 
 use super::account::TotalMemory;
 use super::api::Api;
@@ -36,6 +34,8 @@ const MAX_WINDOW_PER_THREAD: usize = 16;
 const HANDSHAKE_DEADLINE: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
 /// Sockets accepted in one pass, so that a flood of them cannot stop the open connections.
 const MAX_ACCEPT_COUNT: usize = 256;
+/// The pool's cost of closing a socket: about 10 µs.
+const CLOSE_COST: usize = 500;
 /// Unsent bytes that the kernel takes for one connection. By default it takes megabytes from a
 /// client that does not read, which no budget counts.
 #[cfg(target_os = "linux")]
@@ -45,7 +45,9 @@ struct Listener {
     socket: TcpListener,
     max_connection_count: usize,
     /// Its unit is handshakes. Each socket has its deadline.
-    stage: Stage<IpAddr, (TcpStream, Duration)>,
+    stage: Stage<IpAddr, (Socket, Duration)>,
+    /// Refused sockets that are still open.
+    refused_count: Arc<AtomicUsize>,
     next_shed_at: Duration,
     started_at: Instant,
     connection_count: u64,
@@ -53,6 +55,12 @@ struct Listener {
     memory: Arc<TotalMemory>,
     acceptor: Acceptor,
     server: Arc<Server>,
+}
+
+/// Registering a socket with the runtime would be a quarter of the cost of refusing it.
+enum Socket {
+    Registered(TcpStream),
+    Unregistered(std::net::TcpStream),
 }
 
 /// Listens on `address`. Accepted sockets inherit the options of the listener.
@@ -79,6 +87,7 @@ pub(crate) async fn serve_connections(
         socket,
         max_connection_count,
         stage: Stage::new(DelayWindow::new(TARGET_DELAY, limits)),
+        refused_count: Arc::default(),
         next_shed_at: Duration::ZERO,
         started_at: Instant::now(),
         connection_count: 0,
@@ -109,11 +118,13 @@ impl Listener {
                 accepted = self.socket.accept(), if is_idle => Some(accepted),
                 () = std::future::ready(()), if !is_idle => None,
             };
-            if let Err(error) = self.queue_sockets(first_socket) {
+            let mut refused_sockets = self.shed_sockets();
+            let result = self.queue_sockets(first_socket, &mut refused_sockets);
+            self.close_sockets(refused_sockets);
+            if let Err(error) = result {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
-            self.shed_sockets();
             let permit = self.start_handshakes();
             let are_waiting = !self.stage.queue.is_empty();
             if std::mem::replace(&mut were_handshakes_waiting, are_waiting) != are_waiting {
@@ -127,8 +138,11 @@ impl Listener {
 
     /// Returns whether a further socket may be accepted, which can exceed the limit by one.
     fn make_room(&mut self) -> bool {
-        if self.registry.get_socket_count() + self.stage.queue.len() > self.max_connection_count {
+        let socket_count = self.registry.get_socket_count() + self.stage.queue.len();
+        if socket_count > self.max_connection_count {
             self.registry.close_displaced_connections();
+        }
+        if socket_count + self.refused_count.load(Relaxed) > self.max_connection_count {
             return false;
         }
         if !self.is_queue_full() {
@@ -144,37 +158,65 @@ impl Listener {
         2 * self.stage.queue.len() >= self.max_connection_count
     }
 
-    /// Moves `first_socket`, and those in the kernel's queue, to the stage.
+    /// Moves `first_socket`, and those in the kernel's queue, to the stage or to `refused_sockets`.
     fn queue_sockets(
         &mut self,
-        mut first_socket: Option<io::Result<(TcpStream, SocketAddr)>>,
+        first_socket: Option<io::Result<(TcpStream, SocketAddr)>>,
+        refused_sockets: &mut Vec<Socket>,
     ) -> io::Result<()> {
         let now = self.started_at.elapsed();
+        let first_socket = first_socket.transpose()?;
+        let mut next_socket =
+            first_socket.map(|(socket, address)| (Socket::Registered(socket), address.ip()));
         for _ in 0..MAX_ACCEPT_COUNT {
-            let accept_socket =
-                || self.make_room().then(|| unconstrained(self.socket.accept()).now_or_never())?;
-            let Some((socket, address)) = first_socket.take().or_else(accept_socket).transpose()?
-            else {
-                break;
-            };
+            if next_socket.is_none() && self.make_room() {
+                next_socket = self.accept_socket()?;
+            }
+            let Some((socket, host)) = next_socket.take() else { break };
             self.server.api.metrics.count_connection();
-            if !self.is_queue_full() && self.stage.admit_item(now, address.ip()) {
+            if !self.is_queue_full() && self.stage.admit_item(now, host) {
                 let deadline = now + HANDSHAKE_DEADLINE;
-                self.stage.push_group(address.ip(), deadline, 1, [(socket, deadline)]);
+                self.stage.push_group(host, deadline, 1, [(socket, deadline)]);
             } else {
-                self.server.api.metrics.count_refused_connections(1);
+                self.refused_count.fetch_add(1, Relaxed);
+                refused_sockets.push(socket);
             }
         }
         Ok(())
     }
 
-    fn shed_sockets(&mut self) {
+    fn accept_socket(&self) -> io::Result<Option<(Socket, IpAddr)>> {
+        let (socket, address) = match socket2::SockRef::from(&self.socket).accept() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            result => result?,
+        };
+        let host = address.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?.ip();
+        Ok(Some((Socket::Unregistered(socket.into()), host)))
+    }
+
+    fn shed_sockets(&mut self) -> Vec<Socket> {
         let now = self.started_at.elapsed();
-        if now >= self.next_shed_at {
-            self.next_shed_at = now + HEARTBEAT_INTERVAL;
-            let sockets = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
-            self.server.api.metrics.count_refused_connections(sockets.len());
+        if now < self.next_shed_at {
+            return Vec::new();
         }
+        self.next_shed_at = now + HEARTBEAT_INTERVAL;
+        let entries = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
+        self.refused_count.fetch_add(entries.len(), Relaxed);
+        entries.into_iter().map(|(socket, _)| socket).collect()
+    }
+
+    /// Closing is half of a refusal's cost, so it runs on the pool's threads.
+    fn close_sockets(&self, refused_sockets: Vec<Socket>) {
+        let (count, refused_count) = (refused_sockets.len(), self.refused_count.clone());
+        if count == 0 {
+            return;
+        }
+        self.server.api.metrics.count_refused_connections(count);
+        let close_sockets = move || {
+            drop(refused_sockets);
+            refused_count.fetch_sub(count, Relaxed);
+        };
+        self.server.api.engine.pool.push_closure(None, count * CLOSE_COST, Box::new(close_sockets));
     }
 
     fn start_handshakes(&mut self) -> Permit {
@@ -186,6 +228,7 @@ impl Listener {
 
     fn start_connection(&mut self, now: Duration) {
         let (socket, _) = self.stage.queue.pop_item(now, |_| true).expect("a socket is queued");
+        let Ok(socket) = socket.register() else { return };
         self.connection_count += 1;
         let connection =
             Connection::new(self.server.clone(), self.connection_count, self.memory.clone());
@@ -203,5 +246,17 @@ impl Listener {
         drop(self.socket);
         self.server.api.is_draining.store(true, Relaxed);
         self.acceptor.drain_connections().await;
+    }
+}
+
+impl Socket {
+    fn register(self) -> io::Result<TcpStream> {
+        match self {
+            Self::Registered(socket) => Ok(socket),
+            Self::Unregistered(socket) => {
+                socket.set_nonblocking(true)?;
+                TcpStream::from_std(socket)
+            }
+        }
     }
 }

@@ -21,7 +21,11 @@ use super::extract::{Caller, Path, call_ledger};
 use super::headers::find_bearer_token;
 use super::id_tokens::{UnverifiedToken, VerifiedToken, refuse_token};
 use super::problem::{ApiError, ApiResult};
+use crate::core::Client;
 use crate::engine::generate_random_bytes;
+
+/// The pool's cost of verifying an ID token: about 100 µs.
+const VERIFICATION_COST: usize = 5000;
 
 pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -94,9 +98,13 @@ async fn delete_login_rule(caller: Caller, Path(name): Path<String>) -> ApiResul
 }
 
 /// A caller chooses the issuer's URL, so the ledger must know it before any request goes there.
-async fn verify_id_token(caller: &Caller, token: &UnverifiedToken<'_>) -> ApiResult<VerifiedToken> {
+async fn verify_id_token(caller: &Caller, token: &UnverifiedToken) -> ApiResult<VerifiedToken> {
     let issuer_keys = &caller.api.issuer_keys;
-    if let Some(verified) = issuer_keys.verify_with_cached_keys(token)? {
+    let (api, owned_token) = (caller.api.clone(), token.clone());
+    let verify_token = move || api.issuer_keys.verify_with_cached_keys(&owned_token);
+    let client = Client::Token(caller.token_hash);
+    let verification = caller.api.engine.pool.run_closure(client, VERIFICATION_COST, verify_token);
+    if let Some(verified) = verification.await? {
         return Ok(verified);
     }
     match caller.request_admin(AdminRequest::CheckIssuer { issuer: token.issuer.clone() }).await {

@@ -17,6 +17,7 @@ mod linger;
 mod listener;
 mod login;
 mod openapi;
+mod page_queue;
 mod pages;
 mod problem;
 mod refusals;
