@@ -12,13 +12,13 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use futures_util::StreamExt;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder};
+use leafsign_testkit::cluster::Cluster;
 use reqwest::{Certificate, Client, Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-mod pinning;
+mod pinned_signer;
 
 const QUIET_RATE: f64 = 100.0;
 const WARM_UP_TIME: Duration = Duration::from_secs(3);
@@ -73,11 +73,7 @@ struct Caller {
 
 fn main() {
     let args = Args::parse();
-    pinning::pin_to_other_cores(&args.cores);
-    let cluster = (ClusterBuilder::new(&args.binary).signer_count(1))
-        .signer_toml(&format!("threads = {}", args.cores.len()))
-        .start();
-    pinning::pin_process(cluster.get_signer(0).get_pid().unwrap(), &args.cores);
+    let cluster = pinned_signer::start_cluster(&args.binary, &args.cores, "");
     tokio::runtime::Runtime::new().unwrap().block_on(run_neighbors(&args, &cluster));
 }
 

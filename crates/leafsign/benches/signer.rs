@@ -14,12 +14,12 @@ use clap::Parser;
 use leafsign_client::{Client, ClientConfig};
 use leafsign_lms::{Checkpoints, HashFamily, Subtree, TreeParams, TreeSecret, verify_hss};
 use leafsign_protocol::http::CreateKeyBody;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder};
+use leafsign_testkit::cluster::Cluster;
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::runtime::Runtime;
 
-mod pinning;
+mod pinned_signer;
 
 const ROOFLINE_DURATION: Duration = Duration::from_secs(1);
 /// Long enough to use up the trees that were built in advance.
@@ -36,8 +36,8 @@ struct Args {
     /// The Winternitz parameter: 8 or 4
     #[arg(long, default_value_t = 8)]
     width: u8,
-    /// In order: `saturated`; `third` of the saturated rate; a rate; or `new:` and a rate, with
-    /// one connection per request
+    /// In order: `saturated`; `third` of the saturated rate; a rate; or `new:` or `http1:` and a
+    /// rate, with one HTTP/2 or HTTP/1.1 connection per request
     #[arg(long, value_delimiter = ',', default_value = "saturated,third,200,new:1000")]
     loads: Vec<Load>,
     /// Measured time of each load
@@ -58,7 +58,14 @@ struct Args {
 enum Load {
     Saturated,
     Third,
-    OpenLoop { rate: f64, is_connection_new: bool },
+    OpenLoop { rate: f64, mode: ConnectionMode },
+}
+
+#[derive(Clone, Copy, Debug)]
+enum ConnectionMode {
+    Kept,
+    NewHttp2,
+    NewHttp1,
 }
 
 /// A cluster with one pinned signer, and a client that verifies every signature.
@@ -71,6 +78,8 @@ struct Fixture {
 struct Caller {
     config: ClientConfig,
     client: Client,
+    /// It keeps no connection.
+    http1_client: reqwest::Client,
     public_key: Bytes,
     next_number: AtomicU64,
     is_stopped: AtomicBool,
@@ -89,7 +98,6 @@ struct Measurement {
 
 fn main() {
     let args = Args::parse();
-    pinning::pin_to_other_cores(&args.cores);
     println!(
         "W{}, cores {:?}. CPU times count one built leaf per signature.",
         args.width, args.cores
@@ -157,10 +165,7 @@ fn measure_leaf_us(args: &Args) -> f64 {
 impl Fixture {
     fn start(args: &Args, variant: &str) -> Self {
         let (binary, settings) = variant.split_once(':').unwrap_or((variant, ""));
-        let cluster = (ClusterBuilder::new(binary).signer_count(1))
-            .signer_toml(&format!("threads = {}\n{settings}", args.cores.len()))
-            .start();
-        pinning::pin_process(cluster.get_signer(0).get_pid().unwrap(), &args.cores);
+        let cluster = pinned_signer::start_cluster(binary, &args.cores, settings);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(4 + args.cores.len()).enable_all().build().unwrap();
         let config = ClientConfig::load(cluster.get_client_config_path()).unwrap();
@@ -176,7 +181,11 @@ impl Fixture {
         runtime.block_on(client.create_key(&key)).unwrap();
         // A client that knows the public key names it in each request, so `client` does not fetch it.
         let public_key = runtime.block_on(cluster.create_client().get_public_key("key")).unwrap();
+        let authority =
+            reqwest::Certificate::from_pem(&std::fs::read(cluster.get_ca_path()).unwrap());
+        let builder = reqwest::Client::builder().tls_certs_only([authority.unwrap()]).no_proxy();
         let caller = Arc::new(Caller {
+            http1_client: builder.http1_only().pool_max_idle_per_host(0).build().unwrap(),
             config,
             client,
             public_key,
@@ -194,10 +203,8 @@ impl Fixture {
         saturated_rate: Option<f64>,
     ) -> (&'static str, Measurement) {
         let duration = Duration::from_secs(args.seconds);
-        let offer_rate = |rate, is_connection_new| {
-            self.measure_during(OPEN_LOOP_WARM_UP, duration, || {
-                self.run_open_loop(rate, is_connection_new)
-            })
+        let offer_rate = |rate, mode| {
+            self.measure_during(OPEN_LOOP_WARM_UP, duration, || self.run_open_loop(rate, mode))
         };
         match load {
             Load::Saturated => {
@@ -206,12 +213,16 @@ impl Fixture {
             }
             Load::Third => {
                 let rate = saturated_rate.expect("`third` must follow `saturated`") / 3.0;
-                ("third", offer_rate(rate, false))
+                ("third", offer_rate(rate, ConnectionMode::Kept))
             }
-            Load::OpenLoop { rate, is_connection_new } => (
-                if is_connection_new { "new" } else { "kept" },
-                offer_rate(rate, is_connection_new),
-            ),
+            Load::OpenLoop { rate, mode } => {
+                let label = match mode {
+                    ConnectionMode::Kept => "kept",
+                    ConnectionMode::NewHttp2 => "new",
+                    ConnectionMode::NewHttp1 => "http1",
+                };
+                (label, offer_rate(rate, mode))
+            }
         }
     }
 
@@ -271,7 +282,7 @@ impl Fixture {
             let caller = self.caller.clone();
             self.runtime.spawn(async move {
                 while !caller.is_stopped.load(Relaxed) {
-                    caller.sign_message(Instant::now(), false).await;
+                    caller.sign_message(Instant::now(), ConnectionMode::Kept).await;
                 }
             })
         });
@@ -279,13 +290,13 @@ impl Fixture {
     }
 
     /// Poisson arrivals; latency counts from the scheduled time.
-    fn run_open_loop(&self, rate: f64, is_connection_new: bool) {
+    fn run_open_loop(&self, rate: f64, mode: ConnectionMode) {
         let (mut scheduled_at, mut tasks) = (Instant::now(), Vec::new());
         while !self.caller.is_stopped.load(Relaxed) {
             scheduled_at += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
             std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
             let caller = self.caller.clone();
-            let sign = async move { caller.sign_message(scheduled_at, is_connection_new).await };
+            let sign = async move { caller.sign_message(scheduled_at, mode).await };
             tasks.push(self.runtime.spawn(sign));
         }
         self.runtime.block_on(futures_util::future::try_join_all(tasks)).unwrap();
@@ -294,14 +305,25 @@ impl Fixture {
 
 impl Caller {
     /// Signs a new message of 32 bytes, and verifies the signature.
-    async fn sign_message(&self, scheduled_at: Instant, is_connection_new: bool) {
+    async fn sign_message(&self, scheduled_at: Instant, mode: ConnectionMode) {
         let number = self.next_number.fetch_add(1, Relaxed);
         let message = Bytes::from(format!("{number:032}"));
-        let new_client = is_connection_new.then(|| Client::new(self.config.clone()).unwrap());
-        let client = new_client.as_ref().unwrap_or(&self.client);
-        let reply = client.sign_unverified("key", Some(&number.to_string()), message.clone()).await;
+        let request_id = number.to_string();
+        let sign_with = async |client: &Client| {
+            client.sign_unverified("key", Some(&request_id), message.clone()).await.result.unwrap()
+        };
+        let signature = match mode {
+            ConnectionMode::Kept => sign_with(&self.client).await,
+            ConnectionMode::NewHttp2 => sign_with(&Client::new(self.config.clone()).unwrap()).await,
+            ConnectionMode::NewHttp1 => {
+                let url = format!("{}/v1/keys/key/sign", self.config.endpoints[0]);
+                let request = self.http1_client.post(url).bearer_auth(&self.config.token);
+                let request = request.header("idempotency-key", request_id).body(message.clone());
+                request.send().await.unwrap().bytes().await.unwrap()
+            }
+        };
         self.completions.lock().push((Instant::now(), scheduled_at.elapsed()));
-        verify_hss(&self.public_key, &message, &reply.result.unwrap()).unwrap();
+        verify_hss(&self.public_key, &message, &signature).unwrap();
     }
 }
 
@@ -309,12 +331,14 @@ impl FromStr for Load {
     type Err = std::num::ParseFloatError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(match (text, text.strip_prefix("new:")) {
-            ("saturated", _) => Self::Saturated,
-            ("third", _) => Self::Third,
-            (_, Some(rate)) => Self::OpenLoop { rate: rate.parse()?, is_connection_new: true },
-            (rate, None) => Self::OpenLoop { rate: rate.parse()?, is_connection_new: false },
-        })
+        let (mode, rate) = match text.split_once(':') {
+            None if text == "saturated" => return Ok(Self::Saturated),
+            None if text == "third" => return Ok(Self::Third),
+            Some(("new", rate)) => (ConnectionMode::NewHttp2, rate),
+            Some(("http1", rate)) => (ConnectionMode::NewHttp1, rate),
+            _ => (ConnectionMode::Kept, text),
+        };
+        Ok(Self::OpenLoop { rate: rate.parse()?, mode })
     }
 }
 

@@ -1,24 +1,23 @@
-//! Measures a cluster's capacity, its recovery from pauses, and its goodput beyond that capacity.
+//! One pinned signer's capacity, its recovery from pauses, and its goodput at three times that
+//! capacity. The clients have no retry budget: they cancel an attempt after 500 ms, and retry.
+//! Linux only. The clients need about ten further cores.
 //!
-//! The clients have no retry budget: they cancel an attempt after 500 ms,
-//! and send the request to the next signer.
+//! `cargo bench -p leafsign --bench overload -- --cores 0,1`
 
-use std::io::{BufRead, BufReader};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::Parser;
 use h2::client::SendRequest;
 use leafsign_client::{Client, ClientConfig};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
-use rustix::process::{Pid, Signal, kill_process};
+use leafsign_testkit::cluster::Cluster;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -29,35 +28,32 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+mod pinned_signer;
+
 const KEY: &str = "overload";
 const WARM_UP_TIME: Duration = Duration::from_secs(5);
+/// How long the load continues after a pause.
+const RECOVERY_TIME: Duration = Duration::from_secs(7);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(20);
 const CONCURRENCY_PER_CORE: usize = 128;
 /// With fewer connections, requests would queue in the clients for a free HTTP/2 stream.
-const CONNECTIONS_PER_SIGNER: usize = 32;
+const CONNECTION_COUNT: usize = 32;
 const VERIFICATION_INTERVAL: u64 = 64;
 
 #[derive(Parser)]
 struct Args {
-    /// The `leafsign` binary
-    #[arg(long)]
-    binary: PathBuf,
-    #[arg(long, default_value_t = 2)]
-    signers: usize,
-    #[arg(long, default_value_t = 1)]
-    cores_per_signer: usize,
+    /// The cores of the signer; everything else runs on the other cores
+    #[arg(long, value_delimiter = ',', default_value = "0,1")]
+    cores: Vec<usize>,
+    #[arg(long, default_value = env!("CARGO_BIN_EXE_leafsign"))]
+    binary: String,
     /// Send each attempt on a new connection, with HTTP/1.1
     #[arg(long)]
     new_connections: bool,
-    /// The signers use the first of these cores, the replicas the next 4, and the clients the next 10
-    #[arg(long, default_value_t = 0)]
-    first_core: usize,
-    #[arg(long, default_value_t = 7100)]
-    base_port: u16,
-    /// Length of each phase after its warm-up
-    #[arg(long, default_value_t = 15)]
+    /// Measured time of the capacity and of the goodput; it should span several trees
+    #[arg(long, default_value_t = 30)]
     seconds: u64,
-    /// How long all replicas, and then all signers, are stopped, at 69% of the capacity
+    /// How long all replicas, and then the signer, are stopped, at 69% of the capacity
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "900,3000")]
     pauses_ms: Vec<u64>,
     /// Attempts per call at three times the capacity
@@ -66,22 +62,13 @@ struct Args {
     /// Attempts per call around a pause
     #[arg(long, default_value_t = 40)]
     pause_attempts: u64,
-    /// The hash family of the key
-    #[arg(long, default_value = "sha256")]
-    hash: String,
+    /// Passed by cargo
+    #[arg(long, hide = true)]
+    bench: bool,
 }
-
-#[derive(serde::Deserialize)]
-struct Node {
-    role: String,
-    pid: i32,
-}
-
-/// Stops `leafsign dev` when dropped.
-struct DevProcess(Child);
 
 struct Load {
-    /// The signers take turns. A general HTTP client would be the bottleneck. Empty if each attempt
+    /// A general HTTP client would be the bottleneck. Empty if each attempt
     /// has a new connection.
     connections: Vec<Mutex<SendRequest<Bytes>>>,
     connector: TlsConnector,
@@ -95,64 +82,18 @@ type Call = (Instant, Option<Instant>);
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let directory = tempfile::tempdir()?;
-    let (_dev_process, nodes) = start_cluster(&args, directory.path())?;
-    let first_client_core = args.first_core + args.signers * args.cores_per_signer + 4;
-    pin_process(std::process::id() as i32, first_client_core..first_client_core + 10)?;
-    let config = ClientConfig::load(directory.path().join("data/client.toml"))?;
-    tokio::runtime::Runtime::new()?.block_on(run_phases(&args, config, &nodes))
+    let cluster = pinned_signer::start_cluster(&args.binary, &args.cores, "");
+    tokio::runtime::Runtime::new()?.block_on(run_phases(&args, &cluster))
 }
 
-fn start_cluster(args: &Args, directory: &Path) -> Result<(DevProcess, Vec<Node>)> {
-    // A signer starts one thread for each core that it may use.
-    let mut command = Command::new("taskset");
-    let last_core = args.first_core + args.cores_per_signer - 1;
-    command.args(["--cpu-list", &format!("{}-{last_core}", args.first_core)]).arg(&args.binary);
-    command.args(["dev", "--signers", &args.signers.to_string()]);
-    command.args(["--base-port", &args.base_port.to_string(), "--data-dir"]);
-    command.arg(directory.join("data")).env("XDG_STATE_HOME", directory.join("state"));
-    let mut process = DevProcess(command.stdout(Stdio::piped()).spawn()?);
-    let mut lines =
-        BufReader::new(process.0.stdout.as_mut().context("no standard output")?).lines();
-    ensure!(
-        lines.any(|line| line.is_ok_and(|line| line.starts_with("ready"))),
-        "dev did not start"
-    );
-
-    let nodes: Vec<Node> =
-        serde_json::from_slice(&std::fs::read(directory.join("data/nodes.json"))?)?;
-    let (signers, ledgers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.role == "signer");
-    for (core, signer) in (args.first_core..).step_by(args.cores_per_signer).zip(signers) {
-        pin_process(signer.pid, core..core + args.cores_per_signer)?;
-    }
-    let first_core = args.first_core + args.signers * args.cores_per_signer;
-    ledgers.iter().try_for_each(|ledger| pin_process(ledger.pid, first_core..first_core + 4))?;
-    Ok((process, nodes))
-}
-
-fn pin_process(pid: i32, cores: Range<usize>) -> Result<()> {
-    let cpu_list = format!("{}-{}", cores.start, cores.end - 1);
-    let arguments = ["--all-tasks", "--pid", "--cpu-list", &cpu_list, &pid.to_string()];
-    let status = Command::new("taskset").args(arguments).stdout(Stdio::null()).status()?;
-    ensure!(status.success(), "cannot pin process {pid} to the cores {cpu_list}");
-    Ok(())
-}
-
-async fn run_phases(args: &Args, config: ClientConfig, nodes: &[Node]) -> Result<()> {
+async fn run_phases(args: &Args, cluster: &Cluster) -> Result<()> {
+    let config = ClientConfig::load(cluster.get_client_config_path())?;
     let admin = Client::new(config.clone())?;
-    let (name, hash) = (KEY.into(), Some(args.hash.clone()));
-    admin
-        .create_key(&CreateKeyBody {
-            name,
-            hash,
-            max_rate: Some(1_000_000),
-            params: None,
-            ..CreateKeyBody::default()
-        })
-        .await?;
+    let key = CreateKeyBody { name: KEY.into(), max_rate: Some(1_000_000), ..Default::default() };
+    admin.create_key(&key).await?;
     let (protocol, connection_count) =
-        if args.new_connections { ("http/1.1", 0) } else { ("h2", CONNECTIONS_PER_SIGNER) };
-    let connector = create_connector(&config.ca_file, protocol)?;
+        if args.new_connections { ("http/1.1", 0) } else { ("h2", CONNECTION_COUNT) };
+    let connector = create_connector(&cluster.get_ca_path(), protocol)?;
     let mut connections = Vec::new();
     for endpoint in (0..connection_count).flat_map(|_| &config.endpoints) {
         connections.push(connect_http2(&connector, endpoint).await?.into());
@@ -168,32 +109,26 @@ async fn run_phases(args: &Args, config: ClientConfig, nodes: &[Node]) -> Result
     let duration = Duration::from_secs(args.seconds);
 
     // Trees that were built ahead would count as capacity, so the first run only spends them.
-    load.measure_capacity(args, 3 * WARM_UP_TIME).await;
+    load.measure_capacity(args, 2 * WARM_UP_TIME).await;
     let capacity = load.measure_capacity(args, duration).await;
     println!("capacity: {capacity:.0}/s");
 
     let pauses = args.pauses_ms.iter().copied().map(Duration::from_millis);
     for (pause, role) in pauses.flat_map(|pause| [(pause, "ledger"), (pause, "signer")]) {
-        let pids = nodes
-            .iter()
-            .filter(|node| node.role == role)
-            .filter_map(|node| Pid::from_raw(node.pid));
+        let nodes = || cluster.list_nodes().filter(|node| node.name.starts_with(role));
         let pause_start = Instant::now() + WARM_UP_TIME;
         let pause_end = pause_start + pause;
-        let stop_nodes = async {
-            for (time, signal) in [(pause_start, Signal::STOP), (pause_end, Signal::CONT)] {
-                sleep_until(time).await;
-                pids.clone().try_for_each(|pid| kill_process(pid, signal))?;
-            }
-            anyhow::Ok(())
+        let pause_nodes = async {
+            sleep_until(pause_start).await;
+            nodes().for_each(|node| node.pause());
+            sleep_until(pause_end).await;
+            nodes().for_each(|node| node.resume());
         };
-        let (calls, result) = tokio::join!(
-            load.offer_load(0.69 * capacity, pause_end + duration, args.pause_attempts),
-            stop_nodes
-        );
-        result?;
+        let offer_load =
+            load.offer_load(0.69 * capacity, pause_end + RECOVERY_TIME, args.pause_attempts);
+        let (calls, ()) = tokio::join!(offer_load, pause_nodes);
         print!("{role} ");
-        report_recovery(&calls, pause_start..pause_end, duration);
+        report_recovery(&calls, pause_start..pause_end, RECOVERY_TIME);
     }
 
     let start = Instant::now() + WARM_UP_TIME;
@@ -262,7 +197,7 @@ impl Load {
     /// Returns the signatures per second of a closed loop.
     async fn measure_capacity(self: &Arc<Self>, args: &Args, duration: Duration) -> f64 {
         let (start, mut tasks) = (Instant::now(), JoinSet::new());
-        for _ in 0..CONCURRENCY_PER_CORE * args.cores_per_signer * args.signers {
+        for _ in 0..CONCURRENCY_PER_CORE * args.cores.len() {
             let load = self.clone();
             tasks.spawn(async move {
                 let mut answer_count = 0;
@@ -363,12 +298,5 @@ impl Load {
         let head_end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n");
         let body = reply.split_off(head_end.context("the reply has no head")? + 4);
         Ok(reply.starts_with(b"HTTP/1.1 200").then_some(body))
-    }
-}
-
-impl Drop for DevProcess {
-    fn drop(&mut self) {
-        let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
-        let _ = self.0.wait();
     }
 }
