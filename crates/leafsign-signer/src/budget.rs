@@ -41,10 +41,16 @@ impl Reservation {
         self.amount += increase;
         Ok(())
     }
+
+    pub fn shrink_to(&mut self, amount: u64) {
+        let decrease = self.amount.saturating_sub(amount);
+        self.budget.0.lock().release(self.client, decrease);
+        self.amount -= decrease;
+    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.0.lock().release(self.client, self.amount);
+        self.shrink_to(0);
     }
 }

@@ -29,6 +29,11 @@ const CREDIT_RATIO: f64 = 1.125;
 /// Bounds the credit either way, and so the burst of building that can delay requests.
 const MAX_CREDIT_PER_CORE: f64 = 4.0 * THREAD_BATCH_COST as f64;
 
+/// Half of a signature's hashing is building, which can wait while trees are ahead. So the first
+/// 4,096 W8 signatures per core of a backlog earn no credit, and a burst drains at twice the rate.
+/// The excess credit of the signatures outside backlogs renews this allowance.
+const MAX_BURST_COST_PER_CORE: usize = 128 * THREAD_BATCH_COST;
+
 /// `T` is a signature to compute.
 pub(crate) struct Pool<T> {
     core_count: usize,
@@ -50,6 +55,7 @@ struct State<T> {
     /// Threads of the pool that run something.
     busy_count: usize,
     credit: f64,
+    burst_allowance: usize,
     are_handshakes_waiting: bool,
     is_stopped: bool,
 }
@@ -92,6 +98,7 @@ impl<T> Pool<T> {
             consumer_count: 0,
             busy_count: 0,
             credit: 0.0,
+            burst_allowance: MAX_BURST_COST_PER_CORE * core_count,
             are_handshakes_waiting: false,
             is_stopped: false,
         };
@@ -252,8 +259,20 @@ impl<T> Pool<T> {
             batch_cost += cost;
         }
         state.signature_cost -= batch_cost;
-        self.add_credit(state, CREDIT_RATIO * batch_cost as f64);
+        self.record_signatures(state, batch_cost);
         batch
+    }
+
+    fn record_signatures(&self, state: &mut State<T>, cost: usize) {
+        let mut exempt_cost = 0;
+        if state.signature_cost > RUNTIME_BATCH_COST {
+            exempt_cost = cost.min(state.burst_allowance);
+            state.burst_allowance -= exempt_cost;
+        } else {
+            let allowance = state.burst_allowance + ((CREDIT_RATIO - 1.0) * cost as f64) as usize;
+            state.burst_allowance = allowance.min(MAX_BURST_COST_PER_CORE * self.core_count);
+        }
+        self.add_credit(state, CREDIT_RATIO * (cost - exempt_cost) as f64);
     }
 
     fn add_credit(&self, state: &mut State<T>, cost: f64) {
@@ -389,11 +408,14 @@ mod tests {
     }
 
     #[test]
-    fn builds_a_little_more_than_it_signs_while_saturated() {
+    fn drains_a_burst_and_then_builds_a_little_more_than_it_signs() {
         for core_count in [1, 2, 24] {
             let fixture = Fixture::new(core_count);
             fixture.push_slices(10_000);
-            fixture.push_signatures(1, 200_000, SIGNATURE_COST);
+            fixture.push_signatures(1, 300_000, SIGNATURE_COST);
+            while fixture.pool.state.lock().burst_allowance > 0 {
+                assert!(!fixture.run_round().contains(&"slice"));
+            }
             let names: Vec<_> = (0..400).flat_map(|_| fixture.run_round()).collect();
             let [signed_count, built_count] = ["signatures", "slice"]
                 .map(|expected| names.iter().filter(|&&name| name == expected).count());

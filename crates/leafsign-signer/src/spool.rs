@@ -26,13 +26,19 @@ pub(crate) struct Spool {
     descriptors: SharedBudget,
     memory: Arc<Semaphore>,
     operations: Arc<Semaphore>,
+    runtime: tokio::runtime::Handle,
 }
 
 /// A message on disk. It holds its shares of the budgets until it is dropped.
 pub(crate) struct SpoolFile {
     spool: Arc<Spool>,
-    file: Arc<File>,
     byte_count: u64,
+    /// `None` only while it is dropped.
+    resources: Option<Resources>,
+}
+
+struct Resources {
+    file: Arc<File>,
     disk_space: Reservation,
     _descriptor: Reservation,
 }
@@ -52,6 +58,7 @@ impl Spool {
             descriptors: SharedBudget::new(config.get_max_connections().max(2) as u64),
             memory: Semaphore::new(MEMORY_BYTES).into(),
             operations: Semaphore::new(MAX_OPERATION_COUNT).into(),
+            runtime: tokio::runtime::Handle::current(),
         }
     }
 
@@ -71,13 +78,8 @@ impl Spool {
             tempfile::tempfile_in(directory)
         };
         let file = self.run_operation(create_file).await.map_err(create_write_problem)?.into();
-        Ok(SpoolFile {
-            spool: self.clone(),
-            file,
-            byte_count: 0,
-            disk_space,
-            _descriptor: descriptor,
-        })
+        let resources = Some(Resources { file, disk_space, _descriptor: descriptor });
+        Ok(SpoolFile { spool: self.clone(), byte_count: 0, resources })
     }
 
     /// Waits until `bytes` fit into the spool's memory.
@@ -106,8 +108,9 @@ impl Spool {
 impl SpoolFile {
     pub async fn append_chunks(&mut self, chunks: Arc<[Chunk]>) -> Result<(), Problem> {
         self.byte_count += chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
-        self.disk_space.grow_to(self.byte_count)?;
-        let file = self.file.clone();
+        let resources = self.resources.as_mut().expect("the file is open");
+        resources.disk_space.grow_to(self.byte_count)?;
+        let file = resources.file.clone();
         let write_chunks =
             move || chunks.iter().try_for_each(|chunk| (&*file).write_all(&chunk.bytes));
         self.spool.run_operation(write_chunks).await.map_err(create_write_problem)
@@ -117,13 +120,25 @@ impl SpoolFile {
     pub async fn read_chunk(&self, offset: u64) -> io::Result<Chunk> {
         let byte_count = READ_BYTES.min(self.byte_count - offset) as usize;
         let permit = self.spool.acquire_memory(byte_count).await;
-        let file = self.file.clone();
+        let file = self.resources.as_ref().expect("the file is open").file.clone();
         let read_chunk = move || {
             let mut bytes = vec![0; byte_count];
             file.read_exact_at(&mut bytes, offset)?;
             Ok(Chunk { bytes: bytes.into(), _permit: permit })
         };
         self.spool.run_operation(read_chunk).await
+    }
+}
+
+impl Drop for SpoolFile {
+    /// Closing frees the file's pages, which takes about 100 ms per GiB.
+    fn drop(&mut self) {
+        let (spool, resources) = (self.spool.clone(), self.resources.take());
+        let close_file = move || {
+            drop(resources);
+            Ok(())
+        };
+        self.spool.runtime.spawn(async move { spool.run_operation(close_file).await });
     }
 }
 

@@ -7,7 +7,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use leafsign_flow::{DelayWindow, Permit, Stage};
@@ -32,10 +32,12 @@ const MIN_WINDOW_PER_THREAD: usize = 4;
 const MAX_WINDOW_PER_THREAD: usize = 16;
 /// The other half of the client's timeout is for its request.
 const HANDSHAKE_DEADLINE: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
-/// Sockets accepted in one pass, so that a flood of them cannot stop the open connections.
-const MAX_ACCEPT_COUNT: usize = 256;
-/// The pool's cost of closing a socket: about 10 µs.
-const CLOSE_COST: usize = 500;
+/// Sockets accepted in one pass, per handshake of the window. During overload it bounds the time
+/// spent on refusals, and the kernel ignores further connection attempts at almost no cost.
+const ACCEPT_RATIO: usize = 4;
+/// The length of the kernel's queue, which holds bursts. During overload it would only grow stale.
+const BACKLOG_COUNT: i32 = 4096;
+const OVERLOAD_BACKLOG_PER_THREAD: i32 = 128;
 /// Unsent bytes that the kernel takes for one connection. By default it takes megabytes from a
 /// client that does not read, which no budget counts.
 #[cfg(target_os = "linux")]
@@ -44,11 +46,11 @@ const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 struct Listener {
     socket: TcpListener,
     max_connection_count: usize,
+    thread_count: usize,
     /// Its unit is handshakes. Each socket has its deadline.
     stage: Stage<IpAddr, (Socket, Duration)>,
-    /// Refused sockets that are still open.
-    refused_count: Arc<AtomicUsize>,
     next_shed_at: Duration,
+    is_backlog_short: bool,
     started_at: Instant,
     connection_count: u64,
     registry: Registry,
@@ -86,9 +88,10 @@ pub(crate) async fn serve_connections(
     let mut listener = Listener {
         socket,
         max_connection_count,
+        thread_count,
         stage: Stage::new(DelayWindow::new(TARGET_DELAY, limits)),
-        refused_count: Arc::default(),
         next_shed_at: Duration::ZERO,
+        is_backlog_short: false,
         started_at: Instant::now(),
         connection_count: 0,
         registry: Registry::default(),
@@ -117,11 +120,11 @@ impl Listener {
                 }
                 accepted = self.socket.accept(), if is_idle => Some(accepted),
                 () = std::future::ready(()), if !is_idle => None,
+                // The kernel's queue must be long again before the next burst.
+                () = async { tokio::time::sleep(HEARTBEAT_INTERVAL).await }, if self.is_backlog_short => None,
             };
-            let mut refused_sockets = self.shed_sockets();
-            let result = self.queue_sockets(first_socket, &mut refused_sockets);
-            self.close_sockets(refused_sockets);
-            if let Err(error) = result {
+            self.shed_sockets();
+            if let Err(error) = self.queue_sockets(first_socket) {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
@@ -138,17 +141,13 @@ impl Listener {
 
     /// Returns whether a further socket may be accepted, which can exceed the limit by one.
     fn make_room(&mut self) -> bool {
-        let socket_count = self.registry.get_socket_count() + self.stage.queue.len();
-        if socket_count > self.max_connection_count {
+        if self.registry.get_socket_count() + self.stage.queue.len() > self.max_connection_count {
             self.registry.close_displaced_connections();
-        }
-        if socket_count + self.refused_count.load(Relaxed) > self.max_connection_count {
             return false;
         }
         if !self.is_queue_full() {
             return true;
         }
-        // A burst waits in the kernel's queue. During overload, that queue would only grow stale.
         let now = self.started_at.elapsed();
         self.stage.record_excess(now);
         self.stage.is_overloaded(now)
@@ -158,17 +157,16 @@ impl Listener {
         2 * self.stage.queue.len() >= self.max_connection_count
     }
 
-    /// Moves `first_socket`, and those in the kernel's queue, to the stage or to `refused_sockets`.
+    /// Moves `first_socket`, and those in the kernel's queue, to the stage, or refuses them.
     fn queue_sockets(
         &mut self,
         first_socket: Option<io::Result<(TcpStream, SocketAddr)>>,
-        refused_sockets: &mut Vec<Socket>,
     ) -> io::Result<()> {
         let now = self.started_at.elapsed();
         let first_socket = first_socket.transpose()?;
         let mut next_socket =
             first_socket.map(|(socket, address)| (Socket::Registered(socket), address.ip()));
-        for _ in 0..MAX_ACCEPT_COUNT {
+        for _ in 0..ACCEPT_RATIO * self.stage.window.get_limit() {
             if next_socket.is_none() && self.make_room() {
                 next_socket = self.accept_socket()?;
             }
@@ -178,8 +176,7 @@ impl Listener {
                 let deadline = now + HANDSHAKE_DEADLINE;
                 self.stage.push_group(host, deadline, 1, [(socket, deadline)]);
             } else {
-                self.refused_count.fetch_add(1, Relaxed);
-                refused_sockets.push(socket);
+                self.server.api.metrics.count_refused_connections(1);
             }
         }
         Ok(())
@@ -194,29 +191,28 @@ impl Listener {
         Ok(Some((Socket::Unregistered(socket.into()), host)))
     }
 
-    fn shed_sockets(&mut self) -> Vec<Socket> {
+    fn shed_sockets(&mut self) {
         let now = self.started_at.elapsed();
         if now < self.next_shed_at {
-            return Vec::new();
-        }
-        self.next_shed_at = now + HEARTBEAT_INTERVAL;
-        let entries = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
-        self.refused_count.fetch_add(entries.len(), Relaxed);
-        entries.into_iter().map(|(socket, _)| socket).collect()
-    }
-
-    /// Closing is half of a refusal's cost, so it runs on the pool's threads.
-    fn close_sockets(&self, refused_sockets: Vec<Socket>) {
-        let (count, refused_count) = (refused_sockets.len(), self.refused_count.clone());
-        if count == 0 {
             return;
         }
-        self.server.api.metrics.count_refused_connections(count);
-        let close_sockets = move || {
-            drop(refused_sockets);
-            refused_count.fetch_sub(count, Relaxed);
+        self.next_shed_at = now + HEARTBEAT_INTERVAL;
+        let sockets = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
+        self.server.api.metrics.count_refused_connections(sockets.len());
+        if self.is_backlog_short != self.stage.is_overloaded(now) {
+            self.toggle_backlog();
+        }
+    }
+
+    fn toggle_backlog(&mut self) {
+        self.is_backlog_short = !self.is_backlog_short;
+        let backlog_count = match self.is_backlog_short {
+            true => OVERLOAD_BACKLOG_PER_THREAD * self.thread_count as i32,
+            false => BACKLOG_COUNT,
         };
-        self.server.api.engine.pool.push_closure(None, count * CLOSE_COST, Box::new(close_sockets));
+        if let Err(error) = socket2::SockRef::from(&self.socket).listen(backlog_count) {
+            tracing::warn!(%error, backlog_count, "cannot set the listener's backlog");
+        }
     }
 
     fn start_handshakes(&mut self) -> Permit {

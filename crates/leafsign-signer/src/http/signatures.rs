@@ -42,6 +42,7 @@ const MAX_BATCH_BODY_BYTES: u64 = 16 << 20;
 /// Memory reserved for each result of a batch before it is signed: a default key's signature, raw
 /// and in JSON. A longer reply reserves the rest when it is encoded.
 const BATCH_RESULT_BYTES: u64 = 8 << 10;
+const MIN_ITEM_BYTES: usize = r#"{"message":""},"#.len();
 /// Most bytes of a signed result in JSON, besides the signature.
 const RESULT_OVERHEAD_BYTES: usize = 80;
 
@@ -187,7 +188,12 @@ async fn sign_batch(
     check_key(&caller, &key_name, format).await?;
     let (bytes, mut reservation) =
         receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_BYTES).await?;
-    let (body_len, max_len) = (bytes.len() as u64, caller.api.budgets.max_message_len);
+    // The memory is reserved before parsing, which would make a refusal far more costly.
+    let max_item_count = (bytes.len() / MIN_ITEM_BYTES).min(MAX_BATCH_LEN);
+    let body_bytes = bytes.len() as u64;
+    let reserved_bytes = body_bytes + BATCH_RESULT_BYTES * max_item_count as u64;
+    reserve_memory(&mut caller, Some(&key_name), &mut reservation, reserved_bytes, false).await?;
+    let max_len = caller.api.budgets.max_message_len;
     let items =
         caller.run_closure(bytes.len(), move || parse_batch(&bytes, &template, max_len)).await?;
 
@@ -197,8 +203,7 @@ async fn sign_batch(
     if requests.is_empty() {
         caller.check_token(Some(&key_name)).await?;
     }
-    let reserved_len = body_len + BATCH_RESULT_BYTES * checks.len() as u64;
-    reserve_memory(&mut caller, Some(&key_name), &mut reservation, reserved_len, false).await?;
+    reservation.shrink_to(body_bytes + BATCH_RESULT_BYTES * checks.len() as u64);
     let mut signatures = Vec::with_capacity(requests.len());
     for pending in caller.api.engine.request_signatures(caller.connection.number, requests) {
         signatures.push(wait_for_signature(&caller, &key_name, format, pending).await);
