@@ -34,7 +34,11 @@ async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
     let stream = connector.connect(address.ip().into(), socket).await.unwrap();
     let key_exchange = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
     assert_eq!(key_exchange.name(), rustls::NamedGroup::X25519MLKEM768);
-    let (sender, connection) = h2::client::handshake(stream).await.unwrap();
+    let (sender, connection) = h2::client::Builder::new()
+        .initial_connection_window_size(1 << 26)
+        .handshake(stream)
+        .await
+        .unwrap();
     tokio::spawn(connection);
     sender
 }
@@ -214,4 +218,65 @@ fn new_connections_displace_idle_ones_and_not_each_other() {
             assert_eq!(response.await.unwrap().status(), 200);
         }
     });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_burst_of_connections_takes_no_more_descriptors_than_the_limit() {
+    let (cluster, _) = start_cluster("max_connections = 16");
+    let signer = cluster.get_signer(0);
+    let pid = rustix::process::Pid::from_raw(signer.get_pid().unwrap() as i32);
+    let limit = rustix::process::Rlimit { current: Some(64), maximum: Some(64) };
+    rustix::process::prlimit(pid, rustix::process::Resource::Nofile, limit).unwrap();
+    signer.pause();
+    let connect = |_| std::net::TcpStream::connect(signer.address).unwrap();
+    let _sockets: Vec<_> = (0..120).map(connect).collect();
+    signer.resume();
+    wait_until("a new client is served", || {
+        Api::connect(&cluster, Version::HTTP_11).sign("k", "message").send().ok()
+    });
+    assert!(!signer.read_log().contains("cannot accept a connection"));
+}
+
+#[test]
+fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
+    let (cluster, admin) = start_cluster("threads = 1");
+    admin.create_key(json!({"name": "hot", "params": "h5w8", "hash": "shake256"}));
+    let [heavy, light] =
+        ["heavy", "light"].map(|name| admin.create_team(json!({"name": name, "keys": ["hot"]})));
+    for api in [&heavy, &light] {
+        expect_bytes(api.sign("hot", "makes the team known"));
+    }
+    let runtime = Runtime::new().unwrap();
+    let sender = runtime.block_on(connect_http2(&cluster));
+    let (problem_sender, problems) = std::sync::mpsc::channel();
+    for _ in 0..4000 {
+        let (sender, problem_sender) = (sender.clone(), problem_sender.clone());
+        // A retry costs as much as a new signature, and needs no further tree.
+        let head = http::Request::post(format!("{}/v1/keys/hot/sign", heavy.endpoint))
+            .header("authorization", format!("Bearer {}", heavy.token))
+            .body(())
+            .unwrap();
+        runtime.spawn(async move {
+            loop {
+                let mut sender = sender.clone().ready().await.unwrap();
+                let (response, _) = sender.send_request(head.clone(), true).unwrap();
+                let (head, mut body) = response.await.unwrap().into_parts();
+                let mut bytes = Vec::new();
+                while let Some(chunk) = body.data().await.transpose().unwrap() {
+                    body.flow_control().release_capacity(chunk.len()).unwrap();
+                    bytes.extend_from_slice(&chunk);
+                }
+                // Only a refusal at the head has no length.
+                if !head.headers.contains_key("content-length") {
+                    drop(problem_sender.send((head, bytes)));
+                }
+            }
+        });
+    }
+    let (head, bytes) = problems.recv_timeout(WAIT_TIMEOUT).unwrap();
+    assert_eq!((head.status.as_u16(), head.headers["retry-after"].as_bytes()), (503, &b"1"[..]));
+    assert_eq!(head.headers["content-type"], "application/problem+json");
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&bytes).unwrap()["code"], "unavailable");
+    (0..10).for_each(|byte| drop(expect_bytes(light.sign("hot", [byte]))));
 }
