@@ -166,7 +166,7 @@ impl Raft {
             self.suspect_leader(now);
         } else {
             self.election.restart_timer(now);
-            if self.can_campaign(self.vote) && self.is_intact() {
+            if self.can_campaign(self.vote) {
                 self.election.campaign_count += 1;
                 let last = self.log.get_last();
                 self.broadcast(Priority::Control, &Message::RequestPreVote { last });
@@ -200,13 +200,15 @@ impl Raft {
     }
 
     pub(super) fn handle_pre_vote(&mut self, now: Duration, from: ReplicaId, vote: Ballot) {
-        let election = &mut self.election;
+        let (is_intact, election) = (self.is_intact(), &mut self.election);
         if election.pre_votes.is_empty() || vote.term.epoch > self.vote.term.epoch {
             return;
         }
         election.pre_votes.insert(from);
         election.highest_pre_vote = election.highest_pre_vote.max(vote).max(self.vote);
-        if self.log.get_members().has_quorum(|id| election.pre_votes.contains(&id)) {
+        // A log that lacks its own head's mark can still hold every commit, as the others' votes show.
+        let is_granted = |id| election.pre_votes.contains(&id) && (id != self.id || is_intact);
+        if self.log.get_members().has_quorum(is_granted) {
             let ballot = get_next_ballot(election.highest_pre_vote, self.id);
             self.cast_vote(now, ballot);
         }

@@ -1,6 +1,6 @@
 //! Routes events between the stores, Raft and the leader.
 
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Slot, is_mutant};
 
 use super::messages::HeadAccess;
 use super::migration::{self, Obstacle};
@@ -147,7 +147,8 @@ pub(super) fn find_obstacle(
     raft: &crate::consensus::Raft,
     record: &Record,
 ) -> Option<Obstacle> {
-    if record.owner > raft.get_log().get_last_ballot().term.epoch {
+    let is_claimed = record.owner > raft.get_log().get_last_ballot().term.epoch;
+    if is_claimed && !is_mutant!(OverwritesClaimedRecord) {
         return Some(Obstacle::OtherHistory(Seal::HigherOwner(record.owner)));
     }
     if has_heads { None } else { migration::find_obstacle(marks, raft, record) }

@@ -234,7 +234,10 @@ impl World {
                     .into_iter()
                     .for_each(|node| self.revert_memory(node, snapshot, lag_duration_ms));
             }
-            Fault::RunCopies(copies) => self.start_split(copies),
+            Fault::RunCopies(copies) => {
+                self.checker.causes.has_copied_replica = true;
+                self.start_split(copies)
+            }
             Fault::CloneSigner { index, shares_connection } => {
                 self.clone_signer(index, shares_connection)
             }

@@ -81,8 +81,9 @@ impl World {
                 .is_some_and(|mark| self.checker.history.get_outline(mark).cold_start_count > 0);
         ensure(
             self.may_have_lost_majority
-                || causes.has_copied_memory
+                || causes.has_copied_replica
                 || causes.has_damaged_stores
+                || self.is_head_moving()
                 || !is_cold,
             Property::Progress,
             || {
@@ -101,7 +102,9 @@ impl World {
             Ok(()) => "a signer is ready".to_owned(),
             Err(problem) => format!("a signer says: {:.60}", problem.detail),
         });
-        replicas.chain(signers).collect::<Vec<_>>().join("; ")
+        let stores = self.stores.iter().enumerate().filter(|(_, store)| !store.objects.is_empty());
+        let stores = stores.map(|(index, store)| format!("store {index} has {store}"));
+        replicas.chain(signers).chain(stores).collect::<Vec<_>>().join("; ")
     }
 
     /// Checks that no replica stays ready with an altered state for two more checkpoints (D4).
@@ -136,10 +139,12 @@ impl World {
         Ok(true)
     }
 
-    /// Erases the disks that hold a history, if all of them are damaged. Only a backup helps then.
+    /// Erases the disks that hold the highest log, if all of them are damaged. Only a restore helps then.
     fn replace_last_damaged_copy(&mut self) -> bool {
+        let highest = self.list_statuses().filter_map(|status| status.last_log).max();
         let holders = self.replicas.iter().filter(|(_, replica)| {
-            replica.status.as_ref().is_some_and(|status| status.applied.is_some())
+            highest.is_some()
+                && replica.status.as_ref().and_then(|status| status.last_log) == highest
         });
         let nodes = holders
             .map(|(node, replica)| replica.truth.is_corrupted.then_some(*node))
@@ -157,8 +162,16 @@ impl World {
         let intact_truths = truths
             .clone()
             .filter(|truth| !(truth.may_be_ineligible || truth.is_corrupted || truth.is_altered));
+        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
+        let log_ends =
+            processes.filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
+        let is_held =
+            |commit| log_ends.clone().any(|end| self.checker.history.is_ancestor(commit, end));
+        // A slot whose head moves has no vote until its promotion.
+        let spare_count = usize::from(self.is_head_moving());
         if truths.clone().any(|truth| truth.is_rolled_back)
-            || intact_truths.clone().count() < self.settings.get_majority_count()
+            || !self.checker.last_commit.is_none_or(is_held)
+            || intact_truths.clone().count() < self.settings.get_majority_count() + spare_count
             || self.checker.has_unrestored_branch
             || self.checker.causes.has_damaged_stores
             || self.operator.has_unfinished_restore
@@ -166,10 +179,7 @@ impl World {
             return Remedy::Restore;
         }
         // A signer shows that it survived by a session that is open at the end of the highest log (S7).
-        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
-        let last = processes
-            .filter_map(|process| process.memory.replica.get_raft().get_log().get_last())
-            .max();
+        let last = log_ends.max();
         let is_open = |session_id| {
             last.is_some_and(|last| {
                 self.checker.history.get_outline(last).sessions.contains_key(&session_id)

@@ -46,8 +46,9 @@ pub struct ReplicaMachine {
 pub struct ReplicaTruth {
     /// The replica has restarted or seen a clock gap, and has not been ready since.
     pub may_lack_vote: bool,
-    /// The process has been ready, and has seen no clock gap since (S7).
+    /// The process has been ready with a commit that followed its start, and has seen no clock gap (S7).
     pub is_survivor: bool,
+    pub started_at_ms: u64,
     /// The disk went back in time, and the replica has not been ready since.
     pub is_rolled_back: bool,
     /// The disk may not have caught up since it was emptied.
@@ -122,6 +123,7 @@ impl ReplicaMachine {
         now_ms: u64,
         mut rng: Rng,
     ) -> Result<(), ReplicaError> {
+        self.truth.started_at_ms = now_ms;
         let mut config = settings.create_replica_config(self.slot, self.build, self.store_set);
         rng.fill(&mut config.storage.hash_seed);
         let disk: Arc<dyn FileSystem> = Arc::new(self.disk.clone());
@@ -272,9 +274,9 @@ impl ReplicaMachine {
         });
         self.status =
             memory.filter(|_| self.is_running(now_ms)).map(|memory| memory.replica.get_status());
+        let applied = self.status.as_ref().and_then(|status| status.applied);
+        let commit_time_ms = applied.and_then(|mark| history.get_entry(mark).committed_at_ms);
         let is_ready = |status: &ReplicaStatus| {
-            let commit_time_ms =
-                status.applied.and_then(|mark| history.get_entry(mark).committed_at_ms);
             status.readiness == Readiness::Ready && commit_time_ms > self.truth.resumed_at_ms
         };
         if !self.status.as_ref().is_some_and(is_ready)
@@ -286,7 +288,7 @@ impl ReplicaMachine {
             is_rolled_back: false,
             may_be_ineligible: false,
             resumed_at_ms: None,
-            is_survivor: true,
+            is_survivor: commit_time_ms > Some(self.truth.started_at_ms),
             ..self.truth
         };
         std::mem::take(&mut self.truth.may_lack_vote)

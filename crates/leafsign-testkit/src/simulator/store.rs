@@ -1,6 +1,7 @@
 //! A reservation store: named objects with compare-and-swap.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -70,6 +71,26 @@ impl Store {
             Content::Record(record) => Some(record),
             _ => None,
         }
+    }
+}
+
+impl fmt::Display for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.objects.keys().try_for_each(|name| match self.read_object(*name) {
+            Content::Head(head) => {
+                let mark = head.mark.map_or("none".into(), |mark| mark.position.to_string());
+                write!(formatter, "[head {}, vote {}, mark {mark}]", head.id, head.vote.term)
+            }
+            Content::Record(record) => {
+                let Record { generation, owner, store_ids, successor_urls, .. } = &*record;
+                let count = store_ids.len();
+                write!(
+                    formatter,
+                    "[generation {generation} of {count} stores, {owner}, {successor_urls:?}]"
+                )
+            }
+            content => write!(formatter, "[{content:?}]"),
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use leafsign_ledger::reservations::compute_store_ids;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest, ReplicaStatus, StoreState};
 
 use super::faults::Stop;
+use super::network::NodeId;
 use super::operator::Reply;
 use super::report::Violation;
 use super::store::{STORE_SETS, list_store_urls};
@@ -20,6 +21,11 @@ impl World {
                 && status.stores.iter().map(|store| &store.url).eq(&urls)
         };
         self.list_statuses().all(has_moved)
+    }
+
+    pub(super) fn is_head_moving(&self) -> bool {
+        let mut heads = self.list_statuses().filter_map(|status| status.head.0.as_ref());
+        heads.any(|head| head.destination_urls.is_some())
     }
 
     /// Gives every machine a configuration with `store_set`, which its next process reads.
@@ -97,7 +103,7 @@ impl World {
     pub(super) fn configure_live_stores(&mut self) -> bool {
         // Between a move's retirement of the old stores and its filling of the new ones, none is live.
         self.checker.causes.are_stores_lost |= self.find_live_store_set().is_none();
-        let store_set = self.find_live_store_set().unwrap_or_else(|| self.find_successor_set());
+        let store_set = self.find_live_store_set().unwrap_or_else(|| self.prepare_successor_set());
         let is_configured = self.runs_with_store_set(store_set);
         if !is_configured {
             self.configure_stores(store_set);
@@ -109,16 +115,28 @@ impl World {
     }
 
     /// Returns the set that the latest retired record names, or else the latest one with a record.
-    fn find_successor_set(&self) -> usize {
+    /// Stores of it with an earlier retired record are replaced by empty ones.
+    fn prepare_successor_set(&mut self) -> usize {
         let records = self.stores.iter().filter_map(|store| store.read_record());
         let latest =
             records.max_by_key(|record| (record.generation, record.successor_urls.is_some()));
+        let generation = latest.as_ref().map(|record| record.generation);
         let ids = latest.map(|record| {
             record.successor_urls.as_deref().map_or(record.store_ids.clone(), compute_store_ids)
         });
         let has_ids =
             |store_set: &usize| Some(compute_store_ids(&list_store_urls(*store_set))) == ids;
-        (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set())
+        let store_set =
+            (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set());
+        for index in STORE_SETS[store_set] {
+            let record = self.stores[*index].read_record();
+            if record.is_some_and(|record| {
+                record.successor_urls.is_some() && Some(record.generation) < generation
+            }) {
+                self.erase_disk(NodeId::Store(*index));
+            }
+        }
+        store_set
     }
 
     fn runs_with_store_set(&self, store_set: usize) -> bool {

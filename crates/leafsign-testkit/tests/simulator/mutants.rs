@@ -4,14 +4,18 @@ use std::time::Duration;
 
 use leafsign_ledger::consensus::Message;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
+use leafsign_protocol::operator::RestoreRequest;
 use leafsign_protocol::{Ballot, Term};
 use leafsign_testkit::simulator::{
-    AlteredState, Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, StoreTrouble,
-    World, create_key_request,
+    AlteredState, Answer, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings,
+    StoreTrouble, World, create_key_request,
 };
 
 use crate::builds::{restart_altered_replica, sign_across_alteration};
-use crate::rollbacks::sign_after_snapshot;
+use crate::failover::create_regional_settings;
+use crate::lost_keys::{find_violation_at_any_delay, repeat_creation_after_restore};
+use crate::moves::restore_with_old_stores;
+use crate::rollbacks::{sign_after_snapshot, sign_on_both_sides, start_drill};
 use crate::script::*;
 
 const SIGNER: NodeId = NodeId::Signer(0);
@@ -20,17 +24,6 @@ const SIGNER: NodeId = NodeId::Signer(0);
 fn restore_without_stores(world: &mut World, backup: usize) -> Outcome {
     world.inject_fault(Fault::EraseDisks(world.list_stores()));
     restore_backup(world, backup)
-}
-
-fn revert_everything(world: &mut World) -> Outcome {
-    sign_after_snapshot(world)?;
-    world.inject_fault(Fault::RevertMemory {
-        nodes: world.list_nodes(),
-        snapshot: 0,
-        lag_duration_ms: 60_000,
-    });
-    world.run_for(1200)?;
-    try_sign(world, 0, MAIN_KEY, 3000).map(drop)
 }
 
 /// Makes the leader log a binding that never commits, and copies the disks as snapshot 1. The next
@@ -189,12 +182,13 @@ fn catches_a_binding_used_before_the_mark_rises() {
         Property::Stability,
         create_settings(),
         |world| {
-            // Only the signer's mark shows this loss, and the disks go back before a heartbeat can raise it.
+            // Only the signer's mark shows this loss, and all goes back before a heartbeat can raise it.
             keep_signing(world, 1500)?;
             world.run_for(200)?;
             world.inject_fault(Fault::TakeSnapshot);
             sign(world, MAIN_KEY)?;
-            world.inject_fault(Fault::RestoreDisks { nodes: list_replicas(world), snapshot: 0 });
+            let nodes = [list_replicas(world), world.list_stores()].concat();
+            world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
             assert!(wait_for_seal(world)?.contains("rolled back"));
             Ok(())
         },
@@ -246,6 +240,7 @@ fn catches_a_certificate_above_the_ceiling() {
         world.inject_fault(Fault::WithholdTreeJobs { duration_ms: 1000 });
         world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
         create_key(world, "late", "h10w2/h5w2")?;
+        world.run_for(400)?;
         take_backup(world)?;
         world.run_for(3000)?;
         world.end_faults();
@@ -263,7 +258,7 @@ fn catches_a_cold_start_that_ignores_the_stored_ceilings() {
         |world| {
             sign_after_snapshot(world)?;
             // The lost history must pass the backup's own ceiling.
-            keep_signing(world, 3000)?;
+            keep_signing(world, 7000)?;
             restore_backup(world, 1)
         },
     );
@@ -272,7 +267,73 @@ fn catches_a_cold_start_that_ignores_the_stored_ceilings() {
 #[test]
 fn catches_a_cold_start_that_waits_although_a_process_survived() {
     assert_caught(Mutant::IgnoresSurvivors, Property::Progress, create_settings(), |world| {
+        sign(world, MAIN_KEY)?;
         kill(world, list_replicas(world), 0);
         Ok(())
+    });
+}
+
+#[test]
+fn catches_an_acknowledgement_before_the_head_write() {
+    let mutant = Mutant::AcknowledgesBeforeHeadWrite;
+    assert_caught(mutant, Property::Consensus, create_settings(), |world| {
+        let trouble =
+            StoreTrouble { delay_ms: 50, until_ms: world.now_ms + 1000, ..Default::default() };
+        world.inject_fault(Fault::TroubleStores { store_indexes: vec![0, 1, 2], trouble });
+        sign(world, MAIN_KEY)
+    });
+}
+
+#[test]
+fn catches_a_head_that_two_processes_write() {
+    let (mutant, settings) = (Mutant::OverwritesForeignHead, create_regional_settings(3));
+    assert_caught(mutant, Property::Reservation, settings, sign_on_both_sides);
+}
+
+#[test]
+fn catches_a_leader_that_overwrites_a_claimed_record() {
+    let mutant = Mutant::OverwritesClaimedRecord;
+    assert_caught(mutant, Property::Reservation, create_settings(), |world| {
+        sign_after_snapshot(world)?;
+        start_drill(world, CopySource::Backup(1));
+        wait_for_seal(world)?;
+        // The leader writes the record for a new key before it hears of the claim of the heads.
+        world.operate_copies(false);
+        choose_home(world, 0)?;
+        let nodes = rank_replicas(world);
+        for sender in [nodes[1], nodes[2], get_head_store(nodes[0])] {
+            world.set_latency(sender, nodes[0], 100);
+        }
+        world.operate_copies(true);
+        let request = RestoreRequest { take_over: true, ..world.create_restore_request() };
+        world.prepare_restore(request)?.expect("the drill takes over");
+        world.send_request(0, Request::Admin(create_key_request("late", "h5w2", 40)));
+        world.run_for(1000)
+    });
+}
+
+#[test]
+fn catches_a_restore_that_keeps_uncommitted_entries() {
+    let mutant = Mutant::KeepsUncommittedEntries;
+    assert_caught(mutant, Property::Consensus, create_settings(), |world| {
+        let request = replace_uncommitted_binding(world)?;
+        keep_signing(world, 1000)?;
+        retry_after_rollback(world, request)
+    });
+}
+
+#[test]
+fn catches_a_lost_key_that_is_created_again() {
+    ACTIVE_MUTANT.set(Some(Mutant::RecreatesLostKey));
+    let violation = find_violation_at_any_delay(repeat_creation_after_restore);
+    ACTIVE_MUTANT.set(None);
+    assert_eq!(violation.map(|violation| violation.property), Some(Property::LeafUniqueness));
+}
+
+#[test]
+fn catches_a_move_that_does_not_retire_the_old_stores() {
+    assert_caught(Mutant::SkipsRetirement, Property::Accounting, create_settings(), |world| {
+        world.inject_fault(Fault::MoveStores(2));
+        restore_with_old_stores(world)
     });
 }

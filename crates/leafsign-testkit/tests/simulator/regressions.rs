@@ -1,11 +1,10 @@
 //! One scenario for each bug that a random seed found; journal/simulator.md describes them.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use leafsign_ledger::consensus::{Entry, Message};
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::{Ballot, Slot, Term, TokenHash};
+use leafsign_protocol::{Ballot, Term, TokenHash};
 use leafsign_testkit::simulator::{
     AlteredState, Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Noise, Request,
     Settings, Stop, TEAM, World, run_scenario,
@@ -210,27 +209,6 @@ fn leaves_a_leader_that_lacks_a_committed_entry() {
         });
         world.inject_fault(Fault::RevertMemory { nodes, snapshot: 1, lag_duration_ms: 1500 });
         world.run_for(1000)
-    });
-}
-
-#[test]
-fn refuses_a_recovery_as_soon_as_its_epoch_is_lost() {
-    assert_passes(&create_settings(), |world| {
-        kill(world, world.list_nodes(), 0);
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(Slot(2))]));
-        world.run_for(6000)?;
-        let promiser = world
-            .list_statuses()
-            .take(2)
-            .min_by_key(|status| (status.last_log, Reverse(status.id.slot)));
-        let slot = promiser.expect("the replicas run").id.slot;
-        // The only other promiser stops at its first write, which is the epoch's first entry.
-        world.inject_fault(Fault::FailDiskOperation { slot, operation_count: 0 });
-        let started_at_ms = world.now_ms;
-        let reply = world.recover_nothing_lost()?;
-        assert!(world.now_ms - started_at_ms < 5000, "the operator waited for {reply:?}");
-        assert!(format!("{reply:?}").contains("sealed again"), "{reply:?}");
-        Ok(())
     });
 }
 

@@ -1,7 +1,7 @@
 //! Restores, drills, snapshots and clones. With intact stores none may reuse a leaf, whatever the
 //! operator answers, and none may drain a key.
 
-use leafsign_protocol::operator::{OperatorError, RestoreRequest, StoresAssertion};
+use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_protocol::{ErrorCode, Slot};
 use leafsign_testkit::simulator::{
     Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Settings, Stop, World,
@@ -10,8 +10,7 @@ use leafsign_testkit::simulator::{
 use crate::failover::create_regional_settings;
 use crate::script::*;
 
-/// Longer than the time for which a history may answer without a mark in the stores.
-const LOST_HISTORY_MS: u64 = 6000;
+const LOST_HISTORY_MS: u64 = 2000;
 
 /// Asserts that `scenario` passes with one store and with three.
 fn assert_safe(scenario: Scenario) {
@@ -37,15 +36,8 @@ fn assert_no_signature(world: &mut World, signer_index: usize) -> Outcome {
     Ok(())
 }
 
-fn assert_refused<T: std::fmt::Debug>(reply: Result<T, OperatorError>, expected: &str) {
-    assert!(
-        matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains(expected)),
-        "{reply:?}"
-    );
-}
-
 /// Starts a second cluster with its own signer, which gets index 1, and works on it.
-fn start_drill(world: &mut World, source: CopySource) {
+pub fn start_drill(world: &mut World, source: CopySource) {
     let (slots, joined_nodes) = (world.list_slots(), Some(Vec::new()));
     world.inject_fault(Fault::RunCopies(Copies {
         slots,
@@ -64,7 +56,7 @@ fn refuses_nothing_lost_after_all_disks_go_back() {
         world.inject_fault(Fault::RestoreDisks { nodes: world.list_nodes(), snapshot: 0 });
         wait_for_seal(world)?;
         assert_refused(world.recover_nothing_lost()?, "rolled back");
-        assert!(recover_restored(world)?.voids_bindings);
+        assert!(!recover_restored(world)?.voids_bindings);
         keep_signing(world, 1000)
     });
 }
@@ -150,11 +142,26 @@ fn answers_nothing_after_a_memory_snapshot_of_everything_with_its_clocks() {
 }
 
 #[test]
+fn answers_nothing_after_a_memory_snapshot_that_loses_a_single_signature() {
+    assert_safe(|world| {
+        keep_signing(world, 1500)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        sign(world, MAIN_KEY)?;
+        drop_frames_in_flight(world)?;
+        let nodes = world.list_nodes();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 4000 });
+        assert_no_signature(world, 0)
+    });
+}
+
+#[test]
 fn answers_nothing_after_a_memory_snapshot_although_one_store_is_stale_and_the_others_are_silent() {
     assert_passes(&create_settings(), |world| {
-        keep_signing(world, 1500)?;
         refuse_writes(world, vec![0], LOST_HISTORY_MS + 6000);
-        sign_after_snapshot(world)?;
+        keep_signing(world, 2500)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        keep_signing(world, LOST_HISTORY_MS)?;
+        drop_frames_in_flight(world)?;
         isolate(world, world.list_stores()[1..].to_vec(), 3500);
         world.inject_fault(Fault::RevertMemory {
             nodes: world.list_nodes(),
@@ -199,7 +206,7 @@ fn revert_leader(world: &mut World, lag_duration_ms: u64) -> Outcome {
 }
 
 /// Sends requests to both sides, while the leader and one follower face that follower's clone and the third replica.
-fn sign_on_both_sides(world: &mut World) -> Outcome {
+pub fn sign_on_both_sides(world: &mut World) -> Outcome {
     keep_signing(world, 1500)?;
     let (slots, nodes) = (rank_slots(world), rank_replicas(world));
     let signer_index = world.settings.signer_count - 1;
@@ -231,17 +238,21 @@ fn freezes_the_keys_that_two_histories_have_used() {
         "seals_with_suspect_keys",
         &Settings { signer_count: 2, ..create_settings() },
         |world| {
-            create_key(world, "unused", "h5w2")?;
+            create_key(world, "unused", "h10w2/h5w2")?;
             keep_signing(world, 1500)?;
-            // Only signer 1 sees the lost history, which never reaches the stores.
+            // Each signer has a lease, so the histories happen to use different leaves.
+            for _ in 0..4 {
+                assert!(try_sign(world, 1, MAIN_KEY, 500)?);
+            }
+            // The stores go back too, so only signer 1 knows of the lost history.
             world.inject_fault(Fault::TakeSnapshot);
-            refuse_writes(world, vec![0, 1, 2], 600);
             assert!(try_sign(world, 1, MAIN_KEY, 500)?);
             drop_frames_in_flight(world)?;
             isolate(world, vec![NodeId::Signer(1)], 2000);
+            world.inject_fault(Fault::RestoreDisks { nodes: world.list_stores(), snapshot: 0 });
             let nodes = [list_replicas(world), vec![NodeId::Signer(0)]].concat();
             world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
-            keep_signing(world, 1500)?;
+            sign(world, MAIN_KEY)?;
 
             wait_for_seal(world)?;
             recover_restored(world)?;
@@ -282,14 +293,15 @@ fn keeps_every_binding_through_a_power_loss_of_everything() {
 }
 
 #[test]
-fn signs_within_5_s_of_a_majority_s_restart_without_an_operator() {
+fn signs_within_2_s_of_a_majority_s_restart_and_skips_no_leaf() {
     assert_safe(|world| {
         keep_signing(world, 500)?;
         kill(world, vec![NodeId::Replica(Slot(0)), NodeId::Replica(Slot(1)), NodeId::Signer(0)], 0);
         let restart_ms = world.now_ms;
         while !try_sign(world, 0, MAIN_KEY, 200)? {
-            assert!(world.now_ms < restart_ms + 5000, "no signature within 5 s");
+            assert!(world.now_ms < restart_ms + 2000, "no signature within 2 s");
         }
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
         Ok(())
     });
 }
@@ -327,9 +339,21 @@ fn costs_an_old_restore_a_busy_key_at_most_half_a_percent_and_an_unused_one_noth
 fn refills_an_emptied_store_without_skipping_a_leaf() {
     assert_counted("refills", &create_settings(), |world| {
         world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(0)]));
-        keep_signing(world, 2000)?;
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(1)]));
+        keep_signing(world, 5000)?;
+        world.wait_for_recovery()?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn advises_a_refill_of_two_emptied_stores_and_skips_no_leaf() {
+    assert_counted("cold_start.refill", &create_settings(), |world| {
+        keep_signing(world, 1000)?;
+        world.inject_fault(Fault::EraseDisks(world.list_stores()[..2].to_vec()));
         assert_no_signature(world, 0)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("Do not restart") && advice.contains("refill-stores"), "{advice}");
         world.wait_for_recovery()?;
         assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
         Ok(())

@@ -6,7 +6,7 @@ use leafsign_ledger::consensus::{Config, Entry, Log, Members, Raft};
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
-use leafsign_protocol::operator::RecoveryPlan;
+use leafsign_protocol::operator::{OperatorError, RecoveryPlan};
 use leafsign_protocol::{Ballot, ReplicaId, Slot, Term};
 use leafsign_testkit::simulator::{
     Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Report, Request, Settings,
@@ -60,8 +60,7 @@ pub fn run_on_seeds(settings: &Settings, scenario: Scenario) -> impl Iterator<It
 pub fn assert_passes(settings: &Settings, scenario: Scenario) {
     for (seed, report) in run_on_seeds(settings, scenario).enumerate() {
         assert_eq!(report.violation, None, "seed {seed}");
-        let is_limit =
-            |name: &String| name.starts_with("limit.") || name.starts_with("exemption.LeafReused");
+        let is_limit = |name: &String| name.starts_with("limit.");
         assert!(!report.counters.keys().any(is_limit), "{report:?}");
     }
 }
@@ -84,6 +83,18 @@ pub fn assert_caught(mutant: Mutant, expected: Property, settings: Settings, sce
     ACTIVE_MUTANT.set(None);
     let violation = violation.unwrap_or_else(|| panic!("no seed caught {mutant:?}"));
     assert_eq!(violation.property, expected, "{violation}");
+}
+
+pub fn assert_refused<T: std::fmt::Debug>(reply: Result<T, OperatorError>, expected: &str) {
+    assert!(
+        matches!(&reply, Err(OperatorError::Refused(cause)) if cause.contains(expected)),
+        "{reply:?}"
+    );
+}
+
+/// Returns the store that holds the head of `replica`, if the cluster has three stores.
+pub fn get_head_store(replica: NodeId) -> NodeId {
+    NodeId::Store(usize::from(replica.get_slot().expect("only a replica has a head").0 % 3))
 }
 
 pub fn list_replicas(world: &World) -> Vec<NodeId> {

@@ -93,7 +93,7 @@ fn reports_a_seal_once_the_needed_voter_is_silent_for_max_pause() {
     assert_passes(&create_tolerant_settings(3), |world| {
         let nodes = rank_replicas(world);
         kill(world, vec![nodes[0]], 15_000);
-        world.inject_fault(Fault::EraseDisks(vec![nodes[1]]));
+        world.inject_fault(Fault::EraseDisks(vec![nodes[1], get_head_store(nodes[1])]));
         assert_no_seal(world, 9500)?;
         let cause = wait_for_any_seal(world, 1500)?;
         assert!(cause.contains("Missing replicas") && !cause.contains("clock differs"), "{cause}");
@@ -102,13 +102,13 @@ fn reports_a_seal_once_the_needed_voter_is_silent_for_max_pause() {
 }
 
 #[test]
-fn starts_an_epoch_without_waiting_for_a_silent_voter() {
+fn elects_a_leader_without_waiting_for_a_silent_voter() {
     assert_passes(&create_tolerant_settings(3), |world| {
         let nodes = rank_replicas(world);
         kill(world, vec![nodes[0]], 15_000);
         kill(world, vec![nodes[1]], 0);
         world.run_for(5000)?;
-        assert!(try_sign(world, 0, MAIN_KEY, 1000)?, "no cold start within 6 s");
+        assert!(try_sign(world, 0, MAIN_KEY, 1000)?, "no election within 6 s");
         Ok(())
     });
 }
@@ -137,7 +137,7 @@ fn names_a_delay_and_not_the_clock_of_a_delayed_replica() {
 fn names_the_clock_of_a_skewed_replica() {
     fn check_offset(world: &mut World, offset_ms: i64) -> Outcome {
         let nodes = rank_replicas(world);
-        // Each step is below `max_pause_ms`, so the replica keeps its Raft ID.
+        // Each step is below `max_pause_ms`, so the replica sees no gap.
         for offset_ms in [offset_ms / 2, offset_ms] {
             world.inject_fault(Fault::SetClocks {
                 nodes: vec![nodes[0]],
@@ -146,7 +146,7 @@ fn names_the_clock_of_a_skewed_replica() {
             });
             world.run_for(200)?;
         }
-        world.inject_fault(Fault::EraseDisks(vec![nodes[1]]));
+        world.inject_fault(Fault::EraseDisks(vec![nodes[1], get_head_store(nodes[1])]));
         let cause = wait_for_any_seal(world, 6000)?;
         assert!(cause.contains("clock differs") && !cause.contains("delayed"), "{cause}");
         Ok(())
@@ -173,7 +173,7 @@ fn reports_no_seal_under_random_delays_with_one_restart() {
                     world.set_latency(from, to, *latency_ms);
                 }
                 if round == restart_round {
-                    // Tells the checker that voters may be unreachable, so an automatic cold start is legal.
+                    // Tells the checker that voters may be unreachable, so a seal is legal.
                     let until_ms = world.now_ms + 100_000;
                     world.inject_fault(Fault::AddNoise(Noise { until_ms, ..Noise::default() }));
                     let node = nodes[rng.usize(..nodes.len())];

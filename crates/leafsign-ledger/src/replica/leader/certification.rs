@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::TreeId;
+use leafsign_protocol::{TreeId, is_mutant};
 
 use super::Leader;
 use crate::state::{Decision, KeyIndex, LedgerState};
@@ -59,7 +59,8 @@ impl Leader {
             for (tree_index, tree) in key.list_uncertified_trees() {
                 let tree_id = TreeId { key_id: key.identity.id, tree_index };
                 let is_committed = Some(tree.built_index) <= max_index
-                    && u64::from(tree_index) * key.get_tree_len() < ceiling;
+                    && (u64::from(tree_index) * key.get_tree_len() < ceiling
+                        || is_mutant!(CertifiesAboveCeiling));
                 if is_committed && running.len() < MAX_CERTIFYING_COUNT && running.insert(tree_id) {
                     tree_ids.push(tree_id);
                 }

@@ -213,7 +213,8 @@ impl ClaimedStores {
         }
         let claimable = addresses.iter().flatten().copied();
         let is_enough = self.records.is_majority(count_claimed(objects, claimable.clone(), claim))
-            && (!claim.needs_all_stores || addresses.iter().all(Option::is_some));
+            && (!(claim.needs_all_stores && claim.creates_records)
+                || addresses.iter().all(Option::is_some));
         if is_enough { measure_progress(objects, claimable, claim) } else { ClaimProgress::Pending }
     }
 

@@ -70,13 +70,23 @@ pub fn diagnose_group(
     };
     let own = statuses[0];
     let is_candidate = members.is_voter(own.disk.id)
-        && own.find_owned_head().is_some_and(|head| accepts_log(&head));
+        && own.find_owned_head().is_some_and(|head| head.vote.term.epoch <= epoch);
     let cause = if log.get_last().is_none() {
         SealCause::NoHistory
     } else if let Some(seal) = own.disk.seal {
         describe_loss(seal.into())
     } else if members.has_quorum(can_vote) && may_campaign {
-        return if is_candidate { Diagnosis::Electable } else { Diagnosis::Unavailable };
+        match own.head.0.map(|report| report.access) {
+            _ if is_candidate => return Diagnosis::Electable,
+            // Only a lower log can be elected, and its replica would report that.
+            Some(HeadAccess::Missing | HeadAccess::Owned(_)) => too_few_disks(
+                statuses
+                    .iter()
+                    .filter(|status| can_vote(status.disk.id) && status.disk.last >= own.disk.last)
+                    .count(),
+            ),
+            _ => return Diagnosis::Unavailable,
+        }
     } else if members.has_quorum(can_vote) {
         nodes.loss.map_or(SealCause::NoSurvivor, describe_loss)
     } else if members.has_quorum(may_vote_soon) {

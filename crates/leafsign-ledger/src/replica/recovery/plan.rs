@@ -55,7 +55,10 @@ pub enum RecoveryError {
          Pass --stores-intact if they were not, and --stores-lost if they were"
     )]
     NeedsStoresAssertion,
-    #[error("the record has moved to other stores. Put their URLs in `reservation_stores`: {0:?}")]
+    #[error(
+        "the record has moved to other stores. Put their URLs in `reservation_stores`: {0:?}. If those lead back \
+         here, a move was interrupted: name new, empty stores, and pass --stores-lost"
+    )]
     StoresMovedTo(Vec<String>),
     #[error(
         "the heads in the reservation stores still change, so another copy of this ledger is running. \

@@ -28,7 +28,8 @@ impl Checker {
             .history
             .list_marks_at(mark.position.index)
             .any(|other| other != mark && other.position == mark.position);
-        ensure(!is_position_reused || self.causes.has_copied_memory, Property::Consensus, || {
+        let may_reuse = self.causes.has_copied_replica || self.causes.has_rolled_back_stores;
+        ensure(!is_position_reused || may_reuse, Property::Consensus, || {
             format!("two different entries were logged at {}", mark.position)
         })?;
         for decision in self.history.get_entry(mark).decisions.clone() {

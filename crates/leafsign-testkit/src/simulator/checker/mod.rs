@@ -59,8 +59,9 @@ pub struct Checker {
 pub struct Causes {
     /// A replica was rolled back or copied, or the operator has asked for a restore.
     pub may_fork: bool,
-    /// A replica was resumed from a memory image.
-    pub has_copied_memory: bool,
+    /// A replica was resumed from a memory image, or has run beside a copy. Both can win one ballot,
+    /// by writing the same bytes to their head.
+    pub has_copied_replica: bool,
     pub has_faulty_builder: bool,
     pub has_altered_state: bool,
     pub has_damaged_stores: bool,

@@ -40,13 +40,19 @@ impl StoreContents {
     /// Returns whether a majority of some set of stores has a ceiling above `leaf` (S1).
     pub(super) fn is_reserved(&self, public_key: &[u8], leaf: u64) -> bool {
         let id = CeilingId::from_public_key(public_key);
-        STORE_SETS.iter().any(|indexes| {
+        let reserves_leaf = |record: &&Arc<Record>| record.find_ceiling(id) > Some(leaf);
+        let has_majority = STORE_SETS.iter().any(|indexes| {
             let records = indexes.iter().filter_map(|index| self.records.get(index));
-            // A move to an overlapping set replaces the records one by one.
-            let is_used = records.clone().any(|record| record.store_ids.len() == indexes.len());
-            let reserving = records.filter(|record| record.find_ceiling(id) > Some(leaf));
-            is_used && is_majority(reserving.count(), indexes.len())
-        })
+            let records = records.filter(|record| record.store_ids.len() == indexes.len());
+            is_majority(records.filter(reserves_leaf).count(), indexes.len())
+        });
+        // A move to an overlapping set replaces the retired records one by one.
+        let generation = self.records.values().map(|record| record.generation).max();
+        let latest = self.records.values().filter(|record| Some(record.generation) == generation);
+        let is_filling = |record: &Arc<Record>| {
+            record.generation > 0 && !is_majority(latest.clone().count(), record.store_ids.len())
+        };
+        has_majority || latest.clone().any(|record| is_filling(record) && reserves_leaf(&record))
     }
 }
 
