@@ -122,7 +122,8 @@ impl Raft {
         // A leader that can send but not receive must resign, or nobody replaces it.
         let is_heard = |id: ReplicaId| {
             replication.followers.get(&id.slot).is_none_or(|follower| {
-                follower.id.is_none_or(|heard_id| heard_id == id)
+                // A process has a provisional ID until it adopts its head.
+                (!follower.has_head || follower.id == Some(id))
                     && now < follower.heard_at + timeout + self.config.heartbeat_interval
             })
         };
