@@ -21,6 +21,10 @@ use crate::{
 /// A commit that takes longer has waited in a queue. It is half of a caller's timeout.
 pub const CONGESTION_DELAY: Duration = Duration::from_millis(250);
 
+/// The `job_capacity` of a signer whose requests wait for its cores. It gets only the slices that
+/// other signers have left.
+pub const BUSY_JOB_CAPACITY: u32 = 1;
+
 /// Whether the ledger stores the leaf hashes of a signing tree, so that no signer recomputes a
 /// subtree. They take 1 MiB at height 15; a taller tree has only its summary stored.
 pub fn has_stored_leaves(params: TreeParams) -> bool {

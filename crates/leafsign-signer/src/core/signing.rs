@@ -131,6 +131,9 @@ impl Core {
         while let Some(bound) = self.signing.stage.pop_item(context.time.monotonic) {
             self.dispatch_request(bound, context);
         }
+        if !self.signing.stage.queue.is_empty() {
+            self.tree_jobs.record_backlog(context.time.monotonic);
+        }
     }
 
     fn dispatch_request(&mut self, bound: BoundRequest, context: &mut Context<'_>) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_lms::{TreeParams, TreeSecret};
 use leafsign_protocol::Slot;
-use leafsign_protocol::signer::{SignerMessage, TreeJob, TreeJobId};
+use leafsign_protocol::signer::{BUSY_JOB_CAPACITY, SignerMessage, TreeJob, TreeJobId};
 
 use super::{Context, Priority};
 use crate::jobs::{Job, Slice, SliceOutput, Task};
@@ -18,6 +18,8 @@ const WINDOW_LEN_PER_THREAD: usize = 2;
 const MIN_QUEUE_LEN_PER_THREAD: u32 = 2048;
 /// The leader waits for a job that it has issued, so urgent jobs overtake it for only this long.
 const ESCALATION_AGE: Duration = Duration::from_secs(2);
+/// A signer counts as busy for this long after a backlog, which is about the time of its longest job.
+const BUSY_DURATION: Duration = ESCALATION_AGE;
 
 #[derive(Clone)]
 pub(super) struct TreeJobs {
@@ -28,6 +30,7 @@ pub(super) struct TreeJobs {
     outstanding_count: usize,
     /// Leaves built in about the last second.
     recent_leaf_count: u32,
+    busy_until: Duration,
     pub built_leaf_count: u64,
 }
 
@@ -52,6 +55,7 @@ impl TreeJobs {
             thread_count,
             outstanding_count: 0,
             recent_leaf_count: 0,
+            busy_until: Duration::ZERO,
             built_leaf_count: 0,
         }
     }
@@ -60,13 +64,20 @@ impl TreeJobs {
         self.jobs.iter().map(|job| job.id).collect()
     }
 
+    /// Records that bound requests wait for the cores. A job costs as much as the signatures that it
+    /// supplies, so a slow machine keeps up only if it leaves the building to others.
+    pub fn record_backlog(&mut self, now: Duration) {
+        self.busy_until = now + BUSY_DURATION;
+    }
+
     /// Returns the further leaves that would make the queue about one second long.
-    pub fn get_capacity(&self) -> u32 {
+    pub fn get_capacity(&self, now: Duration) -> u32 {
         let queued_len = self.jobs.iter().map(|job| {
             (job.subtree_count - job.finished_subtree_count) * job.get_params().subtree_leaf_count()
         });
         let min_queue_len = MIN_QUEUE_LEN_PER_THREAD * self.thread_count as u32;
-        self.recent_leaf_count.max(min_queue_len).saturating_sub(queued_len.sum())
+        let capacity = self.recent_leaf_count.max(min_queue_len).saturating_sub(queued_len.sum());
+        if now < self.busy_until { capacity.min(BUSY_JOB_CAPACITY) } else { capacity }
     }
 
     pub fn accept_jobs(&mut self, now: Duration, issuer: Slot, new_jobs: Vec<TreeJob>) {

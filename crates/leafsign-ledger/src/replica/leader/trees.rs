@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::signer::{TreeJob, TreeJobId};
+use leafsign_protocol::signer::{BUSY_JOB_CAPACITY, TreeJob, TreeJobId};
 use leafsign_protocol::{TreeId, encode};
 
 use super::Leader;
@@ -18,6 +18,8 @@ use crate::{KeyEncryptionKey, ReplicaError};
 
 /// Lower trees are built for this much traffic beyond the frontier, and at least one tree.
 const BUILD_AHEAD_SECONDS: u64 = 6;
+/// A busy signer builds only what is needed this soon, so idle ones have had time to take it.
+const BUSY_AHEAD_SECONDS: u64 = BUILD_AHEAD_SECONDS - 1;
 const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
 const MAX_TREES_AHEAD: u64 = 1024;
 /// A job that no heartbeat lists for this long, and that has no result, goes to another signer.
@@ -99,7 +101,10 @@ impl Leader {
             claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
         }
         let mut jobs = Vec::new();
-        for (seconds, key_index, tree_index) in queue.iter().copied() {
+        let max_seconds = if capacity == BUSY_JOB_CAPACITY { BUSY_AHEAD_SECONDS } else { u64::MAX };
+        for &(seconds, key_index, tree_index) in
+            queue.iter().take_while(|tree| tree.0 < max_seconds)
+        {
             let key = self.state.get_key(key_index);
             let (layout, is_urgent) = (key.get_layout(), seconds < URGENT_SECONDS);
             let max_claimed_bytes =
