@@ -15,7 +15,7 @@ use crate::admin::{AdminReply, AdminRequest};
 use crate::request_id::quote_request_id;
 use crate::{
     Appended, Attributes, Epoch, FencingToken, KeyFingerprint, Mark, MessageDigest, Priority,
-    Refusal, SessionId, TeamId, TokenHash, TreeId,
+    Refusal, SessionId, Slot, TeamId, TokenHash, TreeId,
 };
 
 /// A commit that takes longer has waited in a queue. It is half of a caller's timeout.
@@ -55,6 +55,27 @@ pub enum SignerMessage {
     /// The leaf's subtree differs from the summary, or its signature failed verification; answered
     /// with `SubtreeVerdict`.
     ReportLeaf { tree_id: TreeId, leaf_index: u32 },
+    /// A batch to sign, sent to both replicas of `shortcut`. Its follower answers as for `Submit`.
+    SubmitByShortcut { sequence: u64, timeout_ms: u32, submission: Submission, shortcut: Shortcut },
+}
+
+/// How a signer without a nearby replica saves up to half a round trip between regions: it forwards
+/// its submission to the leader itself, and a follower answers as soon as it has applied the entry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shortcut {
+    pub leader: Slot,
+    pub follower: Slot,
+    /// Random. It names the follower's proposal in the log.
+    pub nonce: u64,
+}
+
+/// Release 0.2.0 reports no role, and knows no [`Shortcut`].
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub enum ShortcutRole {
+    #[default]
+    Unsupported,
+    Leader,
+    Follower,
 }
 
 /// What a signer knows about the ledger's history.
@@ -217,6 +238,7 @@ pub struct HeartbeatReply {
     pub is_session_open: bool,
     /// From the leader only.
     pub new_jobs: Vec<TreeJob>,
+    pub role: Appended<ShortcutRole>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use leafsign_protocol::signer::{
-    HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, SignerCommand, SignerEvidence,
-    SignerHeartbeat, SignerMessage, Submission,
+    HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, Shortcut, ShortcutRole, SignerCommand,
+    SignerEvidence, SignerHeartbeat, SignerMessage, Submission,
 };
-use leafsign_protocol::{Address, ConnectionId, Priority, encode};
+use leafsign_protocol::{Address, Appended, ConnectionId, Priority, encode};
 
 use super::marks::Relation;
-use super::messages::{AnsweredMark, ObservedMarks, Request};
-use super::requests::{Proposer, is_change};
+use super::messages::{AnsweredMark, ObservedMarks, Proposal, Request};
+use super::requests::{PendingProposal, Proposer, compute_shortcut_counter, is_change};
 use super::{Action, Phase, Replica};
 use crate::timing::NODE_TIMEOUT;
 use crate::work::{Read, Waiter};
@@ -72,13 +72,13 @@ impl Replica {
     ) {
         let read = match message {
             SignerMessage::Submit { sequence, timeout_ms, submission } => {
-                let timeout = Duration::from_millis(timeout_ms.into());
-                return self.accept_submission(
-                    Waiter { connection: to, sequence },
-                    submission,
-                    timeout,
-                    actions,
-                );
+                let waiter = Waiter { connection: to, sequence };
+                return self.accept_submission(waiter, submission, timeout_ms, None, actions);
+            }
+            SignerMessage::SubmitByShortcut { sequence, timeout_ms, submission, shortcut } => {
+                let waiter = Waiter { connection: to, sequence };
+                let shortcut = Some(shortcut);
+                return self.accept_submission(waiter, submission, timeout_ms, shortcut, actions);
             }
             SignerMessage::Heartbeat(heartbeat) => {
                 return self.answer_heartbeat(to, heartbeat, actions);
@@ -123,7 +123,8 @@ impl Replica {
         &mut self,
         waiter: Waiter,
         Submission { mark, command }: Submission,
-        timeout: Duration,
+        timeout_ms: u32,
+        shortcut: Option<Shortcut>,
         actions: &mut Vec<Action>,
     ) {
         // A draining replica still accepts what its signers sent before they heard of it.
@@ -132,15 +133,32 @@ impl Replica {
                 && self.raft.get_log().contains(&mark) == Some(false)
                 && !self.summary.header.supersedes(mark.epoch())
         });
-        if !self.is_serving() || !self.proposals.has_room() || is_mark_missing {
-            return self.decline_submission(waiter, actions);
-        }
+        let is_accepted = self.is_serving() && self.proposals.has_room() && !is_mark_missing;
+        let shortcut = shortcut.filter(|_| matches!(command, SignerCommand::Sign { .. }));
         let command = Arc::new(command);
         let request = match &*command {
             SignerCommand::Admin { request, .. } if !is_change(request) => Request::Barrier,
             _ => Request::Signer(command.clone()),
         };
-        self.propose(Proposer::Signer(waiter, command), request, mark, timeout);
+        let (now, mark) = (self.now.monotonic, mark.max(self.summary.mark));
+        let (proposer, timeout) =
+            (Proposer::Signer(waiter, command), Duration::from_millis(timeout_ms.into()));
+        match shortcut {
+            // The follower answers, and forwards its own copy if this one is dropped.
+            Some(shortcut) if shortcut.follower != self.config.slot => {
+                if is_accepted && self.raft.is_leader() {
+                    let counter = compute_shortcut_counter(shortcut);
+                    let proposal = Proposal { counter, timeout_ms, mark, request };
+                    self.inputs.push(now, shortcut.follower, proposal);
+                }
+            }
+            _ if !is_accepted => self.decline_submission(waiter, actions),
+            Some(shortcut) => {
+                let pending = PendingProposal::new(proposer, request, mark, now + timeout);
+                self.proposals.add_shortcut(now, shortcut, pending);
+            }
+            None => self.propose(proposer, request, mark, timeout),
+        }
     }
 
     fn answer_heartbeat(
@@ -192,6 +210,10 @@ impl Replica {
             last_restore: self.summary.header.last_restore,
             is_session_open: self.summary.sessions.find(session_id).is_some(),
             new_jobs,
+            role: Appended(match self.raft.is_leader() {
+                true => ShortcutRole::Leader,
+                false => ShortcutRole::Follower,
+            }),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
         let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);

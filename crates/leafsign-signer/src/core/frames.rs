@@ -55,9 +55,7 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let now = context.time.monotonic;
-        let Some(heartbeat) =
-            self.replicas.record_reply(now, slot, reply.counter, reply.is_lagging)
-        else {
+        let Some(heartbeat) = self.replicas.record_reply(now, slot, &reply) else {
             return;
         };
         if let Some(mark) = reply.mark {

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use leafsign_flow::RoundTripEstimator;
-use leafsign_protocol::signer::{CONGESTION_DELAY, Readiness, SignerMessage};
+use leafsign_protocol::signer::{
+    CONGESTION_DELAY, HeartbeatReply, Readiness, ShortcutRole, SignerMessage,
+};
 use leafsign_protocol::{Mark, Slot};
 
 use super::{Action, Context};
@@ -14,6 +16,8 @@ use super::{Action, Context};
 const SUSPICION_DELAY: Duration = Duration::from_millis(30);
 /// A replica replaces a usable home only if it is nearer by a fifth plus this margin.
 const HOME_SWITCH_MARGIN: Duration = Duration::from_millis(3);
+/// A home with a longer round trip is in another region.
+const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Replies to heartbeats older than this many are ignored.
 const HEARTBEAT_HISTORY_LEN: usize = 32;
 
@@ -37,6 +41,7 @@ pub(super) struct SentHeartbeat {
 struct Replica {
     readiness: Readiness,
     is_lagging: bool,
+    role: ShortcutRole,
     is_suspected: bool,
     round_trip: RoundTripEstimator,
     /// Heartbeats with a lower counter are answered or superseded.
@@ -96,6 +101,7 @@ impl Replicas {
         let replica = Replica {
             readiness: Readiness::NotReady,
             is_lagging: false,
+            role: ShortcutRole::Unsupported,
             is_suspected: false,
             round_trip: RoundTripEstimator::default(),
             first_unanswered_counter: first_counter,
@@ -113,6 +119,23 @@ impl Replicas {
 
     pub fn get_home(&self) -> Option<Slot> {
         self.home
+    }
+
+    /// Returns the leader and a follower, if the home is in another region. The follower is the one
+    /// that presumably completes the majority, since it learns of a commit first.
+    pub fn choose_shortcut(&self) -> Option<(Slot, Slot)> {
+        let home = self.get_replica(self.home?);
+        home.round_trip.get_base().filter(|base| *base > MAX_LOCAL_ROUND_TRIP)?;
+        let list_slots = |role| {
+            self.list_slots().filter(move |&slot| {
+                let replica = self.get_replica(slot);
+                self.is_responsive(slot) && !replica.is_lagging && replica.role == role
+            })
+        };
+        let mut followers = Vec::from_iter(list_slots(ShortcutRole::Follower));
+        followers.sort_by_key(|&slot| self.get_replica(slot).get_distance());
+        let follower = followers.get((self.replicas.len() / 2).checked_sub(1)?)?;
+        Some((list_slots(ShortcutRole::Leader).next()?, *follower))
     }
 
     pub fn list_slots(&self) -> impl Iterator<Item = Slot> + Clone + use<> {
@@ -181,9 +204,9 @@ impl Replicas {
         &mut self,
         now: Duration,
         slot: Slot,
-        counter: u64,
-        is_lagging: bool,
+        reply: &HeartbeatReply,
     ) -> Option<SentHeartbeat> {
+        let counter = reply.counter;
         let index = self.heartbeats.iter().rposition(|sent| sent.counter == counter)?;
         let (heartbeat, replica) =
             (self.heartbeats[index], &mut self.replicas[usize::from(slot.0)]);
@@ -191,7 +214,7 @@ impl Replicas {
             return None;
         }
         replica.first_unanswered_counter = counter + 1;
-        replica.is_lagging = is_lagging;
+        (replica.is_lagging, replica.role) = (reply.is_lagging, reply.role.0);
         (replica.is_suspected, replica.is_clock_lag_reported) = (false, false);
         replica.round_trip.record_sample(now.saturating_sub(heartbeat.sent_at));
         let next_heartbeat = self.heartbeats.get(index + 1);

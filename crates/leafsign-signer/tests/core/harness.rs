@@ -205,6 +205,7 @@ impl Harness {
                     last_restore: None,
                     is_session_open: replica.is_session_open,
                     new_jobs: std::mem::take(&mut self.new_jobs),
+                    role: Default::default(),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));
             }

@@ -300,7 +300,9 @@ impl World {
                 SignerEvent::Sent(_, SignerMessage::SubmitJob { .. })
                     if now_ms < self.jobs_withheld_until_ms => {}
                 SignerEvent::Sent(slot, mut message) => {
-                    if let SignerMessage::Submit { sequence, submission, .. } = &message {
+                    if let SignerMessage::Submit { sequence, submission, .. }
+                    | SignerMessage::SubmitByShortcut { sequence, submission, .. } = &message
+                    {
                         tracing::trace!(%slot, sequence, "{:.400}", format!("{submission:?}"));
                     }
                     self.corrupt_job_result(&mut message);

@@ -39,6 +39,15 @@ fn stays_below_the_limit_without_a_fault() {
     assert_latency_with(create_signing_settings, [(3, 150), (5, 150)], |world, _| warm_up(world));
 }
 
+/// Through its home alone, a request of central would cross 65 and 140 ms.
+#[test]
+fn region_without_a_replica_takes_the_shortcut() {
+    assert_latency_with(create_signing_settings, [(3, 160), (5, 160)], |world, _| {
+        kill(world, list_central_replicas(world), 60_000);
+        warm_up(world)
+    });
+}
+
 #[test]
 fn stays_below_the_limit_when_the_leader_loses_power() {
     assert_latency_with(create_signing_settings, LIMITS_MS, |world, leader| {

@@ -5,5 +5,7 @@ mod proposal_tracker;
 mod reply_queue;
 
 pub use self::matching::{Content, is_change, match_reply};
-pub use self::proposal_tracker::{Forward, PendingProposal, ProposalTracker, Proposer};
+pub use self::proposal_tracker::{
+    Forward, PendingProposal, ProposalTracker, Proposer, compute_shortcut_counter,
+};
 pub use self::reply_queue::{Recipient, ReplyLimits, ReplyQueue, WaitingReply};

@@ -3,13 +3,16 @@
 //! They go to whichever replica has this one's vote, so a candidate has them once it is elected.
 //! They are sent again only to a new candidate or after a link reset. A second copy of an input
 //! repeats its effect, but may succeed where the first was refused, so the reply reports such copies.
+//!
+//! The leader gets the first copy of a [`Shortcut`] from its signer. This replica forwards its own
+//! only if that one is overdue, or went to another replica than the candidate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::signer::SignerCommand;
+use leafsign_protocol::signer::{CONGESTION_DELAY, Shortcut, SignerCommand};
 use leafsign_protocol::{Ballot, Mark, Priority, Slot};
 
 use crate::replica::io::Now;
@@ -22,6 +25,8 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 /// The low bits of a counter are random, so that a process that resumes from a memory snapshot does
 /// not take an old decision for the answer to a new read.
 const RANDOM_COUNTER_BITS: u32 = 20;
+/// Set in the counter of a shortcut, and in no other.
+const SHORTCUT_BIT: u64 = 1 << 63;
 
 /// Who waits for a proposal's answer.
 #[derive(Clone, Debug)]
@@ -45,6 +50,8 @@ pub struct ProposalTracker {
     sent_to: Option<Ballot>,
     unsent_counter: u64,
     sent_at: Duration,
+    /// When each shortcut of `pending` is forwarded, with its counter; in that order.
+    shortcuts: VecDeque<(Duration, u64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +71,22 @@ pub struct Forward {
     pub proposals: Vec<Proposal>,
 }
 
+pub fn compute_shortcut_counter(shortcut: Shortcut) -> u64 {
+    SHORTCUT_BIT | shortcut.nonce
+}
+
+impl PendingProposal {
+    pub fn new(
+        proposer: Proposer,
+        request: Request,
+        mark: Option<Mark>,
+        deadline: Duration,
+    ) -> Self {
+        let byte_count = request.estimate_bytes();
+        Self { proposer, request, deadline, copy_count: 0, mark, byte_count }
+    }
+}
+
 impl ProposalTracker {
     pub fn new(slot: Slot, entropy: u64) -> Self {
         Self {
@@ -74,6 +97,7 @@ impl ProposalTracker {
             sent_to: None,
             unsent_counter: 0,
             sent_at: Duration::ZERO,
+            shortcuts: VecDeque::new(),
         }
     }
 
@@ -98,14 +122,28 @@ impl ProposalTracker {
         mark: Option<Mark>,
         timeout: Duration,
     ) {
-        let (deadline, byte_count) = (now.monotonic + timeout, request.estimate_bytes());
         let random_bits = now.entropy >> (u64::BITS - RANDOM_COUNTER_BITS);
-        self.pending.insert(
-            self.next_sequence << RANDOM_COUNTER_BITS | random_bits,
-            PendingProposal { proposer, request, deadline, copy_count: 0, mark, byte_count },
-        );
+        let pending = PendingProposal::new(proposer, request, mark, now.monotonic + timeout);
+        self.insert_proposal(self.next_sequence << RANDOM_COUNTER_BITS | random_bits, pending);
         self.next_sequence += 1;
-        self.pending_bytes += byte_count;
+    }
+
+    pub fn add_shortcut(&mut self, now: Duration, shortcut: Shortcut, pending: PendingProposal) {
+        let counter = compute_shortcut_counter(shortcut);
+        // The clone of a signer can repeat a nonce. It then times out.
+        if self.pending.contains_key(&counter) {
+            return;
+        }
+        self.insert_proposal(counter, PendingProposal { copy_count: 1, ..pending });
+        match self.sent_to.is_some_and(|ballot| ballot.leader.slot == shortcut.leader) {
+            true => self.shortcuts.push_back((now + CONGESTION_DELAY, counter)),
+            false => self.shortcuts.push_front((Duration::ZERO, counter)),
+        }
+    }
+
+    fn insert_proposal(&mut self, counter: u64, pending: PendingProposal) {
+        self.pending_bytes += pending.byte_count;
+        self.pending.insert(counter, pending);
     }
 
     pub fn remove_proposal(&mut self, counter: u64) -> Option<PendingProposal> {
@@ -130,16 +168,25 @@ impl ProposalTracker {
 
     /// Returns when [`Self::take_forwards`] has frames.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.pending.range(self.unsent_counter..).next()?;
+        let unsent = self.pending.range(self.unsent_counter..SHORTCUT_BIT).next();
+        let due_at =
+            unsent.map(|_| Duration::ZERO).or(self.shortcuts.front().map(|entry| entry.0))?;
         let is_local = self.sent_to.is_some_and(|ballot| ballot.leader.slot == self.slot);
-        Some(if is_local { Duration::ZERO } else { self.sent_at + BATCH_INTERVAL })
+        Some(if is_local { due_at } else { due_at.max(self.sent_at + BATCH_INTERVAL) })
     }
 
     /// Returns the proposals that the candidate of `ballot` lacks, if they are due.
     pub fn take_forwards(&mut self, now: Duration, ballot: Ballot) -> Vec<Forward> {
         if self.sent_to.replace(ballot) != Some(ballot) {
             (self.unsent_counter, self.sent_at) = (0, Duration::ZERO);
+            let counters = self.pending.range(SHORTCUT_BIT..).map(|(counter, _)| *counter);
+            self.shortcuts = counters.map(|counter| (Duration::ZERO, counter)).collect();
         }
+        while self
+            .shortcuts
+            .pop_front_if(|(_, counter)| !self.pending.contains_key(counter))
+            .is_some()
+        {}
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return Vec::new();
         }
@@ -147,10 +194,13 @@ impl ProposalTracker {
         let first_counter = std::mem::replace(&mut self.unsent_counter, next_counter);
         self.sent_at = now;
         let (mut forwards, mut batch, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
-        for (counter, pending) in self.pending.range_mut(first_counter..) {
+        let unsent = self.pending.range(first_counter..SHORTCUT_BIT).map(|(counter, _)| *counter);
+        let overdue = std::iter::from_fn(|| self.shortcuts.pop_front_if(|entry| entry.0 <= now));
+        for counter in Vec::from_iter(overdue.map(|(_, counter)| counter).chain(unsent)) {
+            let Some(pending) = self.pending.get_mut(&counter) else { continue };
             pending.copy_count += 1;
             let proposal = Proposal {
-                counter: *counter,
+                counter,
                 timeout_ms: pending.deadline.saturating_sub(now).as_millis() as u32,
                 mark: pending.mark,
                 request: pending.request.clone(),
@@ -205,6 +255,27 @@ mod tests {
         assert_eq!(take_counters(&mut tracker, 30, 1), counters);
         assert_eq!(take_counters(&mut tracker, 30, 2), counters);
         assert_eq!(tracker.remove_proposal(counters[0]).unwrap().copy_count, 3);
+    }
+
+    #[test]
+    fn forwards_a_shortcut_only_if_the_candidate_may_lack_it() {
+        let mut tracker = ProposalTracker::new(Slot(0), 7);
+        take_counters(&mut tracker, 0, 1);
+        let mut add_shortcut = |nonce, leader_slot| {
+            let shortcut = Shortcut { leader: Slot(leader_slot), follower: Slot(0), nonce };
+            let pending = PendingProposal::new(Proposer::Replica, Request::Barrier, None, TIMEOUT);
+            tracker.add_shortcut(Duration::ZERO, shortcut, pending);
+            compute_shortcut_counter(shortcut)
+        };
+        let [answered, overdue, misdirected] =
+            [(1, 1), (2, 1), (3, 2)].map(|(nonce, slot)| add_shortcut(nonce, slot));
+        assert_eq!(take_counters(&mut tracker, 10, 1), [misdirected]);
+        assert_eq!(tracker.remove_proposal(answered).unwrap().copy_count, 1);
+        assert!(take_counters(&mut tracker, 249, 1).is_empty());
+        assert_eq!(take_counters(&mut tracker, 250, 1), [overdue]);
+        assert_eq!(tracker.get_deadline(), None);
+        assert_eq!(take_counters(&mut tracker, 260, 2), [overdue, misdirected]);
+        assert_eq!(tracker.remove_proposal(overdue).unwrap().copy_count, 3);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use leafsign_flow::Permit;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::signer::{SignerCommand, SignerMessage, Submission};
+use leafsign_protocol::signer::{Shortcut, SignerCommand, SignerMessage, Submission};
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::{PendingRequest, Submissions};
@@ -186,11 +186,24 @@ impl Core {
             entry.sent_mark.get_or_insert(mark);
             submissions.resend_count += u64::from(entry.copy_count > 0);
             entry.copy_count += 1;
-            entry.slots.insert(home);
             // Rounded up, so that the ledger drops the submission only after this signer has.
             let timeout_ms = (entry.expires_at - now).as_millis() as u32 + 1;
             let submission = Submission { mark, command };
-            context.send(home, SignerMessage::Submit { sequence, timeout_ms, submission });
+            let is_first_batch =
+                entry.copy_count == 1 && matches!(entry.payload, Payload::Sign { .. });
+            let Some((leader, follower)) =
+                is_first_batch.then(|| replicas.choose_shortcut()).flatten()
+            else {
+                entry.slots.insert(home);
+                context.send(home, SignerMessage::Submit { sequence, timeout_ms, submission });
+                continue;
+            };
+            let shortcut = Shortcut { leader, follower, nonce: (context.generate_random)() as u64 };
+            let message =
+                SignerMessage::SubmitByShortcut { sequence, timeout_ms, submission, shortcut };
+            entry.slots.insert(follower);
+            context.send(follower, message.clone());
+            context.send(leader, message);
         }
     }
 }
