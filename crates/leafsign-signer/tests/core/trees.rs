@@ -160,3 +160,18 @@ fn builds_an_urgent_job_first_unless_the_other_has_waited_for_long() {
         assert_eq!(results.collect::<Vec<_>>(), expected);
     }
 }
+
+#[test]
+fn leaves_tree_jobs_to_others_for_a_while_after_a_backlog() {
+    let mut harness = Harness::start_with_tree(20, None);
+    harness.sign_once(1, 0);
+    harness.request(1, 1..401);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    assert_eq!(harness.sign_all().len(), 400);
+    let capacities = [100, 2000].map(|delay_ms| {
+        harness.advance_ms(delay_ms);
+        harness.last_heartbeat.as_ref().unwrap().job_capacity
+    });
+    assert!(capacities[0] == BUSY_JOB_CAPACITY && capacities[1] >= 2048, "{capacities:?}");
+}

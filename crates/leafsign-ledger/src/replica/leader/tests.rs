@@ -30,6 +30,10 @@ impl Harness {
     fn new(params: &str, max_rate: u64, policy: Policy) -> Self {
         let mut applied = Fixture::new(params, max_rate);
         applied.certify_trees(applied.get_key().leaves.capacity);
+        Self::from_fixture(applied, policy)
+    }
+
+    fn from_fixture(applied: Fixture, policy: Policy) -> Self {
         let state = &applied.state;
         let summary = Summary {
             generation: 0,
@@ -328,4 +332,22 @@ proptest! {
         prop_assert!(leaves.into_iter().eq(0..harness.applied.get_key().leaves.capacity));
         prop_assert_eq!(harness.sign(ADMIN_TOKEN, 0), Ok(0));
     }
+}
+
+#[test]
+fn plans_the_next_tree_once_an_idle_key_is_used() {
+    let mut applied = Fixture::new("h5w8/h10w8", 100);
+    applied.certify_trees(2048);
+    let mut harness = Harness::from_fixture(applied, Policy::default());
+    let count_planned_trees = |harness: &mut Harness| {
+        harness.leader.plan_tree_jobs(&harness.summary);
+        let stages = harness.leader.list_stage_metrics(0);
+        stages.iter().find(|stage| stage.name == "build_bytes").unwrap().queued_count
+    };
+    assert_eq!(count_planned_trees(&mut harness), 0);
+    for first_id in (0..1100).step_by(100) {
+        harness.advance_time(1000);
+        harness.sign_batch(1, ADMIN_TOKEN, first_id..first_id + 100);
+    }
+    assert_eq!([(); 2].map(|()| count_planned_trees(&mut harness)), [1, 1]);
 }
