@@ -41,6 +41,8 @@ const CUBIC_GROWTH: f64 = 0.4 * 1400.0;
 const CUBIC_PLATEAU_SHARE: f64 = 0.75;
 /// A loss is an overflow, not random, if it comes with a queue of this length.
 const MIN_OVERFLOW_DELAY: Duration = MAX_ACK_DELAY.checked_div(2).unwrap();
+/// A longer delay is a queue, not a busy host.
+const MAX_JITTER: Duration = MAX_ACK_DELAY.saturating_mul(8);
 /// The rate of random loss is an average over about this many packets.
 const RANDOM_LOSS_PACKET_COUNT: f64 = 4000.0;
 /// Losses beyond three times that rate's share of a round, which prove that a queue is short.
@@ -75,6 +77,8 @@ pub struct Controller {
     foreign_queue_time: Option<Duration>,
     /// The end of the latest round whose queue exceeded the target delay.
     delayed_time: Option<Duration>,
+    /// The mean delay above the base round trip while this channel does not fill the path.
+    jitter: Duration,
     /// Of the last two rounds.
     queues: [Queue; 2],
     last_loss: Option<(Duration, Queue)>,
@@ -106,7 +110,7 @@ pub struct Feedback {
     pub has_backlog: bool,
 }
 
-/// How many of a round's samples show a delay of [`MIN_OVERFLOW_DELAY`].
+/// How many of a round's samples show a delay above [`MIN_OVERFLOW_DELAY`] and the jitter.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Queue {
     Rare,
@@ -121,6 +125,7 @@ struct Round {
     start_time: Duration,
     sample_count: u32,
     queued_sample_count: u32,
+    total_delay: Duration,
     min_round_trip: Duration,
     total: Feedback,
     /// Bytes per second since `start_time`.
@@ -149,6 +154,7 @@ impl Controller {
             was_slowed: false,
             foreign_queue_time: None,
             delayed_time: None,
+            jitter: Duration::ZERO,
             queues: [Queue::Rare; 2],
             last_loss: None,
             random_loss: 0.0,
@@ -216,7 +222,7 @@ impl Controller {
         let queue_delay = round.min_round_trip.saturating_sub(sample.base_round_trip);
         let is_delayed = queue_delay > self.target_delay;
         self.delayed_time = is_delayed.then_some(sample.now).or(self.delayed_time);
-        let queue = match queue_delay >= MIN_OVERFLOW_DELAY {
+        let queue = match queue_delay >= MIN_OVERFLOW_DELAY.max(self.jitter) {
             true => Queue::Standing,
             false if 2 * round.queued_sample_count > round.sample_count => Queue::Frequent,
             false => Queue::Rare,
@@ -226,6 +232,8 @@ impl Controller {
         self.queues = [old_queue, queue];
         if round.total.lost_count > 0 {
             self.last_loss = Some((sample.now, queue.max(old_queue).max(older_queue)));
+        } else if !self.was_congested_recently() && !round.total.has_backlog {
+            self.jitter = (7 * self.jitter + round.total_delay / round.sample_count) / 8;
         }
         let is_lossy = self.record_losses(&round.total);
         let Feedback { delivered_count, lost_count, .. } = round.total;
@@ -253,12 +261,15 @@ impl Controller {
             start_time: now,
             sample_count: 0,
             queued_sample_count: 0,
+            total_delay: Duration::ZERO,
             min_round_trip: round_trip,
             total: Feedback { has_backlog: true, ..Feedback::default() },
             delivery_rate: 0.0,
         });
         round.sample_count += 1;
-        round.queued_sample_count += u32::from(round_trip >= base_round_trip + MIN_OVERFLOW_DELAY);
+        let delay = round_trip.saturating_sub(base_round_trip);
+        round.queued_sample_count += u32::from(delay >= MIN_OVERFLOW_DELAY.max(2 * self.jitter));
+        round.total_delay += delay.min(MAX_JITTER);
         round.min_round_trip = round.min_round_trip.min(round_trip);
         round.total.delivered_count += feedback.delivered_count;
         round.total.lost_count += feedback.lost_count;

@@ -17,6 +17,8 @@ const POLICER_BURST_TIME: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Conditions {
     pub delay: Duration,
+    /// Bound of a random interval between deliveries of UDP packets, as to a busy host.
+    pub max_stall: Duration,
     /// Of UDP packets.
     pub loss: f64,
     pub burst_count: u32,
@@ -40,6 +42,7 @@ pub struct Bottleneck {
     rng: fastrand::Rng,
     queue_end: Duration,
     policer_end: Duration,
+    stall_end: Duration,
     burst_count: u32,
 }
 
@@ -64,6 +67,7 @@ impl Conditions {
     pub fn new(round_trip_ms: u32) -> Self {
         Self {
             delay: MS * round_trip_ms / 2,
+            max_stall: Duration::ZERO,
             loss: 0.0,
             burst_count: 1,
             reordering: 0.0,
@@ -81,8 +85,14 @@ impl Conditions {
 
 impl Bottleneck {
     pub fn new(seed: u64) -> Self {
-        let (queue_end, policer_end) = Default::default();
-        Self { rng: fastrand::Rng::with_seed(seed), queue_end, policer_end, burst_count: 0 }
+        let (queue_end, policer_end, stall_end) = Default::default();
+        Self {
+            rng: fastrand::Rng::with_seed(seed),
+            queue_end,
+            policer_end,
+            stall_end,
+            burst_count: 0,
+        }
     }
 
     /// Returns the arrival times of the copies of a UDP packet of `len` bytes.
@@ -99,6 +109,10 @@ impl Bottleneck {
         let cost = Duration::from_secs_f64(byte_cost.max(1.0 / path.policed_packet_rate));
         self.policer_end = self.policer_end.max(now) + cost;
         let Some(time) = self.enqueue_packet(now, path, len) else { return Vec::new() };
+        while !path.max_stall.is_zero() && self.stall_end < time {
+            self.stall_end += path.max_stall.mul_f64(self.rng.f64());
+        }
+        let time = time.max(self.stall_end);
         let [is_late, has_copy] = [(); 2].map(|()| self.rng.f64() < path.reordering);
         let copies = [is_late].into_iter().chain(has_copy.then_some(true));
         copies.map(|is_late| time + 10 * MS * u32::from(is_late)).collect()

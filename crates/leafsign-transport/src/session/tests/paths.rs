@@ -69,6 +69,22 @@ fn takes_the_stream_while_datagrams_are_policed_or_often_lost() {
 }
 
 #[test]
+fn takes_no_jitter_for_the_queue_of_a_bottleneck() {
+    for max_stall in [5 * MS, 13 * MS, 30 * MS] {
+        let busy = Conditions { max_stall, ..Conditions::new(80) };
+        let faults =
+            [Conditions { policed_byte_rate: 250e3, ..busy }, Conditions { loss: 0.4, ..busy }];
+        for (seed, fault) in (0..8).zip(faults.iter().cycle()) {
+            let mut harness = Harness::start(busy.clone(), seed);
+            harness.run_load(2000, WEEKDAY);
+            harness.conditions = fault.clone();
+            assert_at_most(measure_longest_delay(&mut harness, 2500, WEEKDAY), 1500 * MS);
+            assert_eq!(get_client_path(&harness), Path::FallbackStream);
+        }
+    }
+}
+
+#[test]
 fn stays_on_datagrams_when_the_stream_is_no_better() {
     for (loss, burst_count) in [(0.05, 10), (0.1, 1), (0.3, 1)] {
         let conditions = Conditions { loss, tcp_loss: loss, burst_count, ..Conditions::new(80) };
