@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leafsign_protocol::is_mutant;
 
-use super::objects::{Content, Objects};
+use super::objects::{Content, Object, Objects};
 use super::record::Record;
 use super::record_set::{RecordSet, RecordState};
 
@@ -48,8 +48,17 @@ impl RecordWrite {
         &self.value
     }
 
-    pub fn is_accepted(&self) -> bool {
-        self.set.is_majority(self.count_holding_stores())
+    /// Returns whether a majority holds the value. The fill of a destination also waits for every
+    /// store that does not fail, because no later write creates its record.
+    pub fn is_accepted(&self, objects: &Objects) -> bool {
+        let is_pending = |((_, object), (revision, comparison)): ((_, &Object), &(u64, _))| {
+            object.get_error().is_none()
+                && (*revision == 0
+                    || matches!(comparison, Comparison::Empty | Comparison::Behind(_)))
+        };
+        let is_filling = self.creation_rule == CreationRule::Always
+            && self.set.list_objects(objects).zip(&self.comparisons).any(is_pending);
+        self.set.is_majority(self.count_holding_stores()) && !is_filling
     }
 
     pub fn is_complete(&self) -> bool {

@@ -143,8 +143,9 @@ impl Leader {
             self.start_write(context);
         }
         if let Some(Write { record_write, effects, .. }) = &mut self.reserving.write {
-            record_write.advance_write(self.now.monotonic, context.stores.get_objects());
-            if let Some(effects) = effects.take_if(|_| record_write.is_accepted()) {
+            let objects = context.stores.get_objects();
+            record_write.advance_write(self.now.monotonic, objects);
+            if let Some(effects) = effects.take_if(|_| record_write.is_accepted(objects)) {
                 self.accept_write(context, effects);
             }
         }

@@ -90,7 +90,11 @@ fn is_accepted_by_a_majority_and_goes_on_for_the_last_store() {
     let mut write = fixture.start_write(create_record(20), CreationRule::Never);
     for (index, expected) in [(false, false), (true, false), (true, true)].into_iter().enumerate() {
         fixture.run_write(&mut write, &[index]);
-        assert_eq!((write.is_accepted(), write.is_complete()), expected, "store {index}");
+        assert_eq!(
+            (write.is_accepted(&fixture.objects), write.is_complete()),
+            expected,
+            "store {index}"
+        );
     }
     assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
 }
@@ -127,10 +131,8 @@ fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
         fixture.write_record(create_record(10), CreationRule::Never);
         (1..3).for_each(|index| fixture.set_stored(index, stored.clone()));
         let expected = fixture.find_stored(1);
-        assert!(
-            !fixture.write_record(create_record(20), CreationRule::Always).is_accepted(),
-            "{description}"
-        );
+        let write = fixture.write_record(create_record(20), CreationRule::Always);
+        assert!(!write.is_accepted(&fixture.objects), "{description}");
         assert_eq!(fixture.find_stored(1), expected, "{description}");
     }
 }
@@ -155,10 +157,32 @@ fn fills_an_empty_store_only_when_its_rule_allows() {
     for stored in [None, Some(copied), Some(left_behind)] {
         let mut fixture = Fixture::new([Some(create_record(10)), stored.clone(), stored]);
         let expected = fixture.find_stored(1);
-        assert!(!fixture.write_record(create_record(20), CreationRule::Never).is_accepted());
+        let write = fixture.write_record(create_record(20), CreationRule::Never);
+        assert!(!write.is_accepted(&fixture.objects));
         assert_eq!(fixture.find_stored(1), expected);
         assert!(fixture.write_record(create_record(20), CreationRule::Always).is_complete());
         assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
+    }
+}
+
+#[test]
+fn fill_waits_for_a_slow_store_until_it_answers_or_fails() {
+    for does_fail in [false, true] {
+        let mut fixture = Fixture::new([None, None, None]);
+        let mut write = fixture.start_write(create_record(10), CreationRule::Always);
+        write.advance_write(fixture.now, &mut fixture.objects);
+        let mut requests = fixture.objects.take_requests();
+        let slow_read = requests.pop().unwrap();
+        for request in requests {
+            fixture.objects.handle_response(fixture.now, fixture.stores.apply_request(&request));
+        }
+        fixture.run_write(&mut write, &ALL);
+        assert_eq!(fixture.list_ceilings(), [Some(10), Some(10), None]);
+        assert!(!write.is_accepted(&fixture.objects));
+
+        fail_request(&mut fixture.objects, fixture.now, &slow_read);
+        fixture.run_write(&mut write, if does_fail { &[0, 1] } else { &ALL });
+        assert_eq!((write.is_accepted(&fixture.objects), write.is_complete()), (true, !does_fail));
     }
 }
 
