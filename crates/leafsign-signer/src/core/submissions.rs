@@ -21,10 +21,12 @@ mod held;
 mod in_flight;
 mod intake;
 mod outcomes;
+mod refused;
 
 use admin_queue::AdminQueue;
 use held::HeldRequests;
 use in_flight::{InFlight, Payload};
+use refused::RefusedClients;
 
 /// The smallest window, about 36 requests.
 const MIN_WINDOW_BYTES: usize = 4096;
@@ -46,6 +48,7 @@ pub(super) struct Submissions {
     lowest_delay: Duration,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
+    refused: RefusedClients,
     /// Unanswered submissions by sequence number.
     in_flight: BTreeMap<u64, InFlight>,
     /// Whether some entry of `in_flight` may need a copy.
@@ -79,6 +82,7 @@ impl Submissions {
             lowest_delay: Duration::MAX,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
+            refused: RefusedClients::default(),
             in_flight: BTreeMap::new(),
             must_check_copies: false,
             next_sequence: first_sequence,
@@ -189,6 +193,8 @@ impl Core {
             return;
         }
         submissions.batch_tokens.take_token(now);
+        submissions.refused.retain_clients(|client| self.admission.get_request_count(client) > 0);
+        submissions.refused.count_in_flight(submissions.in_flight.values());
         loop {
             let requests = self.take_batch(now);
             let Some(expires_at) = requests.iter().map(|pending| pending.expires_at).max() else {
@@ -214,9 +220,12 @@ impl Core {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < max_byte_count && batch.len() < MAX_BATCH_LEN {
             let has_capacity = unqueued_count - queue.len() < capacity;
-            let is_eligible =
-                |client| has_capacity || admission.get_request_count(client) <= share.max(1);
+            let is_eligible = |client| {
+                (has_capacity || admission.get_request_count(client) <= share.max(1))
+                    && submissions.refused.has_room(client)
+            };
             let Some(pending) = queue.pop_item(now, is_eligible) else { break };
+            submissions.refused.add_bytes(pending.call.client, || pending.count_bytes());
             byte_count += pending.count_bytes();
             batch.push(pending);
         }

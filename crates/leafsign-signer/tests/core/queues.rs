@@ -162,3 +162,30 @@ fn sends_a_quiet_client_s_list_ahead_of_another_s_backlog() {
     harness.advance_ms(6000);
     assert_eq!(harness.problems.len(), 101);
 }
+
+#[test]
+fn sends_few_bytes_of_a_client_that_the_ledger_refuses() {
+    let mut harness = Harness::start();
+    let annotations: Attributes = [("file", "x".repeat(2000).as_str())].into_iter().collect();
+    harness.sign_once(1, 1000);
+    harness.request(1, 0..1);
+    let refused = harness.take_batch();
+    harness.request(1, 1..2);
+    let accepted = harness.take_batch();
+    harness.refuse(&refused, &Refusal::KeyExhausted);
+    let create_call = |id| {
+        (
+            CallId(id),
+            signer::SignRequest { annotations: annotations.clone(), ..create_request(1, id) },
+        )
+    };
+    harness
+        .handle_input(Input::Sign { connection_id: 1, calls: (2..102).map(create_call).collect() });
+    let count_sent = |harness: &mut Harness| {
+        harness.advance_ms(10);
+        harness.take_batches().iter().map(|batch| batch.requests.len()).sum::<usize>()
+    };
+    assert_eq!(count_sent(&mut harness), 60);
+    harness.bind(&accepted);
+    assert_eq!(count_sent(&mut harness), 40);
+}

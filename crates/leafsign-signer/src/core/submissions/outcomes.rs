@@ -105,6 +105,9 @@ impl Core {
                     self.submissions.queue_request(released);
                 }
             }
+            self.submissions
+                .refused
+                .record_answer(pending.call.client, answer.is_err() && !must_hold);
             match answer {
                 Ok(binding) => {
                     let team_id = Some(binding.get_leaf().team_id);
