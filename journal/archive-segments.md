@@ -40,6 +40,8 @@ The last step's changes were not timed one by one. Wrong guesses:
 
 ## What is left
 
+[A later entry](bounds.md#retries-and-searches) replaces the figures for retries and first pages, and the rule for exhausted keys.
+
 The appending thread is slower than in 0.1.0 beyond 25 million bindings, and the process takes about three times the CPU time: each binding is sorted once
 and merged up to six times, in five tables. A new request probes one filter per run older than 4 GiB, so the rate falls with the age of the key
 (docs/storage.md). Merging beyond 32 GiB would stop that, but a merge holds its filters twice and its files twice.

@@ -1,0 +1,51 @@
+# Bounds at ten times the size
+
+The goal: with 10,000 keys, 3,000 teams of 1,000 grants and 600 sessions, nothing grows without bound, and a flood at most doubles a quiet team's p99.
+`isolation-run` measures that. Figures are from a 32-vCPU AMD EPYC VM.
+
+## What failed at 0879095
+| flood or size | cause | change |
+|---|---|---|
+| Batches with 2 KB of annotations to an exhausted key: ENOSPC in 18 s | Refused requests were logged whole, and only the archive's growth triggered a checkpoint. | A refusal takes under 60 bytes, and 64 MiB of log trigger a checkpoint. |
+| The same flood delays others | Nothing but the cores limited a client's requests in flight, and refusals need none. | A client whose latest answer was a refusal has 120 KiB in flight. |
+| Logins at a team's limit | Each counted the team's 10,000 logins and scanned all rules, on the leader's loop. | A counter, and an index by each rule's rarest claim |
+| Lists and logins | They bypassed the signer's fair queue. | A fair queue and a window that counts a page as 8 calls |
+| `team list` | One reply had 3 million grants. | Pages of 1 MiB. A caller without `limit` gets everything or an error, never a silent part. |
+| Any read | Its snapshot cloned a pointer per key. | Keys are shared in chunks of 64. |
+| New IDs on an exhausted key | Its filters were freed, so each ID read two pages per run on the applier. | They stay, or return, above 256 lookups in 5 s. |
+
+Reading the code found three more, which no run had hit:
+
+- Every lower tree stayed in the state and in each checkpoint: one per 32 signatures with `h5` lower trees. Old trees now move to the archive in blocks.
+- An index merge could need 10 GB while `min_free_bytes` keeps 512 MiB. It now waits for room.
+- An admin request counted as 56 bytes of an entry whatever its size, so some tens of large ones could exceed the log's record limit.
+
+The changes of this table were not timed one by one.
+
+## Rejected
+- A rate limit for lookups on exhausted keys: callers would get 429 instead of `key_exhausted`, and retry.
+- Encoding pages on the hashing pool, which I built first. The network thread still decoded each 1 MiB reply, and a quiet team's median was 70 to 91 ms beside
+  `team list` on a busy machine. One thread now does both.
+- New request variants for pages: a 0.2.0 replica would drop the frame. It ignores an appended field, and returns the whole list.
+
+## Retries and searches
+On a busy machine 250,000 bindings a second ended in a retry storm that never drained. The applier then spent most of its time reading and unpacking index pages.
+For new requests its profile is flat, and the largest item is the audit chain's SHA-256, which is a format. So only the retry changed: a direct-mapped cache of
+2 million offsets (16 MiB) replaces the index for recent requests. A search now asks the disk for up to 64 windows at once.
+
+`cargo bench -p leafsign-ledger --bench storage -- --binding-count 100000000 --row-count 2`, three alternating runs on the idle VM:
+
+| measurement | d58cedb | bd57b0a |
+|---|---|---|
+| a warm retry | 16 to 18 µs | 2.4 to 3.5 µs if recent; 6.4 to 6.6 µs if old and repeated |
+| cold first page of a team: median; maximum | 68 to 80 ms; 95 ms | 12 to 18 ms; 31 ms |
+| cold first page of a key: median; maximum | 36 to 46 ms; 54 ms | 7 to 10 ms; 14 ms |
+| lookups and appends a second, second half | 1.44 to 1.54 million | 1.44 to 1.55 million |
+| CPU per binding, all threads | 1.7 to 2.1 µs | 1.7 µs |
+
+The appending thread takes 0.5 to 0.7 µs of that CPU. I expected to shorten the rest, and did not: at 250,000 a second the index threads take about a quarter of a core, off the request's path.
+
+## What is left
+- A flood of retries of cold, old requests still reads the disk on the applier.
+- Keys, teams and revoked tokens are never removed. Only an admin can add them.
+- Entry hashes take 8 bytes of the archive per entry, also while the ledger is full: up to 0.7 GB a day under a flood.
