@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use leafsign_protocol::Slot;
-use serde::{Deserialize, Serialize};
 
+use crate::consensus;
 use crate::reservations::StoreLayout;
 use crate::state::CLUSTER_VERSION;
 use crate::storage::StorageOptions;
+use crate::timing::Timing;
 use crate::vault::KeyEncryptionKey;
 
 #[derive(Clone, Debug)]
@@ -31,22 +32,6 @@ pub struct ReplicaConfig {
     /// The cluster's version is raised once every slot supports a higher one.
     pub max_cluster_version: u32,
     pub storage: StorageOptions,
-}
-
-/// Timeouts in milliseconds; all replicas of a cluster must use the same values.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Timing {
-    /// A longer gap in either clock may be a memory snapshot, so the process starts over.
-    pub max_pause_ms: u64,
-    /// Nodes whose clocks differ by more ignore each other.
-    pub max_clock_error_ms: u64,
-    /// A signer that the leader does not hear for this long loses its session and leases.
-    pub session_timeout_ms: u64,
-    /// Time without a leader after which a replica campaigns. The leader's successor takes over
-    /// after 30% of it.
-    pub election_timeout_ms: u64,
-    pub checkpoint_interval_ms: u64,
 }
 
 /// The leader's choices that tests vary, to show that builds may differ in them.
@@ -100,6 +85,17 @@ impl ReplicaConfig {
         StoreLayout::new(&self.reservation_stores, &self.head_stores, self.replica_count)
     }
 
+    pub(crate) fn get_consensus_config(&self) -> consensus::Config {
+        let election_timeout = Duration::from_millis(self.timing.election_timeout_ms);
+        consensus::Config {
+            replica_count: self.replica_count,
+            heartbeat_interval: election_timeout / 16,
+            suspicion_timeout: election_timeout * 3 / 10,
+            election_timeout,
+            follower_commit: self.follower_commit,
+        }
+    }
+
     pub(crate) fn list_slots(&self) -> impl Iterator<Item = Slot> + use<> {
         (0..self.replica_count).map(Slot)
     }
@@ -131,17 +127,5 @@ impl ReplicaConfig {
         .into_iter()
         .find(|(_, value, minimum)| value < minimum)
         .map(|(field, value, minimum)| format!("timing.{field} is {value}: use {minimum} or more"))
-    }
-}
-
-impl Default for Timing {
-    fn default() -> Self {
-        Self {
-            max_pause_ms: 10_000,
-            max_clock_error_ms: 10_000,
-            session_timeout_ms: 5_000,
-            election_timeout_ms: 320,
-            checkpoint_interval_ms: 10_000,
-        }
     }
 }

@@ -34,8 +34,8 @@ pub mod transfer;
 mod vault;
 pub mod work;
 
-pub use config::{Policy, ReplicaConfig, Timing};
+pub use config::{Policy, ReplicaConfig};
 pub use driver::{Driver, Host};
 pub use error::ReplicaError;
-pub use timing::STORE_TIMEOUT;
+pub use timing::{STORE_TIMEOUT, Timing};
 pub use vault::KeyEncryptionKey;

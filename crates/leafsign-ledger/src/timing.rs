@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use crate::config::{ReplicaConfig, Timing};
-use crate::consensus;
+use serde::{Deserialize, Serialize};
 
 /// Bounds entries, forwarded frames and the writes of a head to about 1,000 a second, unless they are full.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(1);
@@ -47,6 +46,34 @@ const _: () = {
     assert!(2 * STATUS_INTERVAL.as_millis() < DRAIN_NOTICE.as_millis());
 };
 
+/// Timeouts in milliseconds; all replicas of a cluster must use the same values.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// A longer gap in either clock may be a memory snapshot, so the process starts over.
+    pub max_pause_ms: u64,
+    /// Nodes whose clocks differ by more ignore each other.
+    pub max_clock_error_ms: u64,
+    /// A signer that the leader does not hear for this long loses its session and leases.
+    pub session_timeout_ms: u64,
+    /// Time without a leader after which a replica campaigns. The leader's successor takes over
+    /// after 30% of it.
+    pub election_timeout_ms: u64,
+    pub checkpoint_interval_ms: u64,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            max_pause_ms: 10_000,
+            max_clock_error_ms: 10_000,
+            session_timeout_ms: 5_000,
+            election_timeout_ms: 320,
+            checkpoint_interval_ms: 10_000,
+        }
+    }
+}
+
 impl Timing {
     /// A replica that commits no entry for this long is out of contact with a majority.
     pub(crate) fn get_commit_timeout(&self) -> Duration {
@@ -64,18 +91,5 @@ impl Timing {
     /// Returns how long after the stores' last write a node's clock can show an answer.
     pub(crate) fn get_answer_margin_ms(&self) -> u64 {
         HEAD_IDLE_TIMEOUT.as_millis() as u64 + 2 * self.max_clock_error_ms
-    }
-}
-
-impl ReplicaConfig {
-    pub(crate) fn get_consensus_config(&self) -> consensus::Config {
-        let election_timeout = Duration::from_millis(self.timing.election_timeout_ms);
-        consensus::Config {
-            replica_count: self.replica_count,
-            heartbeat_interval: election_timeout / 16,
-            suspicion_timeout: election_timeout * 3 / 10,
-            election_timeout,
-            follower_commit: self.follower_commit,
-        }
     }
 }
