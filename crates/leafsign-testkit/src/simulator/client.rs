@@ -4,59 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leafsign_client::policy::{
-    Call, CallOptions, ProbeResult, Reply, RetryPolicy, Step, TICK_INTERVAL, get_attempt_timeout,
+    CallOptions, ProbeResult, Reply, RetryPolicy, Step, TICK_INTERVAL, get_attempt_timeout,
 };
-use leafsign_protocol::ErrorCode;
 use leafsign_signer::core::{CallId, Input};
 
-use super::signer::Answer;
-use super::workload::Request;
+use super::call::Request;
+use super::client_state::{CallResult, RetriedCall, RetryingClient};
 use super::world::World;
 
-/// What signers send with status 429 or 503.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Its endpoints are the configured signers, in one region and with no latency.
-pub struct RetryingClient {
-    policy: RetryPolicy,
-    calls: Vec<RetriedCall>,
-    /// The replies to attempts since the last step.
-    replies: BTreeMap<CallId, Reply>,
-    /// When each running probe started, by signer.
-    probe_starts: BTreeMap<usize, Duration>,
-    ticked_at: Duration,
-}
-
-struct RetriedCall {
-    state: Call,
-    request: Request,
-    started_at: Duration,
-    /// The signer and the call ID of each attempt, until it ends.
-    attempts: Vec<Option<(usize, CallId)>>,
-}
-
-/// How a call of the client ended.
-#[derive(Clone, Copy, Debug)]
-pub struct CallResult {
-    /// `None` if the call gave up.
-    pub latency_ms: Option<u64>,
-    pub attempt_count: usize,
-}
-
-impl RetryingClient {
-    pub fn record_answer(&mut self, call_id: CallId, answer: &Answer) {
-        let reply = match answer {
-            Answer::Refusal(problem) if problem.code == ErrorCode::RateLimited => {
-                Reply::RateLimited { retry_after: RETRY_AFTER }
-            }
-            Answer::Refusal(problem) if problem.status < 500 => Reply::Definite,
-            Answer::Signature(..) | Answer::Admin(..) => Reply::Definite,
-            _ => Reply::ServerError { retry_after: RETRY_AFTER },
-        };
-        self.replies.insert(call_id, reply);
-    }
-}
 
 impl World {
     /// Sends `request` until it has a definite answer; see [`Self::take_call_results`].

@@ -7,63 +7,13 @@ use leafsign_protocol::{ConnectionId, Slot};
 use leafsign_signer::core::SavedState;
 
 use super::clock::Clock;
-use super::faults::Stop;
+use super::fault_kinds::{Copies, CopySource, SnapshotIndex, Stop};
 use super::network::NodeId;
-use super::replica::{MemoryImage, ReplicaMachine, ReplicaTruth};
-use super::signer::{SignerMachine, SignerProcess};
+use super::replica::{ReplicaMachine, ReplicaTruth};
+use super::signer::SignerMachine;
+use super::snapshot::{ReplicaSnapshot, Snapshot, Split};
 use super::store::StoredObjects;
 use super::world::World;
-
-/// An index into the snapshots, which are numbered in the order in which they were taken.
-pub type SnapshotIndex = usize;
-
-pub struct Snapshot {
-    pub taken_at_ms: u64,
-    /// By slot.
-    replicas: Vec<ReplicaSnapshot>,
-    signers: Vec<(Clock, SavedState, Option<SignerProcess>)>,
-    stores: Vec<StoredObjects>,
-}
-
-struct ReplicaSnapshot {
-    memory: Option<MemoryImage>,
-    disk: MemoryFileSystem,
-    clock: Clock,
-    truth: ReplicaTruth,
-    store_set: usize,
-}
-
-/// Second machines for `slots`, which use the same stores.
-#[derive(Clone, Debug)]
-pub struct Copies {
-    pub slots: Vec<Slot>,
-    pub source: CopySource,
-    /// The nodes that reach the copies, and no other node. The copies' side also gets a new signer.
-    /// With `None`, there is no partition: frames for a slot reach both of its machines.
-    pub joined_nodes: Option<Vec<NodeId>>,
-    pub duration_ms: u64,
-    /// Whether the copies then replace their originals, instead of being removed.
-    pub replaces_originals: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum CopySource {
-    Backup(usize),
-    Disk(SnapshotIndex),
-    /// Their wall clocks stay behind for `lag_duration_ms`.
-    Memory {
-        snapshot: SnapshotIndex,
-        lag_duration_ms: u64,
-    },
-    /// The present memory; this takes a snapshot.
-    Live,
-}
-
-/// The copies that run now.
-pub struct Split {
-    copies: Copies,
-    end_ms: u64,
-}
 
 impl World {
     pub(super) fn take_snapshot(&mut self) {

@@ -3,10 +3,10 @@
 use leafsign_protocol::Slot;
 use leafsign_protocol::admin::AdminRequest;
 
+use super::call::{Answer, Request};
 use super::network::NodeId;
 use super::report::Violation;
-use super::signer::Answer;
-use super::workload::{MAIN_KEY, Request};
+use super::workload::MAIN_KEY;
 use super::world::World;
 
 /// Between central, west and europe, in this order.

@@ -8,27 +8,33 @@
 //! |---|---|
 //! | `world`, `step` | the machines; advances time, and moves packets between them |
 //! | `replica`, `workers`, `signer`, `store`, `network`, `clock` | the machines and their links |
-//! | `workload`, `client`, `operator`, `store_operator` | the clients and the operator |
+//! | `call`, `workload`, `client_state`, `operator_state`, `fault_kinds`, `snapshot` | the other state that `World` holds |
+//! | `client`, `operator`, `store_operator` | what the retrying client and the operator do |
 //! | `latency` | regions, and the latency of requests in simulated time |
 //! | `faults`, `copies`, `schedule` | each fault, and the random choice among them |
 //! | `checker`, `durability`, `progress`, `history` | the checks, and the history that they read |
 
+mod call;
 mod checker;
 mod client;
+mod client_state;
 mod clock;
 mod copies;
 mod durability;
+mod fault_kinds;
 mod faults;
 mod history;
 mod latency;
 mod network;
 mod operator;
+mod operator_state;
 mod progress;
 mod replica;
 mod report;
 mod schedule;
 mod settings;
 mod signer;
+mod snapshot;
 mod step;
 mod store;
 mod store_operator;
@@ -42,17 +48,16 @@ use std::ops::Range;
 use fastrand::Rng;
 use rayon::prelude::*;
 
-pub use self::client::CallResult;
-pub use self::copies::{Copies, CopySource};
-pub use self::faults::{AlteredState, Damage, Fault, Stop};
+pub use self::call::{ADMIN_TOKEN, Answer, Request};
+pub use self::client_state::CallResult;
+pub use self::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, Summary, Violation};
 use self::schedule::Schedule;
 pub use self::settings::{Build, Settings};
-pub use self::signer::Answer;
 pub use self::store::StoreTrouble;
 pub use self::trace::start_log;
-pub use self::workload::{ADMIN_TOKEN, MAIN_KEY, Request, TEAM, create_key_request};
+pub use self::workload::{MAIN_KEY, TEAM, create_key_request};
 pub use self::world::World;
 
 /// Runs each of `seeds` on the current rayon pool.
@@ -69,7 +74,8 @@ pub fn run_seed(seed: u64) -> Report {
         let end_ms = world.now_ms + rng.u64(6_000..25_000);
         world.start_workload();
         let schedule = Schedule::generate(rng.fork(), world.now_ms..end_ms);
-        (world.operator.is_careless, world.schedule) = (schedule.are_stores_safe, Some(schedule));
+        world.operator.is_careless = schedule.are_stores_safe;
+        world.schedule = Some(Box::new(schedule));
         while world.now_ms < end_ms {
             world.run_for(rng.u64(100..2500))?;
             world.take_operator_turn()?;

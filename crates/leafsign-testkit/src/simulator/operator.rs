@@ -2,22 +2,20 @@
 //!
 //! While the stores are intact no answer may reuse a leaf, so a careless operator gives random ones.
 
-use std::sync::Arc;
-
-use leafsign_ledger::backup::Backup;
 use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::operator::{
-    OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, Receipt,
-    RecoveryPlan, RestoreRequest, StoresAssertion,
+    OperatorError, OperatorFrame, OperatorReply, OperatorRequest, RecoveryPlan, RestoreRequest,
+    StoresAssertion,
 };
-use leafsign_protocol::{Address, Appended, ConnectionId, Slot, decode, encode};
+use leafsign_protocol::{Address, Appended, ConnectionId, Slot, encode};
 
+use super::call::{ADMIN_TOKEN, Answer, Request};
 use super::clock::Clock;
+use super::operator_state::{Reply, open_backup};
 use super::report::{Property, Violation, ensure};
 use super::settings::choose;
-use super::signer::Answer;
-use super::workload::{ADMIN_TOKEN, MAIN_KEY, Request, TEAM, create_key_request};
+use super::workload::{MAIN_KEY, TEAM, create_key_request};
 use super::world::World;
 
 /// Above the time after which a replica gives up on an operator's request, plus any freeze.
@@ -27,51 +25,6 @@ const SETUP_TIMEOUT_MS: u64 = 10_000;
 const RETRY_TIMEOUT_MS: u64 = 9_000;
 const RETRY_INTERVAL_MS: u64 = 200;
 const MAX_BACKUP_COUNT: usize = 8;
-
-/// The reply to a command; a lost process makes it `Unavailable`.
-pub type Reply = Result<OperatorReply, OperatorError>;
-
-#[derive(Default)]
-pub struct Operator {
-    pub is_careless: bool,
-    /// Whether the operator accepts the loss of no key.
-    pub keeps_all_keys: bool,
-    /// Whether commands go to the copies' side of a split.
-    pub works_on_copies: bool,
-    /// Set while a command with a true assertion runs; nothing is rolled back meanwhile.
-    pub is_asserting: bool,
-    /// A restore may have claimed the stores, and none has been committed since.
-    pub has_unfinished_restore: bool,
-    /// Every set of stores that a configuration has named; the last is the current one.
-    pub store_sets: Vec<usize>,
-    /// Oldest first.
-    receipts: Vec<Receipt>,
-    are_teams_suspended: bool,
-    backups: Vec<MemoryFileSystem>,
-    sequence: u64,
-    reply: Option<Reply>,
-}
-
-impl Operator {
-    pub fn new(store_set: usize) -> Self {
-        Self { store_sets: vec![store_set], ..Self::default() }
-    }
-
-    pub fn receive_frame(&mut self, frame: &[u8]) {
-        let frame: OperatorReplyFrame = decode(frame).expect("a replica sends valid frames");
-        if frame.sequence == self.sequence {
-            self.reply = Some(frame.result);
-        }
-    }
-
-    pub fn get_backup_count(&self) -> usize {
-        self.backups.len()
-    }
-
-    pub fn open_backup(&self, index: usize) -> Backup {
-        open_backup(&self.backups[index])
-    }
-}
 
 impl World {
     /// Sends later commands to the copies' side of a split, or to the originals'.
@@ -390,8 +343,4 @@ impl World {
         let slots: Vec<_> = self.list_statuses().map(|status| status.id.slot).collect();
         self.rng.choice(slots).unwrap_or_default()
     }
-}
-
-fn open_backup(directory: &MemoryFileSystem) -> Backup {
-    Backup::open(Arc::new(directory.clone())).expect("a backup directory opens")
 }

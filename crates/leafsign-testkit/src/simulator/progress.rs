@@ -5,9 +5,9 @@ use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
 
+use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
-use super::signer::Answer;
-use super::workload::{MAIN_KEY, Request};
+use super::workload::MAIN_KEY;
 use super::world::World;
 
 /// Covers held frames, timeouts of the stores, wrong timestamps that a restore must wait out, and several cold starts.

@@ -9,12 +9,11 @@ use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
-use super::copies::{Copies, CopySource};
-use super::faults::{AlteredState, Damage, Fault, Stop};
+use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, choose};
 use super::store::{STORE_SETS, StoreTrouble};
-use super::world::World;
+use super::world::{FaultSource, World};
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
 const MAX_CLONE_COUNT: usize = 4;
@@ -159,32 +158,24 @@ pub struct Schedule {
     end_ms: u64,
 }
 
-impl World {
-    pub(super) fn inject_scheduled_faults(&mut self) {
-        while let Some(index) =
-            self.delayed_faults.iter().position(|(due_ms, _)| *due_ms <= self.now_ms)
-        {
-            let (_, fault) = self.delayed_faults.remove(index);
-            self.inject_fault(fault);
+impl FaultSource for Schedule {
+    fn inject_due_faults(&mut self, world: &mut World) {
+        if world.now_ms >= self.next_snapshot_ms && world.snapshots.len() < MAX_SNAPSHOT_COUNT {
+            self.next_snapshot_ms += self.rng.u64(..3000);
+            world.inject_fault(Fault::TakeSnapshot);
         }
-        let Some(mut schedule) = self.schedule.take() else { return };
-        if self.now_ms >= schedule.next_snapshot_ms && self.snapshots.len() < MAX_SNAPSHOT_COUNT {
-            schedule.next_snapshot_ms += schedule.rng.u64(..3000);
-            self.inject_fault(Fault::TakeSnapshot);
-        }
-        if (schedule.next_fault_ms..schedule.end_ms).contains(&self.now_ms) {
+        if (self.next_fault_ms..self.end_ms).contains(&world.now_ms) {
             // Faults in quick succession hit the recovery from the previous one.
-            let is_burst = schedule.rng.u8(..4) == 0;
-            let max_interval_ms = if is_burst { 100 } else { 2 * schedule.mean_interval_ms };
-            schedule.next_fault_ms = self.now_ms + schedule.rng.u64(..max_interval_ms);
-            let generate = choose(&mut schedule.rng, &schedule.generators);
-            if let Some(fault) = generate(&mut schedule, self)
-                && !(is_data_loss(&fault) && self.operator.is_asserting)
+            let is_burst = self.rng.u8(..4) == 0;
+            let max_interval_ms = if is_burst { 100 } else { 2 * self.mean_interval_ms };
+            self.next_fault_ms = world.now_ms + self.rng.u64(..max_interval_ms);
+            let generate = choose(&mut self.rng, &self.generators);
+            if let Some(fault) = generate(self, world)
+                && !(is_data_loss(&fault) && world.operator.is_asserting)
             {
-                self.inject_fault(fault);
+                world.inject_fault(fault);
             }
         }
-        self.schedule = Some(schedule);
     }
 }
 

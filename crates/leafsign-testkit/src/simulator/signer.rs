@@ -1,19 +1,16 @@
 //! A machine that runs the production signer core. A clone of the process is a memory snapshot.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use fastrand::Rng;
-use leafsign_protocol::admin::AdminReply;
-use leafsign_protocol::http::Problem;
 use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignResult, SignerMessage};
 use leafsign_protocol::{ConnectionId, Mark, MessageDigest, SessionId, Slot, TreeId};
 use leafsign_signer::core::{Action, CallId, Context, Core, Input, SavedState, Time};
-use leafsign_signer::jobs::{SignJobError, Signature, sign_messages};
+use leafsign_signer::jobs::sign_messages;
 
+use super::call::{Answer, Call};
 use super::clock::Clock;
 use super::settings::Settings;
-use super::workload::Call;
 
 const SAVE_INTERVAL_MS: u64 = 1000;
 
@@ -46,27 +43,6 @@ pub struct SignerProcess {
 pub enum SignerEvent {
     Sent(Slot, SignerMessage),
     Answered(Call, Answer),
-}
-
-#[derive(Clone, Debug)]
-pub enum Answer {
-    /// The signature, and the entry that its binding came from.
-    Signature(Signature, Mark),
-    /// The reply, and the entry that it came from.
-    Admin(AdminReply, Mark),
-    Refusal(Problem),
-    SigningError(SignJobError),
-}
-
-impl fmt::Display for Answer {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Signature(signature, entry) => {
-                write!(formatter, "leaf {} at {}", signature.leaf_index, entry.position)
-            }
-            other => write!(formatter, "{other:?}"),
-        }
-    }
 }
 
 impl SignerMachine {

@@ -11,14 +11,14 @@ use leafsign_protocol::signer::SignerMessage;
 use leafsign_protocol::{Address, ConnectionId, Priority, decode, encode};
 use leafsign_signer::core::{CallId, Input};
 
-use super::faults::Stop;
+use super::call::Request;
+use super::fault_kinds::Stop;
 use super::network::{NodeId, Packet, Payload};
 use super::report::{Property, Violation, ensure};
 use super::settings::choose;
 use super::signer::SignerEvent;
 use super::store::parse_store_index;
 use super::trace;
-use super::workload::Request;
 use super::world::World;
 
 const STATUS_INTERVAL_MS: u64 = 40;
@@ -62,6 +62,19 @@ impl World {
             {
                 self.network.send_packet(self.now_ms, Packet { from, to, payload: Payload::Reset });
             }
+        }
+    }
+
+    fn inject_scheduled_faults(&mut self) {
+        while let Some(index) =
+            self.delayed_faults.iter().position(|(due_ms, _)| *due_ms <= self.now_ms)
+        {
+            let (_, fault) = self.delayed_faults.remove(index);
+            self.inject_fault(fault);
+        }
+        if let Some(mut schedule) = self.schedule.take() {
+            schedule.inject_due_faults(self);
+            self.schedule = Some(schedule);
         }
     }
 

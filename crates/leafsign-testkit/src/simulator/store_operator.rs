@@ -4,9 +4,9 @@ use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::compute_store_ids;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest, ReplicaStatus, StoreState};
 
-use super::faults::Stop;
+use super::fault_kinds::Stop;
 use super::network::NodeId;
-use super::operator::Reply;
+use super::operator_state::Reply;
 use super::report::Violation;
 use super::store::{STORE_SETS, list_store_urls};
 use super::world::World;

@@ -1,36 +1,21 @@
 //! The clients: new requests, retries on any signer, reused request IDs, status reads and tokens.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use fastrand::Rng;
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeySpec};
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{ErrorCode, MessageDigest, TokenHash};
-use leafsign_signer::core::{CallId, Input};
+use leafsign_signer::core::CallId;
 
-use super::client::{CallResult, RetryingClient};
+use super::call::{ADMIN_TOKEN, Answer, Call, Request};
+use super::client_state::{CallResult, RetryingClient};
 use super::settings::{Settings, choose};
-use super::signer::Answer;
 
-pub const ADMIN_TOKEN: TokenHash = TokenHash([1; 32]);
 pub const TEAM: &str = "builders";
 pub const MAIN_KEY: &str = "main";
 const MAX_EXTRA_KEY_COUNT: usize = 3;
-
-#[derive(Clone, Debug)]
-pub struct Call {
-    pub id: CallId,
-    pub started_at_ms: u64,
-    pub request: Request,
-}
-
-#[derive(Clone, Debug)]
-pub enum Request {
-    Sign(SignRequest, String),
-    Admin(AdminRequest),
-}
 
 #[derive(Default)]
 pub struct Workload {
@@ -59,39 +44,6 @@ pub fn create_key_request(name: &str, params: &str, max_rate: u64) -> AdminReque
         profile: None,
         held_leaves: None,
     })
-}
-
-impl fmt::Display for Request {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Sign(request, message) => {
-                write!(formatter, "sign {message} with {}", request.key_name)
-            }
-            Self::Admin(request) => write!(formatter, "{request:?}"),
-        }
-    }
-}
-
-impl Call {
-    pub fn to_input(&self) -> Input {
-        let (connection_id, call_id) = (0, self.id);
-        match self.request.clone() {
-            Request::Sign(request, _) => {
-                Input::Sign { connection_id, calls: vec![(call_id, request)] }
-            }
-            Request::Admin(request) => {
-                Input::Admin { connection_id, call_id, token_hash: ADMIN_TOKEN, request }
-            }
-        }
-    }
-
-    /// Returns the message of a sign request.
-    pub fn get_message(&self) -> &[u8] {
-        match &self.request {
-            Request::Sign(_, message) => message.as_bytes(),
-            Request::Admin(_) => unreachable!("an admin request has no message"),
-        }
-    }
 }
 
 impl Workload {

@@ -9,18 +9,23 @@ use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_protocol::signer::Readiness;
 use leafsign_signer::core::CallId;
 
+use super::call::{Answer, Request};
 use super::checker::Checker;
-use super::copies::{Snapshot, Split};
-use super::faults::Fault;
+use super::fault_kinds::Fault;
 use super::network::{Network, NodeId};
-use super::operator::Operator;
+use super::operator_state::Operator;
 use super::replica::ReplicaMachine;
 use super::report::{Counters, Report, Violation};
-use super::schedule::Schedule;
 use super::settings::{Build, Settings};
-use super::signer::{Answer, SignerMachine};
+use super::signer::SignerMachine;
+use super::snapshot::{Snapshot, Split};
 use super::store::{STORE_COUNT, STORE_SETS, Store};
-use super::workload::{Request, Workload};
+use super::workload::Workload;
+
+/// Chooses faults from the state of the world, at the start of each step.
+pub(super) trait FaultSource {
+    fn inject_due_faults(&mut self, world: &mut World);
+}
 
 pub struct World {
     pub settings: Settings,
@@ -35,7 +40,7 @@ pub struct World {
     pub(super) stores: Vec<Store>,
     pub(super) workload: Workload,
     pub(super) operator: Operator,
-    pub(super) schedule: Option<Schedule>,
+    pub(super) schedule: Option<Box<dyn FaultSource>>,
     /// With the time at which each is due.
     pub(super) delayed_faults: Vec<(u64, Fault)>,
     pub(super) snapshots: Vec<Snapshot>,

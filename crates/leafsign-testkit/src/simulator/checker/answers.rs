@@ -9,9 +9,8 @@ use leafsign_protocol::{Mark, MessageDigest};
 use leafsign_signer::jobs::{SignJobError, Signature};
 
 use super::{Checker, Observation, ReturnedSignature};
+use crate::simulator::call::{Answer, Call, Request};
 use crate::simulator::report::{Property, Violation, ensure};
-use crate::simulator::signer::Answer;
-use crate::simulator::workload::{Call, Request};
 
 impl Checker {
     pub fn record_call(&mut self, call: &Call) {

@@ -1,0 +1,79 @@
+//! The requests that clients send to a signer, and its answers.
+
+use std::fmt;
+
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
+use leafsign_protocol::http::Problem;
+use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::{Mark, TokenHash};
+use leafsign_signer::core::{CallId, Input};
+use leafsign_signer::jobs::{SignJobError, Signature};
+
+pub const ADMIN_TOKEN: TokenHash = TokenHash([1; 32]);
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub id: CallId,
+    pub started_at_ms: u64,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Sign(SignRequest, String),
+    Admin(AdminRequest),
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// The signature, and the entry that its binding came from.
+    Signature(Signature, Mark),
+    /// The reply, and the entry that it came from.
+    Admin(AdminReply, Mark),
+    Refusal(Problem),
+    SigningError(SignJobError),
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Signature(signature, entry) => {
+                write!(formatter, "leaf {} at {}", signature.leaf_index, entry.position)
+            }
+            other => write!(formatter, "{other:?}"),
+        }
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Sign(request, message) => {
+                write!(formatter, "sign {message} with {}", request.key_name)
+            }
+            Self::Admin(request) => write!(formatter, "{request:?}"),
+        }
+    }
+}
+
+impl Call {
+    pub fn to_input(&self) -> Input {
+        let (connection_id, call_id) = (0, self.id);
+        match self.request.clone() {
+            Request::Sign(request, _) => {
+                Input::Sign { connection_id, calls: vec![(call_id, request)] }
+            }
+            Request::Admin(request) => {
+                Input::Admin { connection_id, call_id, token_hash: ADMIN_TOKEN, request }
+            }
+        }
+    }
+
+    /// Returns the message of a sign request.
+    pub fn get_message(&self) -> &[u8] {
+        match &self.request {
+            Request::Sign(_, message) => message.as_bytes(),
+            Request::Admin(_) => unreachable!("an admin request has no message"),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! What the operator keeps between commands: backups, receipts and the awaited reply.
+
+use std::sync::Arc;
+
+use leafsign_ledger::backup::Backup;
+use leafsign_ledger::storage::MemoryFileSystem;
+use leafsign_protocol::decode;
+use leafsign_protocol::operator::{OperatorError, OperatorReply, OperatorReplyFrame, Receipt};
+
+/// The reply to a command; a lost process makes it `Unavailable`.
+pub type Reply = Result<OperatorReply, OperatorError>;
+
+#[derive(Default)]
+pub struct Operator {
+    pub is_careless: bool,
+    /// Whether the operator accepts the loss of no key.
+    pub keeps_all_keys: bool,
+    /// Whether commands go to the copies' side of a split.
+    pub works_on_copies: bool,
+    /// Set while a command with a true assertion runs; nothing is rolled back meanwhile.
+    pub is_asserting: bool,
+    /// A restore may have claimed the stores, and none has been committed since.
+    pub has_unfinished_restore: bool,
+    /// Every set of stores that a configuration has named; the last is the current one.
+    pub store_sets: Vec<usize>,
+    /// Oldest first.
+    pub receipts: Vec<Receipt>,
+    pub are_teams_suspended: bool,
+    pub backups: Vec<MemoryFileSystem>,
+    pub sequence: u64,
+    pub reply: Option<Reply>,
+}
+
+impl Operator {
+    pub fn new(store_set: usize) -> Self {
+        Self { store_sets: vec![store_set], ..Self::default() }
+    }
+
+    pub fn receive_frame(&mut self, frame: &[u8]) {
+        let frame: OperatorReplyFrame = decode(frame).expect("a replica sends valid frames");
+        if frame.sequence == self.sequence {
+            self.reply = Some(frame.result);
+        }
+    }
+
+    pub fn get_backup_count(&self) -> usize {
+        self.backups.len()
+    }
+
+    pub fn open_backup(&self, index: usize) -> Backup {
+        open_backup(&self.backups[index])
+    }
+}
+
+pub fn open_backup(directory: &MemoryFileSystem) -> Backup {
+    Backup::open(Arc::new(directory.clone())).expect("a backup directory opens")
+}
