@@ -318,7 +318,8 @@ fn refill_skips_nothing_and_needs_intact_disks_a_survivor_and_every_store() {
 
     const LOSS: Loss = Loss::LaterEpoch(Epoch { number: 1, nonce: 0 });
     let too_few_disks = SealCause::TooFewDisks { eligible_count: 1, replica_count: 3 };
-    let cases: [(fn(&mut ClusterReport), RecoveryError); 5] = [
+    type Edit = fn(&mut ClusterReport);
+    let cases: [(Edit, RecoveryError); 5] = [
         (|report| report.nodes.has_continuous_uptime = false, RecoveryError::NeedsContinuousUptime),
         (|report| report.nodes.participants[1].is_quorum_eligible = false, too_few_disks.into()),
         (|report| report.nodes.loss = Some(LOSS), SealCause::RolledBack(LOSS).into()),
