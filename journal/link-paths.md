@@ -39,7 +39,8 @@ All figures in this table are from `session/tests`, in simulated time, unless th
 | Bulk alone fell to 4.1 of 12 MB/s | Its own bursts made a queue of 1.25 ms, so random loss counted as overflow | 2.5 ms; no burst after waiting for the window | over 10 MB/s |
 | Bulk halved on the emulated network at a load average of 170 | A random loss in a filling queue counted as overflow | Single losses count only after many have shown a short queue. A threshold for every round left TCP only 17% | see below |
 | With CUBIC's own constants, a late TCP flow got 11% of a short queue's path in 40 s | CUBIC converges that slowly | The plateau is at 75% of what the path held | over 25% |
-| Bursts of 10 losses raised p99 from 372 to 460 ms (emulated, one run) | Two losses of a segment reduced the packet length | Not while longer packets arrive | see below |
+| Bursts of 10 losses raised p99 from 372 to 460 ms (emulated, one run) | Perhaps noise; but two losses of a segment reduced the packet length | Not while longer packets arrive | see below |
+| On a busy machine, a link stayed on UDP that lost 40%, and p99 was 10 s | Jitter above 2.5 ms looked like a bottleneck's queue | The threshold is twice the delay of rounds without load or loss | 1.6 s |
 
 ## BBR
 
@@ -48,16 +49,42 @@ but cannot carry the log at 0.1% loss. Selecting Reno and then BBR again restart
 
 ## Results
 
-RESULTS
+All runs are on the emulated network, on 32 shared cores at a load average of 30 to 170, so the counts of failures and the rates mean more than the latencies.
+
+`fault-run --replicas 3 --signers 3 --rate 1500 --stores postgres random KIND --interval 20`, with heads. No request failed. Release 0.2.0 was not run with this command.
+
+| fault | runs | longest time without a signature, ms | p99, ms | slowest request, ms |
+|---|---|---|---|---|
+| `clamped-mtu` | 1 | 237 | 335 | 734 |
+| `mtu-black-hole` | 1 | 285 | 418 | 1,178 |
+| `policed-udp-bytes` | 2 | 610 | 987 | 1,537 |
+| `policed-udp-packets` | 1 | 129 | 264 | 468 |
+| `lossy-udp` | 2 | 908 | 1,587 | 2,146 |
+| `shared-bottleneck` | 4 | 542 | 5,583 | 10,035 |
+| `steady`, 5% loss; 1% in bursts of 10 | 1; 1 | 160; 270 | 337; 490 | 724; 734 |
+
+The shared bottleneck is still slow, but no longer because of the link, whose window stayed constant. The signer's window for the ledger has a target of 250 ms, so the other flow's
+queue shrank it to 20 kB, and up to 629 requests waited in front of it. After an election, placement also returned the leadership to the queued region.
+
+`link-run emulate`, with both releases at the same time:
+
+| path | figure | runs | 0.2.0 | now |
+|---|---|---|---|---|
+| 2.5 MB/s, 65 ms, a queue of 250 ms, CUBIC; the log needs 0.4 MB/s | the log's p99, ms | 3 | 967 to 7,709 | 605 to 638 |
+| The same with a queue of 5 ms, and bulk | CUBIC's and bulk's MB/s | 1 | 0.09, 1.84 | 1.24, 0.64 |
+| 12 MB/s; 40 MB/s, at 0.1% loss | bulk's MB/s | 1 | 7.1; 29.4 | 7.1; 30.3 |
+| 1% loss | the log's p99, ms | 1 | 160 | 155 |
+| 1% in bursts of 10 | the log's p99, ms | 6 | 306 to 413 | 306 to 439 |
+| Loopback, 60 MB/s, before segments were sliced and acknowledged less often | cores of each end | 1 | 0.12, 0.11 | 0.16, 0.14 |
 
 ## Mechanisms
 
 | | 0.2.0 | now |
 |---|---|---|
 | Congestion controllers | 3 | 2 |
-| Time constants in links and transfers: all; those not derived from another | 32; 30 | 30; 20 |
+| Time constants in links and transfers: all; those not derived from another | 32; 30 | 31; 20 |
 | Lines of `transfer/`, without tests | 330 | 211 |
-| Lines of `session/`, without tests | 1,488 | 2,482 |
+| Lines of `session/`, without tests | 1,488 | about 2,500 |
 
 Bulk now has the link's window on TCP too, so a backup's own controller went; `DelayWindow` only bounds its reads, as it does for a catch-up, which had not yielded on TCP at all.
 The links' controller was not replaced by `DelayWindow`, and that was not measured: it has no pacing and no response to loss, and it yields to every queue, which is the third fault above.
