@@ -1,5 +1,6 @@
 //! A restore names every key that it loses, and such a key never starts again at leaf 0.
 
+use leafsign_protocol::operator::RestoreRequest;
 use leafsign_testkit::simulator::{
     Cut, Fault, NodeId, Request, Settings, Violation, World, create_key_request, run_scenario,
 };
@@ -38,7 +39,7 @@ fn try_signing(world: &mut World, duration_ms: u64) -> Outcome {
 }
 
 /// A follower forwards the key, misses its commit, and returns after the others were restored.
-pub fn repeat_creation_after_restore(world: &mut World, delay_ms: u64) -> Outcome {
+fn repeat_creation_after_restore(world: &mut World, delay_ms: u64) -> Outcome {
     let nodes = request_key(world, delay_ms)?;
     let others = vec![nodes[0], nodes[2]];
     let slots = others.iter().filter_map(|node| node.get_slot()).collect();
@@ -76,6 +77,26 @@ fn reuses_no_leaf_of_a_key_whose_creation_is_in_a_memory_snapshot() {
         try_signing(world, 3000)
     });
     assert_eq!(violation, None);
+}
+
+/// A follower resumes from a snapshot with the generated key, and sees no gap in its clocks.
+pub fn resume_creation_after_restore(world: &mut World, delay_ms: u64) -> Outcome {
+    let nodes = request_key(world, delay_ms)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    try_signing(world, 500)?;
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::RestoreDisks { nodes: world.list_nodes(), snapshot: 0 });
+    wait_for_seal(world)?;
+    let request = RestoreRequest { take_over: true, ..world.create_restore_request() };
+    world.recover_restored(request)?.expect("the restore is allowed");
+    let nodes = vec![nodes[1]];
+    world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 3000 });
+    try_signing(world, 2000)
+}
+
+#[test]
+fn reuses_no_leaf_of_a_key_whose_creation_resumes_unaware_of_the_restore() {
+    assert_eq!(find_violation_at_any_delay(resume_creation_after_restore), None);
 }
 
 #[test]

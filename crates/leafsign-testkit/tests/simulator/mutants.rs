@@ -13,7 +13,7 @@ use leafsign_testkit::simulator::{
 
 use crate::builds::{restart_altered_replica, sign_across_alteration};
 use crate::failover::create_regional_settings;
-use crate::lost_keys::{find_violation_at_any_delay, repeat_creation_after_restore};
+use crate::lost_keys::{find_violation_at_any_delay, resume_creation_after_restore};
 use crate::moves::restore_with_old_stores;
 use crate::rollbacks::{sign_after_snapshot, sign_on_both_sides, start_drill};
 use crate::script::*;
@@ -297,7 +297,7 @@ fn catches_a_leader_that_overwrites_a_claimed_record() {
         sign_after_snapshot(world)?;
         start_drill(world, CopySource::Backup(1));
         wait_for_seal(world)?;
-        // The leader writes the record for a new key before it hears of the claim of the heads.
+        // The leader raises a ceiling before it hears of the claim of the heads.
         world.operate_copies(false);
         choose_home(world, 0)?;
         let nodes = rank_replicas(world);
@@ -307,8 +307,7 @@ fn catches_a_leader_that_overwrites_a_claimed_record() {
         world.operate_copies(true);
         let request = RestoreRequest { take_over: true, ..world.create_restore_request() };
         world.prepare_restore(request)?.expect("the drill takes over");
-        world.send_request(0, Request::Admin(create_key_request("late", "h5w2", 40)));
-        world.run_for(1000)
+        send_burst(world, 500)
     });
 }
 
@@ -325,7 +324,7 @@ fn catches_a_restore_that_keeps_uncommitted_entries() {
 #[test]
 fn catches_a_lost_key_that_is_created_again() {
     ACTIVE_MUTANT.set(Some(Mutant::RecreatesLostKey));
-    let violation = find_violation_at_any_delay(repeat_creation_after_restore);
+    let violation = find_violation_at_any_delay(resume_creation_after_restore);
     ACTIVE_MUTANT.set(None);
     assert_eq!(violation.map(|violation| violation.property), Some(Property::LeafUniqueness));
 }
