@@ -27,7 +27,9 @@ impl Raft {
         let (head, durable) = (self.head?, self.get_durable_mark()?);
         let passes_mark = self.log.passes(head.mark) || is_mutant!(MovesMarkAcrossFork);
         let is_later = head.mark.is_none_or(|mark| mark.position < durable.position);
-        (durable.position.ballot() == self.vote && passes_mark && is_later).then_some(durable)
+        // Without a leader, the heads stay as a restart found them, so that their rollback shows (S7).
+        let is_current = durable.position.ballot() == self.vote && self.has_heard_leader();
+        (is_current && passes_mark && is_later).then_some(durable)
     }
 
     /// Tells the peers of the head's new `mark`, which is of `ballot`.

@@ -132,6 +132,10 @@ impl Raft {
         self.cast_vote(now, get_next_ballot(self.vote, successor));
     }
 
+    pub(super) fn has_heard_leader(&self) -> bool {
+        self.election.has_leader || self.is_leader()
+    }
+
     pub(super) fn has_live_leader(&self, now: Duration) -> bool {
         self.election.has_leader && now < self.election.get_deadline(&self.config)
     }
@@ -280,6 +284,7 @@ impl Raft {
 
     /// Votes for `ballot`. The vote leaves once the head holds it.
     pub(super) fn cast_vote(&mut self, now: Duration, ballot: Ballot) {
+        tracing::info!(term = %ballot.term, candidate = %ballot.leader.slot, "voting");
         // A leader's vote follows its appends, so that the successor has its whole log by then.
         let recipients = match self.is_leader() {
             true => VoteRecipients::Peers(Priority::Log),

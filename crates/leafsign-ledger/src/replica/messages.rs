@@ -169,8 +169,9 @@ pub struct PeerStatus {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeadReport {
     pub access: HeadAccess,
-    /// The store in which the sender looks for its head.
+    /// The store in which the sender looks for its head, by the placement of `generation`.
     pub store_id: u64,
+    pub generation: u64,
     /// Whether it could raise ceilings as the leader.
     pub can_write_records: bool,
     /// Whether the heads that it hears of could elect it.

@@ -9,8 +9,8 @@ use leafsign_protocol::{Epoch, Slot, is_mutant};
 use super::marks::Relation;
 use super::messages::{DiskReport, PeerStatus};
 use super::recovery::{
-    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, NewEpoch, NodeReport, Recovery,
-    diagnose_group,
+    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, HeadsAssessment, NewEpoch, NodeReport,
+    Recovery, assess_heads, diagnose_group,
 };
 use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
@@ -33,7 +33,10 @@ impl Replica {
             statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
         let is_vouched =
             is_confirmed || (nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors));
-        self.may_campaign = self.has_continuous_uptime || (is_vouched && nodes.loss.is_none());
+        let heads =
+            assess_heads(&self.summary.header, self.raft.get_log(), &statuses, nodes.commit_count);
+        self.may_campaign = self.has_continuous_uptime
+            || (is_vouched && nodes.loss.is_none() && heads == HeadsAssessment::Current);
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
         let (header, log, delayed_slots) =

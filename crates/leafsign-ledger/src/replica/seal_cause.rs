@@ -40,7 +40,10 @@ pub enum SealCause {
          of this ledger has run since, run {REFILL}, which skips no leaf. Only if that is refused, run {STORES_LOST}."
     )]
     StoresEmpty,
-    #[error("the record has moved to other stores. Put their URLs in `reservation_stores`.")]
+    #[error(
+        "the record has moved to other stores. Put their URLs in `reservation_stores`. If those lead back here, a \
+         move was interrupted: name new, empty stores, and pass --stores-lost."
+    )]
     StoresMoved,
     #[error(
         "the reservation stores were rolled back or refilled since this history, so their ceilings prove nothing. \

@@ -174,6 +174,7 @@ impl Replica {
             head: Appended(Some(HeadReport {
                 access: self.stores.get_head_access(),
                 store_id: self.stores.get_head_store_id(),
+                generation: self.stores.get_generation(),
                 can_write_records: self.stores.can_write_records(),
                 is_electable: self.diagnosis == Some(Diagnosis::Electable),
                 is_confirmed: self.is_confirmed,

@@ -89,7 +89,8 @@ impl Replica {
             let url =
                 self.summary.placement.as_ref().map(|placement| &placement.layout.head_urls[slot]);
             let is_placed = status.head.0.is_some_and(|head| {
-                url.is_none_or(|url| crate::reservations::compute_store_id(url) == head.store_id)
+                // A replica that lags will still follow the placements in between.
+                head.generation == self.stores.get_generation() && url.is_none_or(|url| crate::reservations::compute_store_id(url) == head.store_id)
             });
             is_placed
                 && status

@@ -64,6 +64,10 @@ impl Stores {
         &self.records
     }
 
+    pub fn get_generation(&self) -> u64 {
+        self.placement.as_ref().map_or(0, |placement| placement.generation)
+    }
+
     pub fn get_head_store_id(&self) -> u64 {
         self.head_store_id
     }
@@ -270,8 +274,7 @@ impl Stores {
     }
 
     fn classify_record<'a>(&self, store_id: u64, object: &'a Object) -> RecordState<'a> {
-        let generation = self.placement.as_ref().map_or(0, |placement| placement.generation);
-        self.records.classify_record(store_id, object.get_content(), self.origin, generation)
+        self.records.classify_record(store_id, object.get_content(), self.origin, self.get_generation())
     }
 
     fn find_head_object(&self) -> Option<&Object> {

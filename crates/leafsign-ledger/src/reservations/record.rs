@@ -50,6 +50,9 @@ pub struct Record {
     /// If `owner` is a cold start that skips nothing and has not led yet: the epoch that it continues.
     #[serde(skip)]
     pub resumed_epoch: Option<Epoch>,
+    /// Whether the voters' heads may still be in the previous set, so that those here prove nothing.
+    #[serde(skip)]
+    pub are_heads_moving: bool,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -128,7 +131,8 @@ impl Record {
         bytes.extend_from_slice(&match self.is_format_1 {
             true => encode(&Vec::from_iter(self.keys.iter().map(|key| (key.id, key.ceiling)))),
             false => {
-                encode(&(&self.keys, self.generation, &self.successor_urls, self.resumed_epoch))
+                let Self { keys, generation, successor_urls, resumed_epoch, are_heads_moving, .. } = self;
+ encode(&(keys, generation, successor_urls, resumed_epoch, are_heads_moving))
             }
         });
         append_tag(&mut bytes, key);
@@ -146,8 +150,8 @@ impl Record {
                 Ok(Self { is_format_1: true, keys, ..decode(fields)? })
             }
             (2, fields) => {
-                let (keys, generation, successor_urls, resumed_epoch) = decode(body)?;
-                Ok(Self { keys, generation, successor_urls, resumed_epoch, ..decode(fields)? })
+                let (keys, generation, successor_urls, resumed_epoch, are_heads_moving) = decode(body)?;
+                Ok(Self { keys, generation, successor_urls, resumed_epoch, are_heads_moving, ..decode(fields)? })
             }
             (version, _) => Err(FormatError::UnsupportedVersion(version)),
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leafsign_protocol::is_mutant;
 
-use super::objects::{Content, Object, Objects};
+use super::objects::{Content, Objects};
 use super::record::Record;
 use super::record_set::{RecordSet, RecordState};
 
@@ -15,7 +15,8 @@ pub enum CreationRule {
     /// The store may have held a restore's claim, which only all the others together rule out, by
     /// observations from this sequence on.
     AfterOtherStores(u64),
-    /// The set is the destination of a move, so it has no past.
+    /// The set is the destination of a move. One store may have been claimed and emptied during the
+    /// write, so it is accepted only once all of them hold it and have been read again.
     Always,
 }
 
@@ -26,6 +27,8 @@ pub struct RecordWrite {
     creation_rule: CreationRule,
     /// By store: the revision of its object that was last compared, and the result.
     comparisons: Vec<(u64, Comparison)>,
+    /// With [`CreationRule::Always`]: from which sequence on every store is read again.
+    confirmation_sequence: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,24 +44,16 @@ impl RecordWrite {
     pub fn new(set: RecordSet, value: Record, creation_rule: CreationRule) -> Self {
         let value = Record { store_ids: set.get_store_ids().clone(), ..value };
         let comparisons = vec![(0, Comparison::Refused); set.get_store_count()];
-        Self { set, value, creation_rule, comparisons }
+        Self { set, value, creation_rule, comparisons, confirmation_sequence: None }
     }
 
     pub fn get_value(&self) -> &Record {
         &self.value
     }
 
-    /// Returns whether a majority holds the value. The fill of a destination also waits for every
-    /// store that does not fail, because no later write creates its record.
-    pub fn is_accepted(&self, objects: &Objects) -> bool {
-        let is_pending = |((_, object), (revision, comparison)): ((_, &Object), &(u64, _))| {
-            object.get_error().is_none()
-                && (*revision == 0
-                    || matches!(comparison, Comparison::Empty | Comparison::Behind(_)))
-        };
-        let is_filling = self.creation_rule == CreationRule::Always
-            && self.set.list_objects(objects).zip(&self.comparisons).any(is_pending);
-        self.set.is_majority(self.count_holding_stores()) && !is_filling
+    pub fn is_accepted() -> bool {
+        self.creation_rule != CreationRule::Always
+            && self.set.is_majority(self.count_holding_stores())
     }
 
     pub fn is_complete(&self) -> bool {
@@ -70,11 +65,14 @@ impl RecordWrite {
     pub fn advance_write(&mut self, now: Duration, objects: &mut Objects) {
         let min_sequence = match self.creation_rule {
             CreationRule::AfterOtherStores(sequence) => sequence,
-            _ => 0,
+            CreationRule::Always => self.confirmation_sequence.unwrap_or(0),
+            CreationRule::Never => 0,
         };
+        let mut are_all_observed = true;
         for (index, (store_id, address)) in self.set.list_stores().enumerate() {
             let object = objects.refresh_object(now, address, min_sequence, Duration::MAX);
             let revision = object.get_revision();
+            are_all_observed &= object.get_sequence() >= min_sequence;
             if revision != self.comparisons[index].0 && object.get_sequence() >= min_sequence {
                 let comparison = self.compare_record(store_id, object.get_content());
                 self.comparisons[index] = (revision, comparison);
@@ -98,8 +96,14 @@ impl RecordWrite {
                 objects.write_record(now, address, Record { store_id, ..record.clone() });
             }
         }
-        // A store that is emptied later needs the operator's word again.
-        if self.is_complete() {
+        if !self.is_complete() {
+            self.confirmation_sequence = None;
+        } else if self.creation_rule == CreationRule::Always && self.confirmation_sequence.is_none()
+        {
+            self.confirmation_sequence = Some(objects.get_next_sequence());
+            self.advance_write(now, objects);
+        } else if are_all_observed {
+            // A store that is emptied later needs the operator's word again.
             self.creation_rule = CreationRule::Never;
         }
     }
@@ -141,6 +145,7 @@ impl RecordWrite {
             pending_restore: None,
             resumed_epoch: None,
             lost_epoch: stored.lost_epoch.max(value.lost_epoch),
+            are_heads_moving: value.are_heads_moving,
             is_format_1: stored.is_format_1 && value.is_format_1,
             successor_urls: value.successor_urls.clone(),
             ..Record::clone(stored)

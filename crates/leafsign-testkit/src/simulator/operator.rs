@@ -212,7 +212,8 @@ impl World {
     /// Tries each allowed recovery of a sealed ledger once, the cheapest first, with true assertions.
     pub(super) fn recover_ledger(&mut self, may_restore: bool) -> Result<(), Violation> {
         self.operator.is_asserting = !self.operator.is_careless;
-        let needs_refill = self.checker.causes.are_stores_lost
+        let causes = self.checker.causes;
+        let needs_refill = (causes.are_stores_lost && causes.has_damaged_stores)
             || self.find_seal().is_some_and(|advice| advice.contains("refill-stores"));
         let reply = match needs_refill {
             true => self.refill_lost_stores()?,

@@ -66,7 +66,7 @@ impl World {
             .filter(|status| status.id.slot == leader)
             .flat_map(|status| &status.stores);
         if Vec::from_iter(stores).iter().any(|store| store.state == StoreState::Empty) {
-            let are_stores_lost = self.checker.causes.are_stores_lost
+            let are_stores_lost = (self.checker.causes.are_stores_lost || self.find_live_store_set().is_none())
                 && !self.replicas.values().any(|replica| replica.truth.is_rolled_back);
             self.operator.is_asserting = true;
             if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
@@ -115,7 +115,7 @@ impl World {
     }
 
     /// Returns the set that the latest retired record names, or else the latest one with a record.
-    /// Stores of it with an earlier retired record are replaced by empty ones.
+    /// Stores of it with an earlier record are replaced by empty ones.
     fn prepare_successor_set(&mut self) -> usize {
         let records = self.stores.iter().filter_map(|store| store.read_record());
         let latest =
@@ -131,7 +131,7 @@ impl World {
         for index in STORE_SETS[store_set] {
             let record = self.stores[*index].read_record();
             if record.is_some_and(|record| {
-                record.successor_urls.is_some() && Some(record.generation) < generation
+                Some(record.generation) < generation
             }) {
                 self.erase_disk(NodeId::Store(*index));
             }

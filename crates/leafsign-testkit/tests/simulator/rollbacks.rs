@@ -361,6 +361,35 @@ fn advises_a_refill_of_two_emptied_stores_and_skips_no_leaf() {
 }
 
 #[test]
+fn refuses_nothing_lost_when_the_stores_went_further_back_than_the_disks() {
+    assert_safe(|world| {
+        sign_after_snapshot(world)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        keep_signing(world, 500)?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_nodes(), snapshot: 1 });
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_stores(), snapshot: 0 });
+        assert!(wait_for_seal(world)?.contains("stores were rolled back"));
+        assert_refused(world.recover_nothing_lost()?, "--stores-lost");
+        recover_restored(world)?;
+        keep_signing(world, 1000)
+    });
+}
+
+#[test]
+fn skips_no_leaf_when_only_the_stores_went_back_and_a_signer_survives() {
+    assert_safe(|world| {
+        sign_after_snapshot(world)?;
+        kill(world, list_replicas(world), 100);
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_stores(), snapshot: 0 });
+        assert!(wait_for_seal(world)?.contains("refill-stores"));
+        world.wait_for_recovery()?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn stays_sealed_when_a_surviving_signer_shows_that_the_stores_went_back_too() {
     assert_safe(|world| {
         sign_after_snapshot(world)?;

@@ -145,7 +145,7 @@ impl Leader {
         if let Some(Write { record_write, effects, .. }) = &mut self.reserving.write {
             let objects = context.stores.get_objects();
             record_write.advance_write(self.now.monotonic, objects);
-            if let Some(effects) = effects.take_if(|_| record_write.is_accepted(objects)) {
+            if let Some(effects) = effects.take_if(|_| record_write.is_accepted()) {
                 self.accept_write(context, effects);
             }
         }
@@ -239,6 +239,7 @@ impl Leader {
             successor_urls: pending_move
                 .filter(|_| step == Some(MoveStep::Retiring))
                 .map(|pending_move| pending_move.destination.record_urls.clone()),
+            are_heads_moving: step.is_some(),
             ..self.reserving.record.clone()
         };
         if !header.has_heads() {

@@ -202,6 +202,7 @@ impl ClaimedStores {
                     store_ids: self.records.get_store_ids().clone(),
                     mark: stored.mark,
                     term: stored.term,
+                    are_heads_moving: stored.are_heads_moving,
                     pending_restore: stored.pending_restore.max(value.pending_restore),
                     lost_epoch: stored.lost_epoch.max(value.lost_epoch),
                     ..value.clone()

@@ -18,6 +18,41 @@ pub enum Diagnosis {
     Sealed(SealCause),
 }
 
+/// What the voters' heads show about their stores.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum HeadsAssessment {
+    /// No quorum has reported its heads.
+    Unknown,
+    Current,
+    /// A quorum lacks an entry that a quorum has held, so the stores were rolled back.
+    Behind,
+}
+
+pub fn assess_heads(
+    header: &Header,
+    log: &Log,
+    statuses: &[&PeerStatus],
+    commit_count: u64,
+) -> HeadsAssessment {
+    // The heads of an earlier epoch, or from before the switch, may have been replaced.
+    let epoch = log.get_last_ballot().term.epoch;
+    let commit = log.get_mark_before(commit_count);
+    let Some(commit) = commit.filter(|commit| header.has_heads() && commit.epoch() == epoch) else {
+        return HeadsAssessment::Current;
+    };
+    let find_head = |id: ReplicaId| {
+        statuses.iter().filter_map(|status| status.find_owned_head()).find(|head| head.id == id)
+    };
+    let is_behind = |head: Head| head.mark.is_none_or(|mark| mark.position < commit.position);
+    if log.get_members().has_quorum(|id| find_head(id).is_some_and(is_behind)) {
+        HeadsAssessment::Behind
+    } else if log.get_members().has_quorum(|id| find_head(id).is_some()) {
+        HeadsAssessment::Current
+    } else {
+        HeadsAssessment::Unknown
+    }
+}
+
 /// `statuses` are those of the replicas that answer; the first is that of `log`'s owner.
 /// `delayed_slots` may answer again at any moment.
 pub fn diagnose_group(
@@ -28,15 +63,21 @@ pub fn diagnose_group(
     nodes: &NodeReport,
     may_campaign: bool,
 ) -> Diagnosis {
+    let own = statuses[0];
     let (members, epoch) = (log.get_members(), log.get_last_ballot().term.epoch);
     let find_status = |id: ReplicaId| statuses.iter().find(|status| status.disk.id.slot == id.slot);
     let accepts_log = |head: &Head| head.vote.term.epoch <= epoch && log.passes(head.mark);
     let can_vote = |id: ReplicaId| {
         find_status(id).is_some_and(|status| match status.head.0.map(|report| report.access) {
             _ if status.disk.seal.is_some() => false,
-            Some(HeadAccess::Owned(head)) => head.id == id && accepts_log(&head),
+            Some(HeadAccess::Owned(head)) => {
+                // A voter whose log reaches its head's mark votes for no shorter log.
+                let mark_position = head.mark.map(|mark| mark.position);
+                let is_ahead = status.disk.last > own.disk.last && status.disk.last >= mark_position;
+                head.id == id && accepts_log(&head) && !is_ahead
+            }
             Some(_) => false,
-            None => status.disk.id == id && status.disk.last <= statuses[0].disk.last,
+            None => status.disk.id == id && status.disk.last <= own.disk.last,
         })
     };
     let may_vote_soon = |id: ReplicaId| match find_status(id) {
@@ -68,7 +109,6 @@ pub fn diagnose_group(
         eligible_count: eligible_count as u8,
         replica_count: nodes.replica_count,
     };
-    let own = statuses[0];
     let is_candidate = members.is_voter(own.disk.id)
         && own.find_owned_head().is_some_and(|head| head.vote.term.epoch <= epoch);
     let cause = if log.get_last().is_none() {
@@ -88,7 +128,14 @@ pub fn diagnose_group(
             _ => return Diagnosis::Unavailable,
         }
     } else if members.has_quorum(can_vote) {
-        nodes.loss.map_or(SealCause::NoSurvivor, describe_loss)
+        match (nodes.loss, assess_heads(header, log, statuses, nodes.commit_count)) {
+            (Some(loss), _) => describe_loss(loss),
+            (None, HeadsAssessment::Behind) if nodes.has_continuous_uptime => {
+                SealCause::StoresEmpty
+            }
+            (None, HeadsAssessment::Behind) => SealCause::StoresRolledBack,
+            (None, _) => SealCause::NoSurvivor,
+        }
     } else if members.has_quorum(may_vote_soon) {
         return Diagnosis::Unavailable;
     } else if members.has_quorum(|id| find_status(id).is_none() || may_vote_soon(id)) {

@@ -69,6 +69,7 @@ fn create_status(disk: &DiskReport, access: HeadAccess) -> PeerStatus {
     let head = HeadReport {
         access,
         store_id: 0,
+        generation: 0,
         can_write_records: true,
         is_electable: false,
         is_confirmed: false,

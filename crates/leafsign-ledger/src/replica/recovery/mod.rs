@@ -14,6 +14,6 @@ mod report;
 
 pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
-pub use self::diagnosis::{Diagnosis, diagnose_group};
+pub use self::diagnosis::{Diagnosis, HeadsAssessment, assess_heads, diagnose_group};
 pub use self::plan::Recovery;
 pub use self::report::NodeReport;

@@ -55,10 +55,7 @@ pub enum RecoveryError {
          Pass --stores-intact if they were not, and --stores-lost if they were"
     )]
     NeedsStoresAssertion,
-    #[error(
-        "the record has moved to other stores. Put their URLs in `reservation_stores`: {0:?}. If those lead back \
-         here, a move was interrupted: name new, empty stores, and pass --stores-lost"
-    )]
+    #[error("{} The other stores are {urls}.", SealCause::StoresMoved, urls = .0.join(", "))]
     StoresMovedTo(Vec<String>),
     #[error(
         "the heads in the reservation stores still change, so another copy of this ledger is running. \
@@ -177,7 +174,7 @@ pub fn plan_recovery(
     let (cause, action) = describe_cause(recovery, &description, is_time_skip, config);
     let covered_time_ms = match recovery {
         Recovery::Refill => 0,
-        _ if trusts_stores => description.record_time_ms.unwrap_or(0),
+        _ if trusts_stores && stores.has_voters() => description.record_time_ms.unwrap_or(0),
         _ => nodes.wall_time_ms,
     };
     let start = EpochStart {
@@ -202,7 +199,7 @@ pub fn plan_recovery(
             StorePlacement { layout: config.get_store_layout(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
         decisions.push(Decision::PlaceStores(Box::new(placement)));
-        let has_all_marks = stores.records.iter().all(|record| !record.is_format_1)
+        let has_all_marks = stores.has_voters() && stores.records.iter().all(|record| !record.is_format_1)
             && stores.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
         let covered_position =
             stores.find_highest_mark().filter(|_| trusts_stores && has_all_marks);

@@ -91,7 +91,7 @@ fn is_accepted_by_a_majority_and_goes_on_for_the_last_store() {
     for (index, expected) in [(false, false), (true, false), (true, true)].into_iter().enumerate() {
         fixture.run_write(&mut write, &[index]);
         assert_eq!(
-            (write.is_accepted(&fixture.objects), write.is_complete()),
+            (write.is_accepted(), write.is_complete()),
             expected,
             "store {index}"
         );
@@ -132,7 +132,7 @@ fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
         (1..3).for_each(|index| fixture.set_stored(index, stored.clone()));
         let expected = fixture.find_stored(1);
         let write = fixture.write_record(create_record(20), CreationRule::Always);
-        assert!(!write.is_accepted(&fixture.objects), "{description}");
+        assert!(!write.is_accepted(), "{description}");
         assert_eq!(fixture.find_stored(1), expected, "{description}");
     }
 }
@@ -158,7 +158,7 @@ fn fills_an_empty_store_only_when_its_rule_allows() {
         let mut fixture = Fixture::new([Some(create_record(10)), stored.clone(), stored]);
         let expected = fixture.find_stored(1);
         let write = fixture.write_record(create_record(20), CreationRule::Never);
-        assert!(!write.is_accepted(&fixture.objects));
+        assert!(!write.is_accepted());
         assert_eq!(fixture.find_stored(1), expected);
         assert!(fixture.write_record(create_record(20), CreationRule::Always).is_complete());
         assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
@@ -178,11 +178,11 @@ fn fill_waits_for_a_slow_store_until_it_answers_or_fails() {
         }
         fixture.run_write(&mut write, &ALL);
         assert_eq!(fixture.list_ceilings(), [Some(10), Some(10), None]);
-        assert!(!write.is_accepted(&fixture.objects));
+        assert!(!write.is_accepted());
 
         fail_request(&mut fixture.objects, fixture.now, &slow_read);
         fixture.run_write(&mut write, if does_fail { &[0, 1] } else { &ALL });
-        assert_eq!((write.is_accepted(&fixture.objects), write.is_complete()), (true, !does_fail));
+        assert_eq!((write.is_accepted(), write.is_complete()), (true, !does_fail));
     }
 }
 
