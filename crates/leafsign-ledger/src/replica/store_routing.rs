@@ -90,7 +90,10 @@ impl Replica {
                 self.summary.placement.as_ref().map(|placement| &placement.layout.head_urls[slot]);
             let is_placed = status.head.0.is_some_and(|head| {
                 // A replica that lags will still follow the placements in between.
-                head.generation == self.stores.get_generation() && url.is_none_or(|url| crate::reservations::compute_store_id(url) == head.store_id)
+                head.generation == self.stores.get_generation()
+                    && url.is_none_or(|url| {
+                        crate::reservations::compute_store_id(url) == head.store_id
+                    })
             });
             is_placed
                 && status

@@ -274,7 +274,12 @@ impl Stores {
     }
 
     fn classify_record<'a>(&self, store_id: u64, object: &'a Object) -> RecordState<'a> {
-        self.records.classify_record(store_id, object.get_content(), self.origin, self.get_generation())
+        self.records.classify_record(
+            store_id,
+            object.get_content(),
+            self.origin,
+            self.get_generation(),
+        )
     }
 
     fn find_head_object(&self) -> Option<&Object> {

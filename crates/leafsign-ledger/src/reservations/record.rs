@@ -131,8 +131,10 @@ impl Record {
         bytes.extend_from_slice(&match self.is_format_1 {
             true => encode(&Vec::from_iter(self.keys.iter().map(|key| (key.id, key.ceiling)))),
             false => {
-                let Self { keys, generation, successor_urls, resumed_epoch, are_heads_moving, .. } = self;
- encode(&(keys, generation, successor_urls, resumed_epoch, are_heads_moving))
+                let Self {
+                    keys, generation, successor_urls, resumed_epoch, are_heads_moving, ..
+                } = self;
+                encode(&(keys, generation, successor_urls, resumed_epoch, are_heads_moving))
             }
         });
         append_tag(&mut bytes, key);
@@ -150,8 +152,16 @@ impl Record {
                 Ok(Self { is_format_1: true, keys, ..decode(fields)? })
             }
             (2, fields) => {
-                let (keys, generation, successor_urls, resumed_epoch, are_heads_moving) = decode(body)?;
-                Ok(Self { keys, generation, successor_urls, resumed_epoch, are_heads_moving, ..decode(fields)? })
+                let (keys, generation, successor_urls, resumed_epoch, are_heads_moving) =
+                    decode(body)?;
+                Ok(Self {
+                    keys,
+                    generation,
+                    successor_urls,
+                    resumed_epoch,
+                    are_heads_moving,
+                    ..decode(fields)?
+                })
             }
             (version, _) => Err(FormatError::UnsupportedVersion(version)),
         }

@@ -51,7 +51,7 @@ impl RecordWrite {
         &self.value
     }
 
-    pub fn is_accepted() -> bool {
+    pub fn is_accepted(&self) -> bool {
         self.creation_rule != CreationRule::Always
             && self.set.is_majority(self.count_holding_stores())
     }

@@ -66,7 +66,8 @@ impl World {
             .filter(|status| status.id.slot == leader)
             .flat_map(|status| &status.stores);
         if Vec::from_iter(stores).iter().any(|store| store.state == StoreState::Empty) {
-            let are_stores_lost = (self.checker.causes.are_stores_lost || self.find_live_store_set().is_none())
+            let are_stores_lost = (self.checker.causes.are_stores_lost
+                || self.find_live_store_set().is_none())
                 && !self.replicas.values().any(|replica| replica.truth.is_rolled_back);
             self.operator.is_asserting = true;
             if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
@@ -130,9 +131,7 @@ impl World {
             (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set());
         for index in STORE_SETS[store_set] {
             let record = self.stores[*index].read_record();
-            if record.is_some_and(|record| {
-                Some(record.generation) < generation
-            }) {
+            if record.is_some_and(|record| Some(record.generation) < generation) {
                 self.erase_disk(NodeId::Store(*index));
             }
         }

@@ -36,7 +36,8 @@ pub fn assess_heads(
 ) -> HeadsAssessment {
     // The heads of an earlier epoch, or from before the switch, may have been replaced.
     let epoch = log.get_last_ballot().term.epoch;
-    let commit = log.get_mark_before(commit_count);
+    let commit =
+        log.get_mark_before(commit_count.clamp(log.get_first_index(), log.get_next_index()));
     let Some(commit) = commit.filter(|commit| header.has_heads() && commit.epoch() == epoch) else {
         return HeadsAssessment::Current;
     };
@@ -73,7 +74,8 @@ pub fn diagnose_group(
             Some(HeadAccess::Owned(head)) => {
                 // A voter whose log reaches its head's mark votes for no shorter log.
                 let mark_position = head.mark.map(|mark| mark.position);
-                let is_ahead = status.disk.last > own.disk.last && status.disk.last >= mark_position;
+                let is_ahead =
+                    status.disk.last > own.disk.last && status.disk.last >= mark_position;
                 head.id == id && accepts_log(&head) && !is_ahead
             }
             Some(_) => false,

@@ -199,7 +199,8 @@ pub fn plan_recovery(
             StorePlacement { layout: config.get_store_layout(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
         decisions.push(Decision::PlaceStores(Box::new(placement)));
-        let has_all_marks = stores.has_voters() && stores.records.iter().all(|record| !record.is_format_1)
+        let has_all_marks = stores.has_voters()
+            && stores.records.iter().all(|record| !record.is_format_1)
             && stores.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
         let covered_position =
             stores.find_highest_mark().filter(|_| trusts_stores && has_all_marks);
@@ -338,7 +339,12 @@ fn check_stores(
             let is_overtaken = matches!(nodes.loss, Some(Loss::MissingEntry(position))
                 if header.has_heads() && Some(position) <= last_position);
             is_overtaken
-                || are_heads_behind(stores.list_heads(), nodes.replica_count, nodes.highest_commit)
+                || (stores.has_voters()
+                    && are_heads_behind(
+                        stores.list_heads(),
+                        nodes.replica_count,
+                        nodes.highest_commit,
+                    ))
         }
     };
     match trusts_stores && (are_stores_behind || lost_epoch > Some(header.epoch)) {

@@ -90,11 +90,7 @@ fn is_accepted_by_a_majority_and_goes_on_for_the_last_store() {
     let mut write = fixture.start_write(create_record(20), CreationRule::Never);
     for (index, expected) in [(false, false), (true, false), (true, true)].into_iter().enumerate() {
         fixture.run_write(&mut write, &[index]);
-        assert_eq!(
-            (write.is_accepted(), write.is_complete()),
-            expected,
-            "store {index}"
-        );
+        assert_eq!((write.is_accepted(), write.is_complete()), expected, "store {index}");
     }
     assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
 }
@@ -166,23 +162,19 @@ fn fills_an_empty_store_only_when_its_rule_allows() {
 }
 
 #[test]
-fn fill_waits_for_a_slow_store_until_it_answers_or_fails() {
-    for does_fail in [false, true] {
+fn fill_ends_only_once_a_second_read_of_every_store_shows_no_claim() {
+    for is_claimed in [false, true] {
         let mut fixture = Fixture::new([None, None, None]);
         let mut write = fixture.start_write(create_record(10), CreationRule::Always);
-        write.advance_write(fixture.now, &mut fixture.objects);
-        let mut requests = fixture.objects.take_requests();
-        let slow_read = requests.pop().unwrap();
-        for request in requests {
-            fixture.objects.handle_response(fixture.now, fixture.stores.apply_request(&request));
-        }
-        fixture.run_write(&mut write, &ALL);
+        fixture.run_write(&mut write, &[0, 1]);
         assert_eq!(fixture.list_ceilings(), [Some(10), Some(10), None]);
         assert!(!write.is_accepted());
 
-        fail_request(&mut fixture.objects, fixture.now, &slow_read);
-        fixture.run_write(&mut write, if does_fail { &[0, 1] } else { &ALL });
-        assert_eq!((write.is_accepted(), write.is_complete()), (true, !does_fail));
+        if is_claimed {
+            fixture.set_stored(1, Record { owner: create_epoch(6), ..create_record(10) });
+        }
+        fixture.run_write(&mut write, &ALL);
+        assert_eq!(write.is_accepted(), !is_claimed);
     }
 }
 
