@@ -1,5 +1,7 @@
 # Cold start on top of an unmodified Raft library
 
+This describes releases 0.1.0 and 0.2.0. [heads.md](heads.md) replaces the new ID per restart and the automatic cold start.
+
 ## Problem
 Every incarnation of a replica has a new Raft ID, so when a majority restarts, no Raft quorum exists and the library
 cannot help. Something must choose a log, prove it complete or skip past it, and hand the result back to Raft.

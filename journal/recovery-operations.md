@@ -1,5 +1,7 @@
 # Operating a ledger with reservation stores
 
+This describes release 0.2.0. [heads.md](heads.md) replaces its move of the stores, and the cost of `--nothing-lost`.
+
 ## When `recover --restored` asks about the stores
 
 A restore trusts the stores' ceilings, so it needs a sign that the stores were not restored too.

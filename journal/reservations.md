@@ -1,5 +1,7 @@
 # Reservations outside the cluster
 
+This describes release 0.2.0. [heads.md](heads.md) replaces its marks and its reads per reply; the ceilings remain.
+
 ## Problem
 Of 39 restore and snapshot scenarios run on ef22d01 as an operator would, 26 reused a leaf. A truthful restore of a 12-hour-old backup
 exhausted every key with the default `max_rate`. The only state that a restore did not roll back was the operator's memory, a receipt and the clocks.

@@ -287,8 +287,6 @@ Another replica with the same log had applied index 125. Preferring it as the fo
 
 | exemption | applies when |
 |---|---|
-| `UnmarkedHistory` | Two histories answered, and no majority of the stores held a mark of either before the other did. A reused leaf also needs a copy of a replica's memory, and is never a top leaf. |
-| `RequestInFlight` | The same with three stores, for a request that began before that mark. |
-| `LostInRestore`, `VoidedByRestore`, `RevocationLostInRestore` | A restore lost or voided the binding or the revocation. |
-| `UnreportedStoreRollback` | The stores were rolled back, and a cold start trusted them. |
-| `RemainingOverstated` | A status comes from an unmarked history, or from a run with altered memory. |
+| `LostInRestore`, `VoidedByRestore`, `RevocationLostInRestore` | A restore lost the binding or the revocation, or voided a binding of release 0.2.0. |
+| `UnreportedStoreRollback` | A store was rolled back, and the ledger went on without `--stores-lost`. This is the only exemption for a reused leaf. |
+| `RemainingOverstatedByAlteredState` | A status comes from a run with altered memory. |
