@@ -20,7 +20,14 @@ Reading the code found three more, which no run had hit:
 - An index merge could need 10 GB while `min_free_bytes` keeps 512 MiB. It now waits for room.
 - An admin request counted as 56 bytes of an entry whatever its size, so some tens of large ones could exceed the log's record limit.
 
-The changes of this table were not timed one by one.
+The changes were not timed one by one.
+
+## At ten times the size
+Five runs of `isolation-run`, during these changes, shared the machine with other loads. In none did a request of the quiet team fail, a replica exceed 450 MiB, the signer 63 MiB or the log 33 MiB.
+`team suspend --all` took 1.4 to 2.8 s. One run, at a load average above 100, had an election.
+
+They do not show the goal for the p99: at a load average of 50 to 60 it was 14 to 19 ms with a small ledger, 43 to 82 ms with the large one, and 22 to 128 ms beside the floods.
+No per-key work shows in the profile. The leader's loop takes 15% of a core, and the links of 600 idle sessions 0.4 cores per replica.
 
 ## Rejected
 - A rate limit for lookups on exhausted keys: callers would get 429 instead of `key_exhausted`, and retry.
