@@ -48,7 +48,7 @@ FULL_SET = (
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
 SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, "short", "upgrade")
 MUTANT_CHECKS = {"dev-a": check_mutants, "restores": check_restore_mutants, "overload-3": check_overload_mutants}
-SCENARIO_TIMEOUT_S = 420
+SCENARIO_TIMEOUT_S = 600
 
 
 def main() -> int:

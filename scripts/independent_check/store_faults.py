@@ -1,12 +1,13 @@
 """Faults of the three reservation stores: one may fail, two stop signing, and neither costs a leaf."""
 
+import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
-from cluster import wait_until
-from faults import Faults, expect_liveness, record_restriction
+from cluster import copy_directory, send_signal, wait_until
+from faults import Faults, expect_liveness, get_old_copy, pause_nodes, record_restriction
 from stores import Store, StoreFault
 
 # Longer than any timeout that a replica applies to a store.
@@ -20,6 +21,7 @@ class StoreFaults(Faults):
             **{f"one store: {fault.name}": partial(self.fail_one_store, fault) for fault in faults},
             "one store is emptied, and refilled": self.empty_one_store,
             "one store is rolled back": self.roll_back_one_store,
+            "one region is rolled back while another is down": self.roll_back_one_region,
             **{
                 f"two stores: {first.name} and {second.name}": partial(self.fail_majority, first, second)
                 for first, second in (
@@ -99,6 +101,25 @@ class StoreFaults(Faults):
         store.replace_objects(old_objects)
         self.expect_signing("one store is rolled back")
         wait_until("write to the rolled-back store", lambda: store.read_objects() != old_objects)
+
+    def roll_back_one_region(self) -> None:
+        """The reverted replica and a lagging one form a majority. Only the signers' marks show what they lack."""
+        cluster, leader = self.cluster, self.cluster.find_leader()
+        lagging, complete = (node for node in cluster.ledgers if node is not leader)
+        store = cluster.stores[cluster.ledgers.index(leader)]
+        cluster.kill_nodes([lagging])
+        pause_nodes([leader])
+        copy_directory(leader.data_dir, get_old_copy(cluster, leader))
+        old_objects = store.read_objects()
+        send_signal([leader], signal.SIGCONT)
+        self.workload.wait_until_signing()
+        time.sleep(1)
+        cluster.kill_nodes([leader, complete])
+        self.restore_old_disk(leader)
+        store.replace_objects(old_objects)
+        cluster.start_nodes([leader, lagging])
+        time.sleep(5)
+        cluster.start_nodes([complete])
 
     def kill_leader_without_store(self) -> None:
         with self.inject_faults(StoreFault.NEVER_ANSWERS):

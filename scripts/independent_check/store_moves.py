@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from cluster import Cluster, Node, copy_directory
+from cluster import Cluster, Node, copy_directory, empty_directory
 from faults import record_restriction, record_step, run_step
 from restores import Copy, Restores, expect_refusal, restore_disks, take_copy
 from stores import Store, StoreFault
@@ -52,6 +52,7 @@ class StoreMoves(Restores):
             "two new stores refuse writes during two commands": partial(self.move_with_faults, False),
             "the destination was used before": self.move_back,
             "the leader crashes during moves": partial(self.interrupt_moves, self.restart_leader),
+            "the destination is a copy of the stores": self.move_to_copies,
         }
 
     def configure_stores(self, stores: list[Store]) -> None:
@@ -133,6 +134,25 @@ class StoreMoves(Restores):
         for stores in (self.cluster.start_stores(3), self.cluster.stores):
             self.configure_stores(stores)
             self.finish_move()
+
+    def move_to_copies(self) -> None:
+        """Afterwards a follower starts empty with the old configuration, beside a replica that lags."""
+        cluster, old_stores, new_stores = self.cluster, self.cluster.stores, self.cluster.start_stores(3)
+        for old_store, new_store in zip(old_stores, new_stores, strict=True):
+            new_store.replace_objects(old_store.read_objects())
+        self.configure_stores(new_stores)
+        self.finish_move()
+        leader = cluster.find_leader()
+        lagging, emptied = (node for node in cluster.ledgers if node is not leader)
+        cluster.kill_nodes([lagging])
+        self.workload.wait_until_signing()
+        cluster.kill_nodes([leader, emptied])
+        empty_directory(emptied.data_dir)
+        self.configure_stores(old_stores)
+        cluster.start_nodes([lagging, emptied])
+        time.sleep(5)
+        self.configure_stores(new_stores)
+        cluster.start_nodes([leader])
 
     def start_old_ledger(self, old_copy: Copy, old_stores: list[Store]) -> None:
         """Runs the old disks with their old configuration, and then returns to the current ones."""

@@ -33,8 +33,13 @@ def run_wrong_answers(cluster: Cluster, seed: int) -> None:
             for age_s in (0.3, 1, 3)
         ],
         ("all disks go back 6 s", answers.roll_back_everything),
+        ("all disks go back; a refill with the heads at other stores", answers.refill_other_heads),
+        *[(f"all disks go back; store {i} is down", partial(answers.restore_without_store, i)) for i in range(3)],
         ("all disks and one store go back", partial(answers.roll_back_with_store, StoreFault.NONE)),
-        ("disks and one store go back; another store is down", partial(answers.roll_back_with_store, StoreFault.CLOSES_CONNECTIONS)),
+        (
+            "disks and one store go back; another store is down",
+            partial(answers.roll_back_with_store, StoreFault.CLOSES_CONNECTIONS),
+        ),
     ]
     answers.generator.shuffle(steps)
     # Last, because only the descendants of a skip by time can trust the stores again.
@@ -71,6 +76,40 @@ class WrongAnswers(Restores):
         self.roll_back(self.cluster.nodes, disks)
         self.refuse_false_answers()
         self.recover_ledger()
+
+    def refill_other_heads(self) -> None:
+        """With another `head_stores`, every head seems lost, although the stores are intact."""
+        cluster = self.cluster
+        disks = take_copy(cluster, "recent")
+        time.sleep(2)
+        self.stop_history(cluster.nodes, disks)
+        restore_disks(cluster.nodes, disks)
+        for node in cluster.ledgers:
+            config_path = cluster.root / node.name / "config.toml"
+            config_path.write_text("head_stores = [1, 2, 0]\n" + config_path.read_text())
+        cluster.start_nodes(cluster.nodes)
+        cluster.wait_until_sealed()
+        cluster.run_operator_command(1, "cluster", "refill-stores", "--stores-lost", "--timeout", 10)
+        time.sleep(2)
+        cluster.kill_nodes(cluster.nodes)
+        cluster.write_configs()
+        cluster.start_nodes(cluster.nodes)
+        self.recover_ledger()
+
+    def restore_without_store(self, store_index: int) -> None:
+        """Two stores suffice for a restore."""
+        disks = take_copy(self.cluster, "recent")
+        time.sleep(1)
+        self.cluster.stores[store_index].set_fault(StoreFault.CLOSES_CONNECTIONS)
+        self.roll_back(self.cluster.nodes, disks)
+        time.sleep(2)
+        if not self.run_recover(None, "--timeout", 15):
+            # The replica with the highest log coordinates a restore, and needs its own head for that.
+            self.cluster.kill_nodes([self.cluster.ledgers[store_index]])
+            self.run_recover(0, "--timeout", 15)
+            self.cluster.start_nodes([self.cluster.ledgers[store_index]])
+        self.cluster.stores[store_index].set_fault(StoreFault.NONE)
+        self.resume_teams()
 
     def roll_back_unrecorded_history(self, age_s: float) -> None:
         """Loses a history that ran while the stores took no writes, and that no signer remembers.

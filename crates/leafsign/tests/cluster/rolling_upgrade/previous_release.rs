@@ -83,9 +83,8 @@ fn upgrades_under_load_without_a_failure_and_restores_the_previous_data() {
             ]);
         }
     };
-    let sources: [(&str, &dyn Fn(&Node)); 2] =
-        [("disks", &|node| node.restore_data("previous")), ("backup", &restore_backup)];
-    for (source, replace_data) in sources {
+    let restore_disk: &dyn Fn(&Node) = &|node| node.restore_data("previous");
+    for (source, replace_data) in [("disks", restore_disk), ("backup", &restore_backup)] {
         restart_all_nodes(cluster, replace_data);
         expect_failure(&mut cluster.create_command(["recover", "--nothing-lost"]), 1);
         cluster.run_command(["recover", "--restored", "--yes"]);
