@@ -60,6 +60,7 @@ class Relay:
         names = [*replica_ports, *signer_names]
         self._sockets = {(a, b): bind_port() for a in names for b in replica_ports if a != b}
         self._directions = {pair: multiprocessing.RawValue(Direction) for pair in itertools.permutations(names, 2)}
+        self._cuts_changed = threading.Condition()
         self._process = multiprocessing.get_context("fork").Process(target=self._serve_links, daemon=True)
         self._process.start()
 
@@ -98,11 +99,22 @@ class Relay:
 
     def _serve_links(self) -> None:
         threading.Thread(target=self._forward_packets, daemon=True).start()
+        threading.Thread(target=self._watch_cuts, daemon=True).start()
         for pair in self._sockets:
             threading.Thread(target=self._accept_connections, args=pair, daemon=True).start()
         parent = multiprocessing.parent_process()
         assert parent is not None, "the relay must run in a child process"
         parent.join()
+
+    def _watch_cuts(self) -> None:
+        """Polls for all stalled connections: hundreds of polling threads would starve `_forward_packets` of the GIL."""
+        previous_cuts = None
+        while True:
+            time.sleep(0.01)
+            if (cuts := [direction.is_cut for direction in self._directions.values()]) != previous_cuts:
+                previous_cuts = cuts
+                with self._cuts_changed:
+                    self._cuts_changed.notify_all()
 
     def _forward_packets(self) -> None:
         selector = selectors.DefaultSelector()
@@ -167,7 +179,8 @@ class Relay:
             while True:
                 chunk = reader.recv(MAX_PACKET_LENGTH)
                 while direction.is_cut:
-                    time.sleep(0.01)
+                    with self._cuts_changed:
+                        self._cuts_changed.wait_for(lambda: not direction.is_cut, 1)
                 if not chunk:
                     break
                 direction.tcp_bytes += len(chunk)
