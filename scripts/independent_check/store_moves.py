@@ -146,13 +146,20 @@ class StoreMoves(Restores):
         lagging, emptied = (node for node in cluster.ledgers if node is not leader)
         cluster.kill_nodes([lagging])
         self.workload.wait_until_signing()
-        cluster.kill_nodes([leader, emptied])
-        empty_directory(emptied.data_dir)
+        time.sleep(1)
+        # The signers forget their marks, so that only the heads show what the lagging replica lacks.
+        cluster.kill_nodes([leader, emptied, *cluster.signers])
+        for node in (emptied, *cluster.signers):
+            empty_directory(node.data_dir)
         self.configure_stores(old_stores)
-        cluster.start_nodes([lagging, emptied])
-        time.sleep(5)
+        cluster.start_nodes([lagging, emptied, *cluster.signers])
+        time.sleep(2)
+        expect_refusal(cluster, "--nothing-lost")
+        time.sleep(2)
         self.configure_stores(new_stores)
         cluster.start_nodes([leader])
+        if not cluster.is_ready(4):
+            cluster.run_operator_command(0, "recover", "--nothing-lost")
 
     def start_old_ledger(self, old_copy: Copy, old_stores: list[Store]) -> None:
         """Runs the old disks with their old configuration, and then returns to the current ones."""

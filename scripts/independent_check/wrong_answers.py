@@ -82,12 +82,12 @@ class WrongAnswers(Restores):
         cluster = self.cluster
         disks = take_copy(cluster, "recent")
         time.sleep(2)
-        self.stop_history(cluster.nodes, disks)
-        restore_disks(cluster.nodes, disks)
+        self.stop_history(cluster.ledgers, disks)
+        restore_disks(cluster.ledgers, disks)
         for node in cluster.ledgers:
             config_path = cluster.root / node.name / "config.toml"
             config_path.write_text("head_stores = [1, 2, 0]\n" + config_path.read_text())
-        cluster.start_nodes(cluster.nodes)
+        cluster.start_nodes(cluster.ledgers)
         cluster.wait_until_sealed()
         cluster.run_operator_command(1, "cluster", "refill-stores", "--stores-lost", "--timeout", 10)
         time.sleep(2)
