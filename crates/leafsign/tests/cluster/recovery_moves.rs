@@ -1,5 +1,7 @@
 //! Moves to other reservation stores: whole, interrupted, and followed by a restore on the old ones.
 
+use std::time::Duration;
+
 use http::{Method, StatusCode};
 use leafsign_protocol::operator::HeadStatus;
 use leafsign_testkit::cluster::{Node, wait_until};
@@ -117,15 +119,19 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
     });
     crash_replicas();
 
-    // The last store answers only after the others are filled.
+    // No head moves while one new store lacks the record.
     set_faults(&new.proxies[..2], StoreFault::None);
+    recorded.assert_failure(&format!("{MOVE} --timeout 10"), "run the command again");
+    let mut heads =
+        cluster.get_statuses().into_iter().map(|status| status.unwrap().head.0.unwrap());
+    assert!(heads.all(|head| head.url == old.urls[0]));
+
+    set_faults(&new.proxies, StoreFault::Slow(Duration::from_millis(50)));
     wait_for_head("a head moves", &|head| new.urls.contains(&head.url));
     crash_replicas();
     set_faults(&new.proxies, StoreFault::None);
 
-    // Nothing tells that store from one that was filled and then emptied.
-    recorded.wait_for_status("degraded", &format!("store {} has no record", new.urls[2]));
-    recorded.run_shell(&format!("leafsign cluster refill-stores; {MOVE}"));
+    recorded.run_shell(MOVE);
     recorded.assert_resumed(epoch);
     assert_restore_refused(&recorded, &old.urls);
 }
