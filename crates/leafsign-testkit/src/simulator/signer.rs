@@ -30,7 +30,8 @@ pub struct SignerProcess {
     pub core: Core,
     pub connection: ConnectionId,
     is_terminating: bool,
-    has_signed: bool,
+    /// The session at the latest signature.
+    signing_session_id: Option<SessionId>,
     inbox: Vec<Input>,
     calls: BTreeMap<CallId, Call>,
     /// The latest entry whose reply named each leaf for a message.
@@ -52,7 +53,7 @@ impl SignerMachine {
             core: Core::new(config, self.saved, SessionId(rng.u128(..)), self.read_clocks(now_ms)),
             connection: ConnectionId(rng.u64(..)),
             is_terminating: false,
-            has_signed: false,
+            signing_session_id: None,
             inbox: Vec::new(),
             calls: BTreeMap::new(),
             binding_entries: BTreeMap::new(),
@@ -60,10 +61,10 @@ impl SignerMachine {
         });
     }
 
-    /// Returns the session of a process that has signed, and is not shutting down.
+    /// Returns the current session, if it has signed and the process is not shutting down.
     pub fn get_lasting_session(&self) -> Option<SessionId> {
-        let process = self.process.as_ref().filter(|process| process.has_signed)?;
-        (!process.is_terminating).then(|| process.core.get_session_id())
+        let process = self.process.as_ref().filter(|process| !process.is_terminating)?;
+        process.signing_session_id.filter(|id| *id == process.core.get_session_id())
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
@@ -188,7 +189,9 @@ impl SignerProcess {
 
     fn answer_call(&mut self, call_id: CallId, answer: Answer) -> SignerEvent {
         let call = self.calls.remove(&call_id).expect("the core answers each call once");
-        self.has_signed |= matches!(answer, Answer::Signature(..));
+        if matches!(answer, Answer::Signature(..)) {
+            self.signing_session_id = Some(self.core.get_session_id());
+        }
         SignerEvent::Answered(call, answer)
     }
 }

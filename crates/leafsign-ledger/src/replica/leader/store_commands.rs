@@ -41,8 +41,8 @@ enum CommandKind {
 }
 
 impl Leader {
-    /// Gives the next slot its head in the destination, if a majority of the others can commit its
-    /// promotion. `settled_slots` vote with a head where the applied placement has it.
+    /// Gives the next slot its head in the destination, once the earlier ones vote there and a majority
+    /// of the others can commit its promotion. `settled_slots` vote with a head where the applied placement has it.
     pub fn move_next_head(&mut self, summary: &Summary, settled_slots: &[Slot]) {
         let Some((mut placement, StoreMove { destination, step: MoveStep::MovingHeads })) =
             self.find_applied_move(summary)
@@ -54,9 +54,11 @@ impl Leader {
             compute_store_id(&placement.layout.head_urls[*index])
                 != compute_store_id(&destination.head_urls[*index])
         };
+        let are_moved_slots_settled = (0..slot_count)
+            .all(|index| needs_move(&index) || settled_slots.contains(&Slot(index as u8)));
         let can_move = |index: &usize| {
             let others = settled_slots.iter().filter(|slot| usize::from(slot.0) != *index);
-            is_majority(others.count(), slot_count)
+            is_majority(others.count(), slot_count) && are_moved_slots_settled
         };
         if let Some(index) = (0..slot_count).filter(needs_move).find(can_move) {
             placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
