@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::SignerError;
 use crate::core::{CoreConfig, HEARTBEAT_INTERVAL};
 
-const DEFAULT_MAX_MESSAGE_LEN: u64 = 1 << 30;
+const DEFAULT_MAX_MESSAGE_BYTES: u64 = 1 << 30;
 const DEFAULT_MAX_CONNECTIONS: usize = 4096;
 
 /// The settings of one signer. Every optional field has a default that suits production.
@@ -87,7 +87,7 @@ impl SignerConfig {
     }
 
     pub(crate) fn get_max_message_len(&self) -> u64 {
-        self.max_message_len.unwrap_or(DEFAULT_MAX_MESSAGE_LEN)
+        self.max_message_len.unwrap_or(DEFAULT_MAX_MESSAGE_BYTES)
     }
 
     pub(crate) fn get_max_spool_len(&self) -> u64 {

@@ -13,7 +13,7 @@ use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 
 pub(super) const PROBLEM_JSON: &str = "application/problem+json";
 /// Parsers quote the input in their errors, and the input can be megabytes long.
-const MAX_CAUSE_LEN: usize = 500;
+const MAX_CAUSE_CHAR_COUNT: usize = 500;
 
 pub(super) type ApiResult<T> = Result<T, ApiError>;
 
@@ -21,7 +21,7 @@ pub(super) type ApiResult<T> = Result<T, ApiError>;
 pub(super) struct ApiError(pub Problem);
 
 pub(super) fn create_invalid_request_error(cause: impl Display) -> ApiError {
-    let detail = cause.to_string().chars().take(MAX_CAUSE_LEN).collect::<String>();
+    let detail = cause.to_string().chars().take(MAX_CAUSE_CHAR_COUNT).collect::<String>();
     Problem::new(ErrorCode::InvalidRequest, detail).into()
 }
 
