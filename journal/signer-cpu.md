@@ -1,5 +1,7 @@
 # The signer's CPU time
 
+[signer-admission.md](signer-admission.md) replaces the division of threads and the credit described here.
+
 **Problem.** A saturated signer stalled at every tree boundary, its cost per signature rose at partial load and with one request per connection, and
 clients that read no replies exhausted its memory. This replaces the scheduler of [signer-overload.md](signer-overload.md) and [loopback-latency.md](loopback-latency.md).
 

@@ -1,5 +1,7 @@
 # The signer under overload
 
+[signer-admission.md](signer-admission.md) replaces the rule for refusal, and `cargo bench -p leafsign --bench overload` replaces `overload-run`.
+
 **Problem.** ef22d01 had grown one rule per failed run, and still collapsed: on a busy machine a pause of 0.9 s became lasting failure, with clients that retry without a budget.
 
 ## Reproducing the collapse

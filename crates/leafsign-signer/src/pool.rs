@@ -2,8 +2,7 @@
 //!
 //! Half of the cores run the runtime's threads, which serve sockets and compute short batches of
 //! signatures in between, so a request needs no other thread. The other half run the pool's threads,
-//! which build trees and take what the runtime leaves. Few threads on the sockets also mean few
-//! wake-ups, which at partial load cost more than HTTP does. See journal/signer-cpu.md.
+//! which build trees and take what the runtime leaves. See journal/signer-admission.md.
 //!
 //! Work that a request waits for is in one fair queue, which counts its cost. A tree's slice runs
 //! ahead of that work only as far as signatures have earned credit for it, so a saturated signer

@@ -19,6 +19,8 @@ use crate::{SignerConfig, SignerError};
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Without an answer the session stays open until the ledger expires it.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the spool, the state file and name lookups. Each has an allocator arena of its own.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 
 /// Runs a signer until SIGTERM or SIGINT, then finishes its open requests and returns.
 /// `config_path` is the source of `config`; changes to its `ledgers` take effect at once.
@@ -28,6 +30,7 @@ pub fn run(config: SignerConfig, config_path: &Path) -> Result<(), SignerError> 
     std::fs::create_dir_all(&config.data_dir).map_err(SignerError::DataDir)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(count_runtime_threads(config.get_thread_count()))
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .thread_name("requests")
         .enable_all()
         .build()
