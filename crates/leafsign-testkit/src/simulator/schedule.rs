@@ -261,7 +261,11 @@ impl Schedule {
         let slot = old_slot.map_or_else(|| self.choose_slot(world), |replica| replica.slot);
         Some(Fault::InstallBuild {
             slot,
-            build: Build { policy, max_cluster_version: world.settings.first_version + 1 },
+            build: Build {
+                policy,
+                max_cluster_version: world.settings.first_version + 1,
+                ..Build::default()
+            },
         })
     }
 

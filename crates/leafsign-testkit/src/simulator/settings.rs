@@ -52,11 +52,17 @@ pub struct Settings {
 pub struct Build {
     pub policy: Policy,
     pub max_cluster_version: u32,
+    /// Its configuration puts the head of each slot this many stores after the default one.
+    pub head_store_offset: usize,
 }
 
 impl Default for Build {
     fn default() -> Self {
-        Self { policy: Policy::default(), max_cluster_version: CLUSTER_VERSION }
+        Self {
+            policy: Policy::default(),
+            max_cluster_version: CLUSTER_VERSION,
+            head_store_offset: 0,
+        }
     }
 }
 
@@ -114,6 +120,10 @@ impl Settings {
         config.timing = self.timing;
         (config.policy, config.max_cluster_version) = (build.policy, build.max_cluster_version);
         config.reservation_stores = list_store_urls(store_set);
+        let store_count = config.reservation_stores.len();
+        config.head_stores = (0..usize::from(self.replica_count))
+            .map(|index| (index + build.head_store_offset) % store_count)
+            .collect();
         config.follower_commit = self.follower_commit;
         // The simulated disks are small, and a full one must stop its replica.
         (config.log_retention_len, config.min_free_bytes) = (self.log_retention_len, 0);

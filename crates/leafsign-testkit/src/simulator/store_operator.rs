@@ -35,6 +35,11 @@ impl World {
         self.replicas.values_mut().for_each(|replica| replica.store_set = store_set);
     }
 
+    /// Copies every object to a store that is not in use, as a dump and a restore of it would.
+    pub fn copy_store(&mut self, source_index: usize, destination_index: usize) {
+        self.stores[destination_index].objects = self.stores[source_index].objects.clone();
+    }
+
     /// Runs `refill-stores --stores-lost`, if what it asserts is true.
     pub fn refill_lost_stores(&mut self) -> Result<Reply, Violation> {
         let is_disk_restored = self.replicas.values().any(|replica| replica.truth.is_rolled_back);

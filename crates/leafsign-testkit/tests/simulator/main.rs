@@ -9,6 +9,7 @@ mod lost_keys;
 mod moves;
 mod mutants;
 mod regressions;
+mod reviews;
 mod rollbacks;
 mod script;
 mod seals;
