@@ -16,6 +16,9 @@ const FORMAT_VERSION: u8 = 128;
 pub struct Head {
     /// The epoch of the bootstrap, which identifies the cluster.
     pub origin: Epoch,
+    /// The store that it was written to. A copy in another store counts as missing, since two heads
+    /// with one `id` would be one voter with two memories.
+    pub store_id: u64,
     /// The slot's Raft ID. It lasts as long as the head, whichever process writes it.
     pub id: ReplicaId,
     pub vote: Ballot,

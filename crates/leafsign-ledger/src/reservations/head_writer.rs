@@ -6,6 +6,7 @@ use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaId, is_mutant};
 
 use super::head::Head;
 use super::objects::{Content, ObjectAddress, Objects};
+use super::store_id::compute_store_id;
 use crate::timing::{BATCH_INTERVAL, HEAD_READ_INTERVAL};
 
 /// A head that its store has held. Raft sends a vote or an acknowledgement only from one of these,
@@ -186,7 +187,8 @@ impl HeadWriter {
             // The mark stays, as evidence for a later recovery.
             let replaced = replaced.unwrap_or_default();
             let vote = replaced.mark.map(|mark| mark.position.ballot()).unwrap_or_default();
-            let head = self.attempt.unwrap_or(Head { origin, id, vote, ..replaced });
+            let store_id = compute_store_id(&self.address.url);
+            let head = self.attempt.unwrap_or(Head { origin, store_id, id, vote, ..replaced });
             self.write_head(now, objects, head);
         }
     }

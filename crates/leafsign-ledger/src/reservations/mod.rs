@@ -19,6 +19,7 @@ mod placement;
 mod record;
 mod record_set;
 mod record_write;
+mod store_id;
 #[cfg(test)]
 mod tests;
 
@@ -31,9 +32,8 @@ pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,
 };
-pub use self::placement::{
-    MoveStep, StoreLayout, StoreMove, StorePlacement, compute_store_id, compute_store_ids,
-};
+pub use self::placement::{MoveStep, StoreLayout, StoreMove, StorePlacement};
 pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
+pub use self::store_id::{compute_store_id, compute_store_ids};

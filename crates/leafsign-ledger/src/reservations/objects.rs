@@ -15,6 +15,7 @@ use leafsign_store::ObjectName;
 
 use super::head::Head;
 use super::record::Record;
+use super::store_id::compute_store_id;
 use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
 
 /// An operation times out after this many times the duration of the previous one of its kind.
@@ -218,7 +219,12 @@ impl Objects {
                     Some(known) if known.version.is_some() && known.bytes == bytes => {
                         known.content.clone()
                     }
-                    _ => Content::decode(address.name, &bytes, &self.key),
+                    _ => match Content::decode(address.name, &bytes, &self.key) {
+                        Content::Head(head) if head.store_id != compute_store_id(&address.url) => {
+                            Content::Missing
+                        }
+                        content => content,
+                    },
                 };
                 (content, bytes, Some(version))
             }

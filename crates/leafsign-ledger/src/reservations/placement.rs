@@ -1,14 +1,12 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
-use std::collections::BTreeSet;
-
 use leafsign_protocol::Slot;
-use leafsign_store::{ObjectName, StoreUrl};
+use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use super::objects::ObjectAddress;
+use super::store_id::{compute_store_id, compute_store_ids};
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct StoreLayout {
@@ -40,16 +38,6 @@ pub enum MoveStep {
     Filling,
     /// One slot after another gets a new head, and so a new Raft ID.
     MovingHeads,
-}
-
-/// Returns the ID of a store. A change of the URL's credentials keeps it.
-pub fn compute_store_id(url: &str) -> u64 {
-    let identity = StoreUrl::parse(url).map_or(url.to_owned(), |url| url.get_identity());
-    u64::from_le_bytes(*Sha256::digest(identity).first_chunk().expect("a digest has 32 bytes"))
-}
-
-pub fn compute_store_ids(urls: &[String]) -> BTreeSet<u64> {
-    urls.iter().map(|url| compute_store_id(url)).collect()
 }
 
 impl StoreLayout {

@@ -8,8 +8,8 @@ use leafsign_protocol::Epoch;
 use leafsign_store::ObjectName;
 
 use super::objects::{Content, Object, ObjectAddress, Objects};
-use super::placement::{compute_store_id, compute_store_ids};
 use super::record::Record;
+use super::store_id::{compute_store_id, compute_store_ids};
 use crate::quorum::is_majority;
 
 #[derive(Clone, Debug)]

@@ -12,6 +12,7 @@ use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
     Content, Head, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
+    compute_store_id,
 };
 
 /// The configured stores, as a cold start reads and writes them.
@@ -154,7 +155,11 @@ impl ClaimedStores {
                 {
                     Head { counter: head.counter + 1, ..*head }
                 }
-                Some(Content::Missing) => Head { id: claim.create_id(slot), ..Head::default() },
+                Some(Content::Missing) => Head {
+                    store_id: compute_store_id(&address.url),
+                    id: claim.create_id(slot),
+                    ..Head::default()
+                },
                 _ => continue,
             };
             objects.write_head(now, address, Head { origin, vote: claim.vote, ..head });

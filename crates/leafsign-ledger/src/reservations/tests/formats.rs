@@ -18,6 +18,7 @@ const MAX_MARK: Mark = Mark {
 };
 const HEAD: Head = Head {
     origin: ORIGIN,
+    store_id: u64::MAX,
     id: MAX_ID,
     vote: MAX_BALLOT,
     mark: Some(MAX_MARK),

@@ -8,12 +8,20 @@ const QUIET_PERIOD: Duration = Duration::from_millis(320);
 const ID: ReplicaId = ReplicaId { slot: Slot(0), nonce: 1 };
 const NEW_ID: ReplicaId = ReplicaId { nonce: 2, ..ID };
 const VOTE: Ballot = Ballot { term: Term { epoch: ORIGIN, number: 1 }, leader: ID };
-const INITIAL: Head = create_head(0);
+const STORE_URL: &str = "store";
 
 /// Returns the head after `index` acknowledgements.
-const fn create_head(index: u64) -> Head {
+fn create_head(index: u64) -> Head {
     let mark = Mark { position: LogPosition { term: VOTE.term, leader: ID, index }, hash: [0; 16] };
-    Head { origin: ORIGIN, id: ID, vote: VOTE, mark: Some(mark), marked_at_ms: 0, counter: index }
+    Head {
+        origin: ORIGIN,
+        store_id: compute_store_id(STORE_URL),
+        id: ID,
+        vote: VOTE,
+        mark: Some(mark),
+        marked_at_ms: 0,
+        counter: index,
+    }
 }
 
 struct Fixture {
@@ -24,19 +32,19 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Returns a writer that has adopted [`INITIAL`].
+    /// Returns a writer that has adopted `create_head(0)`.
     fn new() -> Self {
-        let mut fixture = Self::with_stored(INITIAL);
+        let mut fixture = Self::with_stored(create_head(0));
         assert_eq!(
             fixture.run_request(None),
-            Some(HeadEvent::Adopted(StoredHead::assume_stored(INITIAL)))
+            Some(HeadEvent::Adopted(StoredHead::assume_stored(create_head(0))))
         );
         fixture
     }
 
     fn with_stored(head: Head) -> Self {
         let objects = Objects::new(create_key());
-        let address = ObjectAddress { name: ObjectName::Head(0), url: "store".into() };
+        let address = ObjectAddress { name: ObjectName::Head(0), url: STORE_URL.into() };
         let writer = HeadWriter::new(address, QUIET_PERIOD, &objects);
         let mut fixture =
             Self { writer, objects, stores: MemoryStores::default(), now: Duration::ZERO };
@@ -164,7 +172,7 @@ fn catches_the_mutant_that_overwrites_a_foreign_head() {
 fn adopts_the_claim_of_a_cold_start_at_once() {
     let mut fixture = Fixture::new();
     let vote = Ballot { term: Term { epoch: create_epoch(2), number: 0 }, ..VOTE };
-    let claimed = Head { vote, counter: 1, ..INITIAL };
+    let claimed = Head { vote, counter: 1, ..create_head(0) };
     fixture.set_stored(claimed);
     assert_eq!(fixture.run_request(Some(create_head(1))), None);
     let event = fixture.run_request(Some(create_head(1)));
@@ -174,12 +182,12 @@ fn adopts_the_claim_of_a_cold_start_at_once() {
     assert_eq!(fixture.writer.abandon_head(), Some(HeadEvent::Lost));
     assert!(matches!(fixture.create_new_head(), Some(HeadEvent::Adopted(_))));
     let Head { id, vote, mark, .. } = fixture.get_stored();
-    assert_eq!((id, vote, mark), (NEW_ID, VOTE, INITIAL.mark));
+    assert_eq!((id, vote, mark), (NEW_ID, VOTE, create_head(0).mark));
 }
 
 #[test]
 fn replaces_a_missing_or_rolled_back_head_only_under_a_new_id() {
-    for stored in [None, Some(INITIAL)] {
+    for stored in [None, Some(create_head(0))] {
         let mut fixture = Fixture::new();
         assert_eq!(fixture.create_new_head(), None);
         fixture.run_request(Some(create_head(1)));
@@ -197,7 +205,7 @@ fn replaces_a_missing_or_rolled_back_head_only_under_a_new_id() {
 
 #[test]
 fn never_writes_the_head_of_another_cluster() {
-    let foreign = Head { origin: create_epoch(9), ..INITIAL };
+    let foreign = Head { origin: create_epoch(9), ..create_head(0) };
     let mut fixture = Fixture::with_stored(foreign);
     for _ in 0..3 {
         assert_eq!(fixture.run_request(Some(create_head(1))), None);
