@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresA
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
 
 use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
-use super::report::{ClusterReport, are_heads_behind};
+use super::report::{ClusterReport, StoresReport, are_heads_behind};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
@@ -74,6 +74,12 @@ pub enum RecoveryError {
     )]
     NeedsContinuousUptime,
     #[error(
+        "the reservation stores hold the record, but this log has its heads in other stores, so nothing \
+         shows that the disks are intact. Correct `reservation_stores` and `head_stores`, or run \
+         `leafsign recover --restored`"
+    )]
+    HeadsElsewhere,
+    #[error(
         "these keys could never sign again, because the data lacks them or the skip exhausts them: {0}. \
          Restore later data, or accept that with --accept-key-loss {0}"
     )]
@@ -138,6 +144,9 @@ pub fn plan_recovery(
 ) -> Result<Plan, RecoveryError> {
     let (header, ClusterReport { nodes, stores }) = (&state.header, report);
     let trusts_stores = check_recovery(report, state, recovery)?;
+    if let Recovery::Refill = recovery {
+        check_placement(stores, state, config)?;
+    }
     let restore = match recovery {
         Recovery::Restore { request, .. } => Some(request),
         _ => None,
@@ -262,6 +271,24 @@ fn check_recovery(
         _ => {}
     }
     Ok(trusts_stores)
+}
+
+/// A missing head passes any log, so a refill beside intact records must look for the heads where
+/// the log has them.
+fn check_placement(
+    stores: &StoresReport,
+    state: &LedgerState,
+    config: &ReplicaConfig,
+) -> Result<(), RecoveryError> {
+    let Some(placement) = &state.extension.placement else { return Ok(()) };
+    // An interrupted refill has passed this check before it wrote its records.
+    let mut records = stores.records.iter().filter(|record| record.resumed_epoch.is_none());
+    let has_other_layout = stores.is_majority(records.clone().count())
+        && !placement.layout.is_equivalent(&config.get_store_layout());
+    match has_other_layout || records.any(|record| record.generation > placement.generation) {
+        true => Err(RecoveryError::HeadsElsewhere),
+        false => Ok(()),
+    }
 }
 
 /// Missing state never triggers initialization: only this explicit request does.
