@@ -88,13 +88,14 @@ impl RecordWrite {
         for ((store_id, address), (_, comparison)) in self.set.list_stores().zip(&self.comparisons)
         {
             let record = match comparison {
-                Comparison::Behind(record) => &**record,
-                Comparison::Empty if may_create => &self.value,
+                _ if !objects.find_object(address).is_some_and(|object| object.can_write(now)) => {
+                    continue;
+                }
+                Comparison::Behind(record) => Record::clone(record),
+                Comparison::Empty if may_create => self.create_record(objects),
                 _ => continue,
             };
-            if objects.find_object(address).is_some_and(|object| object.can_write(now)) {
-                objects.write_record(now, address, Record { store_id, ..record.clone() });
-            }
+            objects.write_record(now, address, Record { store_id, ..record });
         }
         if !self.is_complete() {
             self.confirmation_sequence = None;
@@ -106,6 +107,21 @@ impl RecordWrite {
             // A store that is emptied later needs the operator's word again.
             self.creation_rule = CreationRule::Never;
         }
+    }
+
+    /// Returns the value with the ceilings of the other stores. A deposed or resumed leader lacks
+    /// the later raises, of which the emptied store may have been the second holder.
+    fn create_record(&self, objects: &Objects) -> Record {
+        let mut record = self.value.clone();
+        for (store_id, object) in self.set.list_objects(objects) {
+            let (origin, generation) = (Some(record.origin), record.generation);
+            if let RecordState::Valid(stored) =
+                self.set.classify_record(store_id, object.get_content(), origin, generation)
+            {
+                record.merge_keys(stored.keys.iter().cloned());
+            }
+        }
+        record
     }
 
     fn count_holding_stores(&self) -> usize {
