@@ -314,10 +314,12 @@ impl Replica {
             let revoked = self.revoked_certificates.clone();
             let settled_slots = self.list_settled_slots();
             let can_switch = settled_slots.len() == usize::from(self.config.replica_count)
-                && common_version >= Some(HEADS_VERSION);
+                && common_version >= Some(HEADS_VERSION)
+                && !self.summary.header.has_heads();
+            let switch_layout = can_switch.then(|| self.find_reported_layout()).flatten();
             self.with_leader(actions, |leader, context| {
                 leader.is_ledger_full = is_full;
-                leader.allow_switch_to_heads(can_switch);
+                leader.allow_switch_to_heads(switch_layout);
                 leader.move_next_head(context.summary, &settled_slots);
                 leader.revoke_operator_tokens(&revoked);
                 leader.run_maintenance(context, last_refused_index, common_version)

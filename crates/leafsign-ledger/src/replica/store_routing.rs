@@ -7,7 +7,7 @@ use super::migration::{self, Obstacle};
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
 use crate::consensus::Permissions;
-use crate::reservations::{HeadEvent, Record};
+use crate::reservations::{HeadEvent, Record, StoreLayout, compute_store_id};
 use crate::state::Seal;
 
 impl Replica {
@@ -91,9 +91,7 @@ impl Replica {
             let is_placed = status.head.0.is_some_and(|head| {
                 // A replica that lags will still follow the placements in between.
                 head.generation == self.stores.get_generation()
-                    && url.is_none_or(|url| {
-                        crate::reservations::compute_store_id(url) == head.store_id
-                    })
+                    && url.is_none_or(|url| compute_store_id(url) == head.store_id)
             });
             is_placed
                 && status
@@ -101,6 +99,18 @@ impl Replica {
                     .is_some_and(|head| self.summary.members.is_promoted(head.id))
         });
         settled.map(|status| status.disk.id.slot).collect()
+    }
+
+    /// Returns the configured stores, with each head where its replica reports it. Configurations
+    /// may differ, and a head that moves loses its vote until its promotion.
+    pub(super) fn find_reported_layout(&self) -> Option<StoreLayout> {
+        let mut layout = self.config.get_store_layout();
+        for status in self.peers.list_statuses(self.now.monotonic) {
+            let store_id = status.head.0?.store_id;
+            let url = layout.record_urls.iter().find(|url| compute_store_id(url) == store_id)?;
+            layout.head_urls[usize::from(status.disk.id.slot.0)].clone_from(url);
+        }
+        Some(layout)
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

@@ -11,7 +11,7 @@ use leafsign_protocol::TeamId;
 use super::{Context, Leader};
 use crate::replica::migration;
 use crate::reservations::{
-    CreationRule, MoveStep, Record, RecordWrite, RecordedKey, StorePlacement,
+    CreationRule, MoveStep, Record, RecordWrite, RecordedKey, StoreLayout, StorePlacement,
 };
 use crate::state::{
     AcceptedMark, Answer, CeilingId, Decision, HEADS_VERSION, Key, KeyIndex, LedgerState, Origin,
@@ -39,8 +39,8 @@ pub(super) struct Reserving {
     requested_counts: BTreeMap<KeyIndex, u64>,
     /// They wait for the next write.
     answers: Vec<(Origin, Answer)>,
-    /// Whether every replica has a head and supports the cluster version that needs one.
-    can_switch_to_heads: bool,
+    /// Where the heads are, once every replica has one and supports the cluster version that needs it.
+    switch_layout: Option<StoreLayout>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +59,7 @@ struct WriteEffects {
     answers: Vec<(Origin, Answer)>,
     /// Only before heads.
     mark: Option<AcceptedMark>,
-    switches_to_heads: bool,
+    switch_layout: Option<StoreLayout>,
 }
 
 pub(super) fn get_max_reserve(key: &Key) -> u64 {
@@ -78,7 +78,7 @@ impl Reserving {
             waiting_ids: BTreeMap::new(),
             requested_counts: BTreeMap::new(),
             answers: Vec::new(),
-            can_switch_to_heads: false,
+            switch_layout: None,
         }
     }
 
@@ -152,10 +152,10 @@ impl Leader {
         self.advance_store_command(context);
     }
 
-    pub fn allow_switch_to_heads(&mut self, is_allowed: bool) {
-        let is_allowed = is_allowed && !self.state.header.has_heads();
-        self.reserving.is_write_due |= is_allowed && !self.reserving.can_switch_to_heads;
-        self.reserving.can_switch_to_heads = is_allowed;
+    pub fn allow_switch_to_heads(&mut self, layout: Option<StoreLayout>) {
+        let layout = layout.filter(|_| !self.state.header.has_heads());
+        self.reserving.is_write_due |= layout.is_some() && self.reserving.switch_layout.is_none();
+        self.reserving.switch_layout = layout;
     }
 
     /// Answers once the stores know every key, so that a restore can name the ones that it lacks.
@@ -243,9 +243,9 @@ impl Leader {
             ..self.reserving.record.clone()
         };
         if !header.has_heads() {
-            effects.switches_to_heads = self.reserving.can_switch_to_heads;
+            effects.switch_layout.clone_from(&self.reserving.switch_layout);
             effects.mark = Some(migration::add_mark(&mut record, summary));
-            record.is_format_1 = !effects.switches_to_heads;
+            record.is_format_1 = effects.switch_layout.is_none();
         }
         let creation_rule = match step {
             Some(MoveStep::Filling) => CreationRule::Always,
@@ -296,7 +296,7 @@ impl Leader {
     }
 
     fn accept_write(&mut self, context: &Context<'_>, effects: WriteEffects) {
-        let WriteEffects { ceilings, answers, mark, switches_to_heads } = effects;
+        let WriteEffects { ceilings, answers, mark, switch_layout } = effects;
         if !ceilings.is_empty() || mark.is_some() {
             let entry_index = context.raft.get_log().get_next_index();
             for key_index in ceilings.keys().copied() {
@@ -307,9 +307,8 @@ impl Leader {
             self.decide(Decision::Accept { mark, ceilings: Vec::from_iter(ceilings) });
         }
         answers.into_iter().for_each(|(origin, answer)| self.answer(origin, answer));
-        if switches_to_heads {
+        if let Some(layout) = switch_layout {
             tracing::info!("the stores now refuse release 0.2.0; raising the cluster's version");
-            let layout = context.config.get_store_layout();
             self.decide(Decision::RaiseVersion { cluster_version: HEADS_VERSION });
             self.place_stores(StorePlacement { layout, ..StorePlacement::default() });
         }
