@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
 use leafsign_protocol::{Epoch, Slot, is_mutant};
 
 use super::marks::Relation;
-use super::messages::{DiskReport, PeerStatus};
+use super::messages::{DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
     ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, HeadsAssessment, NewEpoch, NodeReport,
     Recovery, assess_heads, diagnose_group,
@@ -252,10 +252,20 @@ impl Replica {
             if self.now.monotonic >= cold_start.get_lost_since() + self.config.timing.get_commit_timeout())
     }
 
-    /// Returns the participant with the highest log; the lowest slot wins a tie.
+    /// Returns the participant with the highest log. In a tie, one that can use the store of its
+    /// head wins, and then the lowest slot.
     fn choose_coordinator(&self) -> Slot {
         let participants = self.list_participants().into_iter();
-        let best = participants.max_by_key(|report| (report.last, Reverse(report.id.slot)));
+        let can_claim = |slot| {
+            let mut statuses = self.peers.list_statuses(self.now.monotonic);
+            let head = statuses
+                .find(|status| status.disk.id.slot == slot)
+                .and_then(|status| status.head.0);
+            let access = head.map_or_else(|| self.stores.get_head_access(), |head| head.access);
+            !matches!(access, HeadAccess::Unavailable)
+        };
+        let best = participants
+            .max_by_key(|report| (report.last, can_claim(report.id.slot), Reverse(report.id.slot)));
         best.expect("this replica takes part").id.slot
     }
 

@@ -321,7 +321,8 @@ impl ColdStart {
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
         let vote = vote.ok_or_else(|| {
             AttemptError::Unavailable(format!(
-                "{slot} has the highest log, but cannot read its head."
+                "{slot} has the highest log, but cannot read its head. Repair that store, or stop \
+                 {slot} to go on from the next highest log."
             ))
         })?;
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
