@@ -98,7 +98,7 @@ impl Replica {
 
     pub(super) fn get_readiness(&self) -> Readiness {
         if let Some(cause) = self.get_seal_cause() {
-            return Readiness::Sealed(format!("{cause}{}", self.describe_missing_replicas()));
+            return Readiness::Sealed(self.describe_seal_cause(cause));
         }
         if self.is_ready() { Readiness::Ready } else { Readiness::NotReady }
     }
@@ -188,6 +188,21 @@ impl Replica {
             self.peers.list_answering(self.now.monotonic).any(|peer| peer.get_slot() == *slot)
         };
         self.config.list_peer_slots().filter(|slot| !is_answering(slot)).collect()
+    }
+
+    /// Replicas of release 0.2.0 take no part in this release's recoveries, nor the reverse.
+    fn describe_seal_cause(&self, cause: SealCause) -> String {
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        let earlier = statuses.filter(|status| status.head.0.is_none());
+        let names = Vec::from_iter(earlier.map(|status| status.disk.id.slot.to_string()));
+        match cause {
+            SealCause::TooFewDisks { .. } if !names.is_empty() => format!(
+                "most replicas restarted during the upgrade. Restart {} on this release; the status then \
+                 names the next step.",
+                names.join(" and ")
+            ),
+            _ => format!("{cause}{}", self.describe_missing_replicas()),
+        }
     }
 
     pub(super) fn describe_missing_replicas(&self) -> String {
