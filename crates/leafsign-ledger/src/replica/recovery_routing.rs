@@ -35,8 +35,9 @@ impl Replica {
             is_confirmed || (nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors));
         let heads =
             assess_heads(&self.summary.header, self.raft.get_log(), &statuses, nodes.commit_count);
-        self.may_campaign = self.has_continuous_uptime
-            || (is_vouched && nodes.loss.is_none() && heads == HeadsAssessment::Current);
+        // Only a head that was rolled back lets a log win that lacks a committed entry.
+        self.may_campaign = nodes.loss.is_none()
+            && (self.has_continuous_uptime || (is_vouched && heads == HeadsAssessment::Current));
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
         let (header, log, delayed_slots) =
