@@ -77,6 +77,7 @@ impl World {
                 self.replace_objects(index, self.snapshots[snapshot].stores[index].clone());
                 let causes = &mut self.checker.causes;
                 (causes.are_stores_lost, causes.has_rolled_back_stores) = (true, true);
+                causes.has_damaged_majority = true;
             }
             NodeId::Replica(slot) | NodeId::ReplicaCopy(slot) => {
                 let seed = self.rng.u64(..);
@@ -240,6 +241,9 @@ impl World {
     fn replace_objects(&mut self, store_index: usize, objects: StoredObjects) {
         self.stores[store_index].objects = objects;
         self.checker.stores.reload_store(store_index, &self.stores[store_index]);
-        self.checker.causes.has_damaged_stores = true;
+        let has_live_set = self.find_live_store_set().is_some();
+        let causes = &mut self.checker.causes;
+        causes.has_damaged_majority |= causes.has_damaged_stores || !has_live_set;
+        causes.has_damaged_stores = true;
     }
 }

@@ -226,7 +226,7 @@ impl World {
             let causes = self.checker.causes;
             if let Err(OperatorError::Refused(cause)) = self.recover_restored(request.clone())?
                 && cause.contains("--stores-lost")
-                && (causes.has_asserted_store_loss || causes.has_damaged_stores)
+                && (causes.has_asserted_store_loss || causes.has_damaged_majority)
             {
                 self.recover_restored(RestoreRequest { stores: StoresAssertion::Lost, ..request })?
                     .ok();
@@ -247,6 +247,11 @@ impl World {
     /// Gives a random answer: false assertions, a stale receipt, or a restore that is never finished.
     fn recover_carelessly(&mut self) -> Result<(), Violation> {
         self.checker.count_event("careless_recoveries");
+        if self.is_live_set_configured() && self.rng.u8(..5) == 0 {
+            self.checker.count_event("careless_refills");
+            let request = OperatorRequest::RefillStores { are_stores_lost: true };
+            return self.call_coordinator(request).map(drop);
+        }
         let take_over = self.rng.bool();
         if self.rng.u8(..3) == 0 || !self.provide_history() {
             return self.confirm_nothing_lost(take_over).map(drop);

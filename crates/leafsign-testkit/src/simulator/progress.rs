@@ -82,7 +82,7 @@ impl World {
         ensure(
             self.may_have_lost_majority
                 || causes.has_copied_replica
-                || causes.has_damaged_stores
+                || causes.has_damaged_majority
                 || self.is_head_moving()
                 || !is_cold,
             Property::Progress,
@@ -173,7 +173,7 @@ impl World {
             || !self.checker.last_commit.is_none_or(is_held)
             || intact_truths.clone().count() < self.settings.get_majority_count() + spare_count
             || self.checker.has_unrestored_branch
-            || self.checker.causes.has_damaged_stores
+            || self.checker.causes.has_damaged_majority
             || self.operator.has_unfinished_restore
         {
             return Remedy::Restore;

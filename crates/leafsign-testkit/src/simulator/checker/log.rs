@@ -170,7 +170,7 @@ impl Checker {
         self.count_event(if has_suspect_keys { "seals_with_suspect_keys" } else { "seals" });
         self.has_unrestored_branch = true;
         let causes = self.causes;
-        let may_suspect = causes.has_damaged_stores;
+        let may_suspect = causes.has_damaged_majority;
         ensure(causes.may_fork && (may_suspect || !has_suspect_keys), Property::Progress, || {
             format!("without a cause: {description}")
         })

@@ -65,6 +65,8 @@ pub struct Causes {
     pub has_faulty_builder: bool,
     pub has_altered_state: bool,
     pub has_damaged_stores: bool,
+    /// More than one store was damaged, or the only one, or one was rolled back.
+    pub has_damaged_majority: bool,
     pub has_rolled_back_stores: bool,
     /// A majority of the stores was emptied or rolled back, and is not repaired yet.
     pub are_stores_lost: bool,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::{CeilingId, Content, Head, ObjectName, Record};
+use leafsign_ledger::reservations::{CeilingId, Content, Head, ObjectName, Record, RecordedMark};
 use leafsign_protocol::{Mark, Slot};
 
 use super::Checker;
@@ -122,8 +122,14 @@ impl Checker {
             earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
         let is_refilled =
             earlier.generation < record.generation || earlier.successor_urls.is_some();
+        // Until the switch to heads, the mark in the record stops a copy of the cluster.
+        let continues_mark = earlier.mark.is_none_or(|RecordedMark { mark: earlier, .. }| {
+            record.mark.is_some_and(|RecordedMark { mark, .. }| {
+                earlier.epoch() < mark.epoch() || self.history.is_ancestor(earlier, mark)
+            })
+        });
         ensure(
-            earlier.owner <= record.owner && (keeps_ceilings || is_refilled),
+            earlier.owner <= record.owner && ((keeps_ceilings && continues_mark) || is_refilled),
             Property::Reservation,
             || format!("store {store_index} went from {earlier:?} to {record:?}"),
         )
