@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use leafsign_ledger::consensus::is_majority;
 use leafsign_process::config::load_toml;
 use leafsign_protocol::Slot;
 use leafsign_protocol::limits::check_name;
@@ -92,6 +93,20 @@ struct NodeFields {
 impl Spec {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         Self::from_file(path, load_toml(path)?).with_context(|| path.display().to_string())
+    }
+
+    /// Returns a warning if one of several stores holds a majority of the heads.
+    pub fn describe_head_majority(&self) -> Option<String> {
+        let count_heads = |index| self.head_stores.iter().filter(|other| **other == index).count();
+        let mut stores = self.reservation_stores.iter().enumerate();
+        let (_, store) =
+            stores.find(|(index, _)| is_majority(count_heads(*index), self.head_stores.len()))?;
+        (self.reservation_stores.len() > 1).then(|| {
+            format!(
+                "warning: {store} holds a majority of the heads, so signing stops whenever that one \
+                 store fails; spread `{HEADS_FIELD}` over all stores"
+            )
+        })
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = &Node> {

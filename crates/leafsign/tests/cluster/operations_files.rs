@@ -136,6 +136,18 @@ fn head_stores_follow_the_regions_unless_the_spec_lists_them() {
 }
 
 #[test]
+fn warns_if_one_store_holds_a_majority_of_the_heads() {
+    for (indexes, expects_warning) in [("[1, 0, 1]", true), ("[2, 0, 1]", false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let spec = format!("head_stores = {indexes}\n{}", get_manual_spec());
+        let output = create_init(directory.path(), &spec).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{stderr}");
+        assert_eq!(stderr.contains("a majority of the heads"), expects_warning, "{stderr}");
+    }
+}
+
+#[test]
 fn refuses_head_stores_that_cannot_hold_every_head() {
     let directory = tempfile::tempdir().unwrap();
     let (_, regions) = get_manual_spec().split_once("\n\n").unwrap();

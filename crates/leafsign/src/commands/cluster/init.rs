@@ -56,6 +56,9 @@ pub fn run_init(args: InitArgs, options: &GlobalOptions) -> anyhow::Result<()> {
              sslmode=verify-full and sslrootcert=FILE to the URL"
         );
     }
+    if let Some(warning) = spec.describe_head_majority() {
+        eprintln!("{warning}");
+    }
     let next_steps = if is_new {
         format!(
             "Copy each node's directory to its machine and start the node. Then run:\n  \

@@ -45,7 +45,11 @@ pub async fn run_refill(args: RefillArgs, options: &GlobalOptions) -> anyhow::Re
 
 /// The leaders carry the move out, so running the command again only waits for it.
 pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result<()> {
-    let Spec { reservation_stores, head_stores, .. } = Spec::load(&args.spec)?;
+    let spec = Spec::load(&args.spec)?;
+    if let Some(warning) = spec.describe_head_majority() {
+        eprintln!("{warning}");
+    }
+    let Spec { reservation_stores, head_stores, .. } = spec;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
     let move_options = Appended(MoveOptions { head_stores, are_stores_lost: args.stores_lost });
     let operator = args.operator.connect().await?;
