@@ -27,6 +27,7 @@ fn keeps_the_promises_under_random_faults() {
     assert!(summary.violations.is_empty(), "{}", summary.describe_violations());
     for name in [
         "accepted_key_losses",
+        "careless_refills",
         "catch_ups",
         "cold_start.refill",
         "cold_start.restored",
