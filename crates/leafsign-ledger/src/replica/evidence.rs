@@ -110,20 +110,4 @@ impl Replica {
             || report.is_provisional
             || report.kept.is_some_and(|kept| header.supersedes(kept.epoch()))
     }
-
-    /// Returns the latest entry in which any replica refused a decision, and the highest cluster
-    /// version that every slot supports, if all answer.
-    pub(super) fn survey_versions_and_refusals(&self) -> (Option<u64>, Option<u32>) {
-        let statuses = self.peers.list_statuses(self.now.monotonic);
-        let refusals = statuses
-            .clone()
-            .filter(|status| status.is_committing)
-            .map(|status| status.last_refused_index);
-        let versions = statuses.clone().map(|status| status.version.max_cluster_version);
-        let do_all_answer = statuses.count() + 1 == usize::from(self.config.replica_count);
-        (
-            refusals.fold(self.summary.header.last_refused_index, Option::max),
-            do_all_answer.then(|| versions.fold(self.config.max_cluster_version, u32::min)),
-        )
-    }
 }

@@ -65,7 +65,6 @@ use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft};
 use crate::disk::Metadata;
-use crate::state::HEADS_VERSION;
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -309,21 +308,8 @@ impl Replica {
         self.answer_awaited_epoch(actions);
         if matches!(self.phase, Phase::Leading(_)) {
             self.check_evidence(actions);
-            let (last_refused_index, common_version) = self.survey_versions_and_refusals();
-            let is_full = self.is_ledger_full();
-            let revoked = self.revoked_certificates.clone();
-            let settled_slots = self.list_settled_slots();
-            let can_switch = settled_slots.len() == usize::from(self.config.replica_count)
-                && common_version >= Some(HEADS_VERSION)
-                && !self.summary.header.has_heads();
-            let switch_layout = can_switch.then(|| self.find_reported_layout()).flatten();
-            self.with_leader(actions, |leader, context| {
-                leader.is_ledger_full = is_full;
-                leader.allow_switch_to_heads(switch_layout);
-                leader.move_next_head(context.summary, &settled_slots);
-                leader.revoke_operator_tokens(&revoked);
-                leader.run_maintenance(context, last_refused_index, common_version)
-            });
+            let cluster = self.create_cluster_view();
+            self.with_leader(actions, |leader, context| leader.run_maintenance(context, &cluster));
             self.certify_trees(actions);
             self.place_leadership();
         }

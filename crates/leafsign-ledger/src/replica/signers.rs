@@ -189,7 +189,7 @@ impl Replica {
         });
         let new_jobs = match &mut self.phase {
             Phase::Leading(leader) => {
-                leader.hear_session(session_id);
+                leader.record_session_contact(session_id);
                 leader.assign_tree_jobs(
                     &self.config.key_encryption_key,
                     &jobs,

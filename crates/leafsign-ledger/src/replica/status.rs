@@ -1,4 +1,4 @@
-//! What a replica reports about itself: to signers, peers, operators and metrics.
+//! What a replica reports about itself: to its leader, signers, peers, operators and metrics.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Appended, Slot};
 
+use super::leader::ClusterView;
 use super::messages::{AnsweredMark, DiskReport, HeadReport, ObservedMarks, PeerStatus};
 use super::migration::{Obstacle, is_record_current};
 use super::recovery::Diagnosis;
@@ -15,7 +16,7 @@ use super::seal_cause::SealCause;
 use super::store_routing::find_obstacle;
 use super::{Action, Replica};
 use crate::disk::Damage;
-use crate::state::Seal;
+use crate::state::{HEADS_VERSION, Seal};
 use crate::timing::HEAD_IDLE_TIMEOUT;
 use crate::work::{Read, StatusRecipient};
 
@@ -120,6 +121,30 @@ impl Replica {
         let mut observed = self.get_observed_marks();
         self.peers.list_known().for_each(|peer| observed.merge(&peer.get_status().disk.observed));
         observed
+    }
+
+    pub(super) fn create_cluster_view(&self) -> ClusterView {
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        let refusals = statuses
+            .clone()
+            .filter(|status| status.is_committing)
+            .map(|status| status.last_refused_index);
+        let versions = statuses.clone().map(|status| status.version.max_cluster_version);
+        let do_all_answer = statuses.count() + 1 == usize::from(self.config.replica_count);
+        let common_version =
+            do_all_answer.then(|| versions.fold(self.config.max_cluster_version, u32::min));
+        let settled_slots = self.list_settled_slots();
+        let can_switch = settled_slots.len() == usize::from(self.config.replica_count)
+            && common_version >= Some(HEADS_VERSION)
+            && !self.summary.header.has_heads();
+        ClusterView {
+            is_ledger_full: self.is_ledger_full(),
+            last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
+            common_version,
+            settled_slots,
+            switch_layout: can_switch.then(|| self.find_reported_layout()).flatten(),
+            revoked_certificates: self.revoked_certificates.clone(),
+        }
     }
 
     pub(super) fn get_disk_report(&self) -> DiskReport {

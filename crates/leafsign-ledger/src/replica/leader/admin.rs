@@ -7,20 +7,20 @@ use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
 use leafsign_protocol::limits::{MAX_RATE, check_name};
 use leafsign_protocol::{DeviceProfile, Refusal, TeamId, TokenHash};
 
-use super::Leader;
+use super::entry::{EntryBuilder, Event};
+use super::logins::{create_login_rule, decide_login, delete_login_rule};
+use super::rule_index::RuleIndex;
+use super::tokens::{create_token, revoke_token};
 use crate::replica::messages::KeyCreation;
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, Answer, Change, Decision, KeyIndex, KeyPolicy, LedgerState, NewKey,
-    Origin, Suspension, Team, TeamChange,
+    ADMIN_TEAM_ID, AdminEvent, Answer, KeyIndex, KeyPolicy, LedgerState, NewKey, Origin,
+    Suspension, Team, TeamChange,
 };
 
 /// By default a key cannot be exhausted in fewer seconds than this.
 const DEFAULT_LIFETIME_SECONDS: u64 = 40_000;
 const BURST_SECONDS: u64 = 10;
 const MIN_BURST: u64 = 1024;
-
-/// An event, and its description for the audit log.
-pub(super) type Event = (AdminEvent, String);
 
 /// Returns whether the request still needs its key; false if it has already created it.
 pub fn check_key_request(
@@ -40,255 +40,220 @@ pub fn check_key_request(
     }
 }
 
-impl Leader {
-    pub(super) fn decide_admin_request(
-        &mut self,
-        origin: Origin,
-        operation_id: u128,
-        token_hash: &TokenHash,
-        request: AdminRequest,
-    ) {
-        let is_protective = match &request {
-            AdminRequest::SetKeyFrozen { is_frozen, .. } => *is_frozen,
-            AdminRequest::SetTeamSuspended { is_suspended, .. } => *is_suspended,
-            AdminRequest::UpdateTeam { update, .. } => {
-                !update.revoke_keys.is_empty() || !update.grant_quotas.is_empty()
-            }
-            AdminRequest::UpdateKey { update, .. } => update.held_leaves > Some(0),
-            request => matches!(
-                request,
-                AdminRequest::RevokeToken { .. } | AdminRequest::DeleteLoginRule { .. }
-            ),
-        };
-        let operation = (operation_id, token_hash.to_credential_id());
-        let result = match request {
-            AdminRequest::LogIn(login) => self.decide_login(operation_id, &login),
-            _ if self.state.recent_operations.contains(&operation) => Ok(()),
-            request => self
-                .create_event(token_hash, request)
-                .map(|event| self.decide_change(operation_id, Some(token_hash), event)),
-        };
-        let is_protective = is_protective && result.is_ok();
-        self.answer(origin, Answer::Admin { operation_id, result, is_protective });
-    }
-
-    /// The token may have been revoked, and the name taken, while the trees were built and uploaded.
-    pub(super) fn decide_key_creation(&mut self, origin: Origin, creation: &KeyCreation) {
-        let KeyCreation { operation_id, token_hash, spec, key } = creation;
-        let mut result = check_key_request(&self.state, *operation_id, token_hash, spec);
-        let is_taken =
-            self.state.key_ids.contains_key(&key.id) || self.state.is_key_lost(&key.public_key);
-        if result == Ok(true) && is_taken {
-            result = Err(Refusal::AlreadyExists(format!("random key ID {}", key.id.0)));
+pub fn decide_admin_request(
+    entry: &mut EntryBuilder,
+    rule_index: &mut RuleIndex,
+    origin: Origin,
+    operation_id: u128,
+    token_hash: &TokenHash,
+    request: AdminRequest,
+) {
+    let is_protective = match &request {
+        AdminRequest::SetKeyFrozen { is_frozen, .. } => *is_frozen,
+        AdminRequest::SetTeamSuspended { is_suspended, .. } => *is_suspended,
+        AdminRequest::UpdateTeam { update, .. } => {
+            !update.revoke_keys.is_empty() || !update.grant_quotas.is_empty()
         }
-        if result == Ok(true) {
-            let default_rate =
-                (spec.params.capacity() / DEFAULT_LIFETIME_SECONDS).clamp(1, MAX_RATE);
-            let max_rate = spec.max_rate.unwrap_or(default_rate);
-            let description = format!(
-                "create key {} ({}, public key {})",
-                spec.name,
-                spec.params,
-                hex::encode(&key.public_key)
-            );
-            let new_key = NewKey {
-                id: key.id,
-                name: spec.name.as_str().into(),
-                params: spec.params,
-                public_key: key.public_key.clone(),
-                wrapped_seed: key.wrapped_seed.clone(),
-                max_rate,
-                burst: (BURST_SECONDS * max_rate).max(MIN_BURST),
-                policy: create_key_policy(spec),
+        AdminRequest::UpdateKey { update, .. } => update.held_leaves > Some(0),
+        request => matches!(
+            request,
+            AdminRequest::RevokeToken { .. } | AdminRequest::DeleteLoginRule { .. }
+        ),
+    };
+    let operation = (operation_id, token_hash.to_credential_id());
+    let result = match request {
+        AdminRequest::LogIn(login) => decide_login(entry, rule_index, operation_id, &login),
+        _ if entry.get_state().recent_operations.contains(&operation) => Ok(()),
+        request => create_event(entry.get_state(), token_hash, request)
+            .map(|event| entry.decide_change(operation_id, Some(token_hash), event)),
+    };
+    let is_protective = is_protective && result.is_ok();
+    entry.answer(origin, Answer::Admin { operation_id, result, is_protective });
+}
+
+/// The token may have been revoked, and the name taken, while the trees were built and uploaded.
+pub fn decide_key_creation(entry: &mut EntryBuilder, creation: &KeyCreation) -> Answer {
+    let KeyCreation { operation_id, token_hash, spec, key } = creation;
+    let mut result = check_key_request(entry.get_state(), *operation_id, token_hash, spec);
+    let is_taken = entry.get_state().key_ids.contains_key(&key.id)
+        || entry.get_state().is_key_lost(&key.public_key);
+    if result == Ok(true) && is_taken {
+        result = Err(Refusal::AlreadyExists(format!("random key ID {}", key.id.0)));
+    }
+    if result == Ok(true) {
+        let default_rate = (spec.params.capacity() / DEFAULT_LIFETIME_SECONDS).clamp(1, MAX_RATE);
+        let max_rate = spec.max_rate.unwrap_or(default_rate);
+        let description = format!(
+            "create key {} ({}, public key {})",
+            spec.name,
+            spec.params,
+            hex::encode(&key.public_key)
+        );
+        let new_key = NewKey {
+            id: key.id,
+            name: spec.name.as_str().into(),
+            params: spec.params,
+            public_key: key.public_key.clone(),
+            wrapped_seed: key.wrapped_seed.clone(),
+            max_rate,
+            burst: (BURST_SECONDS * max_rate).max(MIN_BURST),
+            policy: create_key_policy(spec),
+        };
+        entry.decide_change(
+            *operation_id,
+            Some(token_hash),
+            (AdminEvent::CreateKey(new_key), description),
+        );
+    }
+    Answer::Admin { operation_id: *operation_id, result: result.map(drop), is_protective: false }
+}
+
+fn create_event(
+    state: &LedgerState,
+    token_hash: &TokenHash,
+    request: AdminRequest,
+) -> Result<Event, Refusal> {
+    let caller = state.authenticate_admin(token_hash)?;
+    match request {
+        AdminRequest::SetKeyFrozen { name, is_frozen } => Ok((
+            AdminEvent::SetKeyFrozen { key_index: state.find_key(&name)?, is_frozen },
+            format!("{} key {name}", if is_frozen { "freeze" } else { "unfreeze" }),
+        )),
+        AdminRequest::UpdateKey { name, update } => create_key_update(state, &name, update),
+        AdminRequest::CreateTeam(spec) => {
+            check_name("team", &spec.name)?;
+            if state.teams.find_team(&spec.name).is_ok() {
+                return Err(Refusal::AlreadyExists(format!("team {:?}", spec.name)));
+            }
+            let (rate_limit, leaf_quota) = (spec.rate_limit, spec.leaf_quota);
+            let update = TeamUpdate {
+                grant_keys: spec.keys,
+                grant_quotas: spec.grant_quotas,
+                rate_limit,
+                leaf_quota,
+                ..TeamUpdate::default()
             };
-            self.decide_change(
-                *operation_id,
-                Some(token_hash),
-                (AdminEvent::CreateKey(new_key), description),
-            );
+            let (change, details) = create_team_change(state, &Team::default(), &update)?;
+            let description = format!("create team {} ({details})", spec.name);
+            Ok((AdminEvent::CreateTeam { name: spec.name.into(), change }, description))
         }
-        let answer = Answer::Admin {
-            operation_id: *operation_id,
-            result: result.map(drop),
-            is_protective: false,
-        };
-        self.answer_after_record_write(origin, answer);
-    }
-
-    /// `token_hash` is `None` for the operator.
-    pub(super) fn decide_change(
-        &mut self,
-        operation_id: u128,
-        token_hash: Option<&TokenHash>,
-        (event, description): Event,
-    ) {
-        let credential_id = token_hash.map(TokenHash::to_credential_id);
-        self.decide(Decision::Change(Box::new(Change {
-            operation_id,
-            credential_id,
-            event,
-            description,
-        })));
-    }
-
-    fn create_event(
-        &self,
-        token_hash: &TokenHash,
-        request: AdminRequest,
-    ) -> Result<Event, Refusal> {
-        let state = &self.state;
-        let caller = state.authenticate_admin(token_hash)?;
-        match request {
-            AdminRequest::SetKeyFrozen { name, is_frozen } => Ok((
-                AdminEvent::SetKeyFrozen { key_index: state.find_key(&name)?, is_frozen },
-                format!("{} key {name}", if is_frozen { "freeze" } else { "unfreeze" }),
-            )),
-            AdminRequest::UpdateKey { name, update } => self.create_key_update(&name, update),
-            AdminRequest::CreateTeam(spec) => {
-                check_name("team", &spec.name)?;
-                if state.teams.find_team(&spec.name).is_ok() {
-                    return Err(Refusal::AlreadyExists(format!("team {:?}", spec.name)));
-                }
-                let (rate_limit, leaf_quota) = (spec.rate_limit, spec.leaf_quota);
-                let update = TeamUpdate {
-                    grant_keys: spec.keys,
-                    grant_quotas: spec.grant_quotas,
-                    rate_limit,
-                    leaf_quota,
-                    ..TeamUpdate::default()
-                };
-                let (change, details) = self.create_team_change(&Team::default(), &update)?;
-                let description = format!("create team {} ({details})", spec.name);
-                Ok((AdminEvent::CreateTeam { name: spec.name.into(), change }, description))
-            }
-            AdminRequest::UpdateTeam { name, update } => {
-                let team_id = self.find_user_team(&name)?;
-                let (change, details) =
-                    self.create_team_change(state.teams.get(team_id), &update)?;
-                Ok((
-                    AdminEvent::UpdateTeam { team_id, change },
-                    format!("update team {name} ({details})"),
-                ))
-            }
-            AdminRequest::SetTeamSuspended { name, is_suspended } => {
-                self.create_suspension(name, is_suspended)
-            }
-            AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role } => {
-                let creator = (caller.role, caller.login.as_deref().cloned());
-                self.create_token(creator, &team, token_hash, role, expires_in_seconds)
-            }
-            AdminRequest::CreateLoginRule(rule) => self.create_login_rule(rule),
-            AdminRequest::DeleteLoginRule { name } => self.delete_login_rule(name),
-            AdminRequest::RevokeToken { team, id } => self.revoke_token(&team, &id),
-            _ => Err(Refusal::InvalidRequest("this request changes nothing".into())),
+        AdminRequest::UpdateTeam { name, update } => {
+            let team_id = find_user_team(state, &name)?;
+            let (change, details) = create_team_change(state, state.teams.get(team_id), &update)?;
+            Ok((
+                AdminEvent::UpdateTeam { team_id, change },
+                format!("update team {name} ({details})"),
+            ))
         }
+        AdminRequest::SetTeamSuspended { name, is_suspended } => {
+            create_suspension(state, name, is_suspended)
+        }
+        AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role } => {
+            let creator = (caller.role, caller.login.as_deref().cloned());
+            create_token(state, creator, &team, token_hash, role, expires_in_seconds)
+        }
+        AdminRequest::CreateLoginRule(rule) => create_login_rule(state, rule),
+        AdminRequest::DeleteLoginRule { name } => delete_login_rule(state, name),
+        AdminRequest::RevokeToken { team, id } => revoke_token(state, &team, &id),
+        _ => Err(Refusal::InvalidRequest("this request changes nothing".into())),
     }
+}
 
-    fn create_key_update(&self, name: &str, update: KeyUpdate) -> Result<Event, Refusal> {
-        let key_index = self.state.find_key(name)?;
-        let key = self.state.get_key(key_index);
-        let policy = KeyPolicy {
-            profile: update.profile.or(key.policy.profile),
-            held_leaves: update.held_leaves.unwrap_or(key.policy.held_leaves),
-        };
-        check_key_policy(policy, key.identity.params)?;
-        let [old_options, new_options] =
-            [key.policy.profile, policy.profile].map(DeviceProfile::format_sign_options);
-        if key.leaves.spent > 0 && old_options != new_options {
+fn create_key_update(state: &LedgerState, name: &str, update: KeyUpdate) -> Result<Event, Refusal> {
+    let key_index = state.find_key(name)?;
+    let key = state.get_key(key_index);
+    let policy = KeyPolicy {
+        profile: update.profile.or(key.policy.profile),
+        held_leaves: update.held_leaves.unwrap_or(key.policy.held_leaves),
+    };
+    check_key_policy(policy, key.identity.params)?;
+    let [old_options, new_options] =
+        [key.policy.profile, policy.profile].map(DeviceProfile::format_sign_options);
+    if key.leaves.spent > 0 && old_options != new_options {
+        return Err(Refusal::InvalidRequest(format!(
+            "key {name:?} has signed already, and this profile would change the output of unchanged \
+             `leafsign sign` commands; pass `{new_options}` to those that need it"
+        )));
+    }
+    let profile = policy.profile.map_or("none", |profile| profile.as_str());
+    let description =
+        format!("update key {name} (profile {profile}, held_leaves {})", policy.held_leaves);
+    Ok((AdminEvent::SetKeyPolicy { key_index, policy }, description))
+}
+
+fn create_team_change(
+    state: &LedgerState,
+    team: &Team,
+    update: &TeamUpdate,
+) -> Result<(TeamChange, String), Refusal> {
+    check_rate("rate_limit", update.rate_limit)?;
+    let find_keys = |names: &[String]| {
+        let mut names: Vec<_> = names.iter().map(String::as_str).collect();
+        names.sort_unstable();
+        names.dedup();
+        let indexes =
+            names.iter().map(|name| state.find_key(name)).collect::<Result<Vec<_>, _>>()?;
+        Ok::<_, Refusal>((indexes, names.join(", ")))
+    };
+    let (granted_keys, granted_names) = find_keys(&update.grant_keys)?;
+    let (revoked_keys, revoked_names) = find_keys(&update.revoke_keys)?;
+    let rate_limit = update.rate_limit.or(team.rate_limit.filter(|_| !update.remove_rate_limit));
+    let leaf_quota = update.leaf_quota.or(team.leaf_quota.filter(|_| !update.remove_leaf_quota));
+    let format_limit = |limit: Option<u64>| limit.map_or("none".into(), |limit| limit.to_string());
+    let mut details = format!(
+        "grant [{granted_names}], revoke [{revoked_names}], rate_limit {}, leaf_quota {}",
+        format_limit(rate_limit),
+        format_limit(leaf_quota)
+    );
+    let is_granted = |key_index: &KeyIndex| {
+        (team.granted_keys.contains_key(key_index) || granted_keys.contains(key_index))
+            && !revoked_keys.contains(key_index)
+    };
+    let removals = update.remove_grant_quotas.iter().map(|name| (name, None));
+    let additions = update.grant_quotas.iter().map(|(name, quota)| (name, Some(*quota)));
+    let mut grant_quotas = Vec::new();
+    for (name, quota) in BTreeMap::from_iter(removals.chain(additions)) {
+        let key_index = state.find_key(name)?;
+        if quota.is_some() && !is_granted(&key_index) {
             return Err(Refusal::InvalidRequest(format!(
-                "key {name:?} has signed already, and this profile would change the output of unchanged \
-                 `leafsign sign` commands; pass `{new_options}` to those that need it"
+                "grant_quotas names key {name:?}, for which the team has no grant"
             )));
         }
-        let profile = policy.profile.map_or("none", |profile| profile.as_str());
-        let description =
-            format!("update key {name} (profile {profile}, held_leaves {})", policy.held_leaves);
-        Ok((AdminEvent::SetKeyPolicy { key_index, policy }, description))
+        details += &format!(", quota of {name} {}", format_limit(quota));
+        grant_quotas.push((key_index, quota));
     }
+    Ok((TeamChange { granted_keys, revoked_keys, rate_limit, leaf_quota, grant_quotas }, details))
+}
 
-    fn create_team_change(
-        &self,
-        team: &Team,
-        update: &TeamUpdate,
-    ) -> Result<(TeamChange, String), Refusal> {
-        check_rate("rate_limit", update.rate_limit)?;
-        let find_keys = |names: &[String]| {
-            let mut names: Vec<_> = names.iter().map(String::as_str).collect();
-            names.sort_unstable();
-            names.dedup();
-            let indexes = names
-                .iter()
-                .map(|name| self.state.find_key(name))
-                .collect::<Result<Vec<_>, _>>()?;
-            Ok::<_, Refusal>((indexes, names.join(", ")))
-        };
-        let (granted_keys, granted_names) = find_keys(&update.grant_keys)?;
-        let (revoked_keys, revoked_names) = find_keys(&update.revoke_keys)?;
-        let rate_limit =
-            update.rate_limit.or(team.rate_limit.filter(|_| !update.remove_rate_limit));
-        let leaf_quota =
-            update.leaf_quota.or(team.leaf_quota.filter(|_| !update.remove_leaf_quota));
-        let format_limit =
-            |limit: Option<u64>| limit.map_or("none".into(), |limit| limit.to_string());
-        let mut details = format!(
-            "grant [{granted_names}], revoke [{revoked_names}], rate_limit {}, leaf_quota {}",
-            format_limit(rate_limit),
-            format_limit(leaf_quota)
-        );
-        let is_granted = |key_index: &KeyIndex| {
-            (team.granted_keys.contains_key(key_index) || granted_keys.contains(key_index))
-                && !revoked_keys.contains(key_index)
-        };
-        let removals = update.remove_grant_quotas.iter().map(|name| (name, None));
-        let additions = update.grant_quotas.iter().map(|(name, quota)| (name, Some(*quota)));
-        let mut grant_quotas = Vec::new();
-        for (name, quota) in BTreeMap::from_iter(removals.chain(additions)) {
-            let key_index = self.state.find_key(name)?;
-            if quota.is_some() && !is_granted(&key_index) {
-                return Err(Refusal::InvalidRequest(format!(
-                    "grant_quotas names key {name:?}, for which the team has no grant"
-                )));
-            }
-            details += &format!(", quota of {name} {}", format_limit(quota));
-            grant_quotas.push((key_index, quota));
+/// A request for all teams leaves those alone that an admin has suspended by name.
+fn create_suspension(
+    state: &LedgerState,
+    name: Option<String>,
+    is_suspended: bool,
+) -> Result<Event, Refusal> {
+    let teams = &state.teams;
+    let (team_ids, suspension, subject) = match name {
+        Some(name) => {
+            (vec![find_user_team(state, &name)?], Suspension::Named, format!("team {name}"))
         }
-        Ok((
-            TeamChange { granted_keys, revoked_keys, rate_limit, leaf_quota, grant_quotas },
-            details,
-        ))
-    }
-
-    /// A request for all teams leaves those alone that an admin has suspended by name.
-    fn create_suspension(
-        &self,
-        name: Option<String>,
-        is_suspended: bool,
-    ) -> Result<Event, Refusal> {
-        let teams = &self.state.teams;
-        let (team_ids, suspension, subject) = match name {
-            Some(name) => {
-                (vec![self.find_user_team(&name)?], Suspension::Named, format!("team {name}"))
-            }
-            None => {
-                let mut team_ids = Vec::from_iter(teams.list_user_teams(None));
-                team_ids
-                    .retain(|team_id| teams.get(*team_id).suspension != Some(Suspension::Named));
-                (team_ids, Suspension::AllTeams, "all teams".into())
-            }
-        };
-        Ok((
-            AdminEvent::SetSuspension { team_ids, suspension: is_suspended.then_some(suspension) },
-            format!("{} {subject}", if is_suspended { "suspend" } else { "resume" }),
-        ))
-    }
-
-    fn find_user_team(&self, name: &str) -> Result<TeamId, Refusal> {
-        match self.state.teams.find_team(name)? {
-            ADMIN_TEAM_ID => {
-                Err(Refusal::InvalidRequest("the built-in team \"admin\" cannot be changed".into()))
-            }
-            team_id => Ok(team_id),
+        None => {
+            let mut team_ids = Vec::from_iter(teams.list_user_teams(None));
+            team_ids.retain(|team_id| teams.get(*team_id).suspension != Some(Suspension::Named));
+            (team_ids, Suspension::AllTeams, "all teams".into())
         }
+    };
+    Ok((
+        AdminEvent::SetSuspension { team_ids, suspension: is_suspended.then_some(suspension) },
+        format!("{} {subject}", if is_suspended { "suspend" } else { "resume" }),
+    ))
+}
+
+fn find_user_team(state: &LedgerState, name: &str) -> Result<TeamId, Refusal> {
+    match state.teams.find_team(name)? {
+        ADMIN_TEAM_ID => {
+            Err(Refusal::InvalidRequest("the built-in team \"admin\" cannot be changed".into()))
+        }
+        team_id => Ok(team_id),
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::{TreeId, is_mutant};
 
-use super::Leader;
+use super::entry::EntryBuilder;
 use crate::state::{Decision, KeyIndex, LedgerState};
 use crate::work::Summary;
 
@@ -44,16 +44,14 @@ impl Certification {
     pub fn add_raise(&mut self, key_index: KeyIndex, entry_index: u64, earlier_ceiling: u64) {
         self.keys.insert(key_index, Some(CeilingRaise { entry_index, earlier_ceiling }));
     }
-}
 
-impl Leader {
     /// The applier checks each tree again, against the committed state.
-    pub fn list_trees_to_certify(&mut self, summary: &Summary) -> Vec<TreeId> {
+    pub fn list_trees_to_certify(&mut self, state: &LedgerState, summary: &Summary) -> Vec<TreeId> {
         let applied_index = summary.mark.map(|mark| mark.position.index);
         let max_index = applied_index.min(summary.header.get_accepted_index());
-        let (Certification { keys, running }, mut tree_ids) = (&mut self.certification, Vec::new());
+        let (Self { keys, running }, mut tree_ids) = (self, Vec::new());
         keys.retain(|key_index, raise| {
-            let key = self.state.get_key(*key_index);
+            let key = state.get_key(*key_index);
             raise.take_if(|raise| Some(raise.entry_index) <= applied_index);
             let ceiling = raise.map_or(key.leaves.ceiling, |raise| raise.earlier_ceiling);
             for (tree_index, tree) in key.list_uncertified_trees() {
@@ -70,15 +68,19 @@ impl Leader {
         tree_ids
     }
 
-    pub fn store_certificates(&mut self, certificates: Vec<(TreeId, Option<Bytes>)>) {
+    pub fn store_certificates(
+        &mut self,
+        entry: &mut EntryBuilder,
+        certificates: Vec<(TreeId, Option<Bytes>)>,
+    ) {
         for (tree_id @ TreeId { key_id, tree_index }, certificate) in certificates {
-            let accepted_index = self.state.header.get_accepted_index();
-            if self.certification.running.remove(&tree_id)
+            let accepted_index = entry.get_state().header.get_accepted_index();
+            if self.running.remove(&tree_id)
                 && let Some(certificate) = certificate
-                && let Some(&key_index) = self.state.key_ids.get(&key_id)
-                && self.state.get_key(key_index).is_certifiable(tree_index, accepted_index)
+                && let Some(&key_index) = entry.get_state().key_ids.get(&key_id)
+                && entry.get_state().get_key(key_index).is_certifiable(tree_index, accepted_index)
             {
-                self.decide(Decision::StoreCertificate { key_index, tree_index, certificate });
+                entry.decide(Decision::StoreCertificate { key_index, tree_index, certificate });
             }
         }
     }

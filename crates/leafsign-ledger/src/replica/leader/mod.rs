@@ -3,17 +3,23 @@
 //!
 //! The leader decides on a speculative state: the applied state, plus every entry of its log, plus
 //! the entry that it is building. Replies never come from that state (D3).
+//!
+//! Each component has private state, and adds its decisions to the [`EntryBuilder`]. This file paces
+//! the rounds, `signing` decides the requests to sign, and `routing` connects the components.
 
 mod admin;
 mod certification;
+mod checkpoints;
+mod entry;
 mod leases;
 mod logins;
 mod maintenance;
 mod reserving;
+mod routing;
 mod rule_index;
 mod sealing;
+mod sessions;
 mod signing;
-mod stages;
 mod store_commands;
 #[cfg(test)]
 mod tests;
@@ -21,9 +27,8 @@ mod tokens;
 mod trees;
 mod uploads;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::hash::BuildHasher;
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
@@ -33,12 +38,16 @@ use leafsign_protocol::{Ballot, TeamId, is_mutant};
 
 pub use self::admin::check_key_request;
 use self::certification::Certification;
-use self::leases::LeaseUsage;
-use self::maintenance::Maintenance;
+use self::checkpoints::CheckpointSchedule;
+use self::entry::EntryBuilder;
+use self::leases::Leases;
+use self::maintenance::KeySweep;
 use self::reserving::Reserving;
+pub use self::routing::ClusterView;
 use self::sealing::Sealing;
 pub use self::sealing::Suspicion;
-use self::store_commands::StoreCommand;
+use self::sessions::SessionMonitor;
+use self::store_commands::StoreCommands;
 pub use self::store_commands::UNFINISHED_UPGRADE;
 use self::trees::TreeWork;
 use self::uploads::Uploads;
@@ -48,13 +57,10 @@ use super::messages::{MAX_ENTRY_BYTES, Request};
 use super::migration;
 use super::stores::Stores;
 use crate::consensus::Raft;
-use crate::state::{
-    Answer, Batch, Decision, Effects, KeyIndex, LedgerState, Lookup, Origin, Records, SignBatch,
-    TokenBucket,
-};
+use crate::state::{Decision, LedgerState, Lookup, Origin, SignBatch, TokenBucket};
 use crate::timing::{BATCH_INTERVAL, IDLE_ENTRY_INTERVAL};
 use crate::work::{ApplyTask, Summary, Task};
-use crate::{Policy, ReplicaConfig, ReplicaError};
+use crate::{ReplicaConfig, ReplicaError};
 
 /// Under full load, the applier looks one round up while this thread decides another.
 const MAX_ROUND_COUNT: usize = 3;
@@ -74,15 +80,9 @@ pub struct Context<'a> {
 #[derive(Clone, Debug)]
 pub struct Leader {
     /// Whether the disks have no room for new bindings.
-    pub is_ledger_full: bool,
+    is_ledger_full: bool,
     ballot: Ballot,
-    policy: Policy,
-    now: Now,
-    state: LedgerState,
-    /// The entry being built. Its decisions are in `state` already.
-    batch: Option<Batch>,
-    /// The monotonic time of the last batch's clock.
-    batch_opened_at: Duration,
+    entry: EntryBuilder,
     round_started_at: Duration,
     /// The name and the request bytes of each round whose lookup is running.
     rounds: VecDeque<(u64, usize)>,
@@ -99,16 +99,18 @@ pub struct Leader {
     inherited_origins: BTreeSet<Origin>,
     /// The applied state's when this state was built from it.
     last_refused_index: Option<u64>,
-    lease_usage: HashMap<(KeyIndex, u64), LeaseUsage, FixedState>,
+    leases: Leases,
     team_buckets: BTreeMap<TeamId, TokenBucket>,
     trees: TreeWork,
     uploads: Uploads,
     rule_index: rule_index::RuleIndex,
     certification: Certification,
     reserving: Reserving,
-    store_command: Option<StoreCommand>,
-    maintenance: Maintenance,
-    sealing: Option<Sealing>,
+    store_commands: StoreCommands,
+    sessions: SessionMonitor,
+    key_sweep: KeySweep,
+    checkpoints: CheckpointSchedule,
+    sealing: Sealing,
 }
 
 #[derive(Clone, Debug)]
@@ -130,19 +132,13 @@ impl Leader {
         let last_refused_index = applied.header.last_refused_index;
         let max_version = context.config.max_cluster_version;
         let log = context.raft.get_log();
-        let mut state =
-            applied.speculate(log, log.get_next_index(), max_version, |index, batch| {
-                inherited_origins.extend(batch.decisions.iter().filter_map(Decision::get_origin));
-                let bound_ids = signing::list_bound_ids(&id_hasher, batch);
-                unapplied.push_back(UnappliedEntry { index, permit: None, bound_ids });
-            })?;
-        state.header.clock.index = context.raft.get_log().get_next_index();
+        let state = applied.speculate(log, log.get_next_index(), max_version, |index, batch| {
+            inherited_origins.extend(batch.decisions.iter().filter_map(Decision::get_origin));
+            let bound_ids = signing::list_bound_ids(&id_hasher, batch);
+            unapplied.push_back(UnappliedEntry { index, permit: None, bound_ids });
+        })?;
         Ok(Self {
             ballot: context.raft.get_vote(),
-            policy: context.config.policy,
-            now,
-            batch: None,
-            batch_opened_at: now.monotonic,
             round_started_at: Duration::ZERO,
             rounds: VecDeque::new(),
             round_count: 0,
@@ -153,18 +149,20 @@ impl Leader {
             id_hasher,
             inherited_origins,
             last_refused_index,
-            lease_usage: HashMap::default(),
+            leases: Leases::new(context.config.policy),
             team_buckets: BTreeMap::new(),
             trees: TreeWork::default(),
             uploads: Uploads::default(),
             rule_index: Default::default(),
             certification: Certification::new(&state),
-            reserving: Reserving::new(&state),
-            store_command: None,
-            maintenance: Maintenance::new(now.monotonic),
-            sealing: None,
+            reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
+            store_commands: StoreCommands::default(),
+            sessions: SessionMonitor::default(),
+            key_sweep: KeySweep::default(),
+            checkpoints: CheckpointSchedule::new(now.monotonic),
+            sealing: Sealing::default(),
             is_ledger_full: false,
-            state,
+            entry: EntryBuilder::new(now, state, log.get_next_index()),
         })
     }
 
@@ -173,18 +171,18 @@ impl Leader {
     }
 
     pub fn get_state(&self) -> &LedgerState {
-        &self.state
+        self.entry.get_state()
     }
 
     /// Lets a test corrupt the speculative state, as a memory fault would.
     #[cfg(feature = "simulation")]
     pub fn get_state_mut(&mut self) -> &mut LedgerState {
-        &mut self.state
+        self.entry.get_state_mut()
     }
 
     /// Call it at the start of each step.
     pub fn set_time(&mut self, now: Now) {
-        self.now = now;
+        self.entry.set_time(now);
     }
 
     /// Returns false if a decision was refused, so that this state must be built again (D2).
@@ -195,15 +193,15 @@ impl Leader {
             entry
                 .permit
                 .into_iter()
-                .for_each(|permit| self.window.complete(self.now.monotonic, permit));
+                .for_each(|permit| self.window.complete(self.entry.get_now().monotonic, permit));
         }
-        self.uploads.handle_applied(self.now.monotonic, applied_count);
+        self.uploads.handle_applied(self.entry.get_now().monotonic, applied_count);
         summary.header.last_refused_index == self.last_refused_index
     }
 
     /// Starts the rounds that are due, and returns when to call again.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Duration> {
-        let now = self.now.monotonic;
+        let now = self.entry.get_now().monotonic;
         context.inputs.remove_expired(now);
         while self.rounds.len() < MAX_ROUND_COUNT && self.window.get_available() > 0 {
             let is_full = context.inputs.get_byte_count() >= MAX_ENTRY_BYTES;
@@ -215,15 +213,17 @@ impl Leader {
                 break;
             }
             if is_sealing {
-                self.advance_sealing(context);
+                if self.sealing.advance(&mut self.entry, context) {
+                    self.append_entry(context);
+                }
                 break;
             }
             let has_work = context.inputs.get_byte_count() > 0
-                || self.batch.is_some()
+                || self.entry.is_open()
                 || self.uploads.can_send();
             let interval = match has_work {
                 true => BATCH_INTERVAL,
-                false if self.state.header.has_heads() => IDLE_ENTRY_INTERVAL,
+                false if self.entry.get_state().header.has_heads() => IDLE_ENTRY_INTERVAL,
                 false => migration::IDLE_ENTRY_INTERVAL,
             };
             let due_at = self.round_started_at + interval;
@@ -246,7 +246,7 @@ impl Leader {
         let Some((_, request_bytes)) = self.rounds.pop_front_if(|(name, _)| *name == round) else {
             return;
         };
-        self.open_batch();
+        self.entry.open_batch();
         let mut lookups = lookups;
         for batch in batches {
             let own_lookups =
@@ -258,7 +258,7 @@ impl Leader {
 
     /// Decides every input but the requests to sign, which are authorized after those, and looked up.
     fn start_round(&mut self, context: &mut Context<'_>) {
-        self.open_batch();
+        self.entry.open_batch();
         let (mut sign_inputs, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_ENTRY_BYTES
             && (self.rounds.is_empty() || context.inputs.is_next_signing())
@@ -267,7 +267,8 @@ impl Leader {
             // No input crosses a restore, or comes from a history that this one lacks (H6).
             let is_foreign = proposal.mark.is_some_and(|mark| {
                 context.raft.get_log().contains(&mark) == Some(false)
-                    || (self.state.header.supersedes(mark.epoch()) && !is_mutant!(RecreatesLostKey))
+                    || (self.entry.get_state().header.supersedes(mark.epoch())
+                        && !is_mutant!(RecreatesLostKey))
             });
             if is_foreign || self.inherited_origins.remove(&origin) {
                 continue;
@@ -295,81 +296,15 @@ impl Leader {
     }
 
     fn finish_round(&mut self, context: &mut Context<'_>, request_bytes: usize) {
-        self.send_uploads(context, request_bytes);
+        self.send_uploads(context.summary, request_bytes);
         self.append_entry(context);
     }
 
-    fn decide_request(&mut self, context: &mut Context<'_>, origin: Origin, request: Request) {
-        match request {
-            Request::Signer(command) => match Arc::unwrap_or_clone(command) {
-                SignerCommand::OpenSession { session_id, name, min_lease_len } => {
-                    self.decide(Decision::OpenSession { origin, session_id, name, min_lease_len })
-                }
-                SignerCommand::CloseSession { session_id } => {
-                    self.decide(Decision::CloseSession { session_id });
-                    self.answer(origin, Answer::SessionClosed);
-                }
-                SignerCommand::Admin { operation_id, token_hash, request } => {
-                    self.decide_admin_request(origin, operation_id, &token_hash, request)
-                }
-                SignerCommand::Sign { .. } => unreachable!("requests to sign are looked up first"),
-            },
-            Request::Barrier => self.answer(origin, Answer::Barrier),
-            Request::Checkpoint => self.request_checkpoint(origin),
-            Request::CreateKey(creation) => self.uploads.add_key(origin, creation),
-            Request::SkipLeaves { tree_id, leaves } => {
-                self.skip_leaves(tree_id, leaves);
-                self.answer(origin, Answer::Operator(Ok(())));
-            }
-            Request::RecordBackup { index, wall_time_ms } => {
-                self.decide(Decision::RecordBackup { index, wall_time_ms });
-                self.answer(origin, Answer::Operator(Ok(())));
-            }
-            Request::ChangeAdminTokens { operation_id, change } => {
-                self.decide_admin_token_change(origin, operation_id, change, None)
-            }
-            Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
-                self.decide_admin_token_change(origin, operation_id, change, Some(certificate))
-            }
-            Request::RefillStores { are_stores_lost } => {
-                self.request_refill(context, origin, are_stores_lost)
-            }
-            Request::MoveStores { .. } => self.refuse_command(origin, UNFINISHED_UPGRADE),
-            Request::MoveLayout { destination, are_stores_lost } => {
-                self.request_move(context, origin, destination, are_stores_lost)
-            }
-        }
-    }
-
-    /// Fixes the clocks of the next entry, before its first decision.
-    fn open_batch(&mut self) -> &mut Batch {
-        self.batch.get_or_insert_with(|| {
-            let Now { wall_time_ms, monotonic, .. } = self.now;
-            let elapsed_us = monotonic.saturating_sub(self.batch_opened_at).as_micros() as u64;
-            self.batch_opened_at = monotonic;
-            self.state.advance_clock(wall_time_ms, elapsed_us);
-            let version = self.state.header.get_entry_version();
-            Batch { version, wall_time_ms, elapsed_us, decisions: Vec::new() }
-        })
-    }
-
-    fn decide(&mut self, decision: Decision) {
-        self.open_batch().decisions.push(decision.clone());
-        let result =
-            self.state.apply_decision(decision, &mut Records::Speculative, &mut Effects::default());
-        result.expect("a speculative state uses no storage");
-    }
-
-    fn answer(&mut self, origin: Origin, answer: Answer) {
-        self.open_batch().decisions.push(Decision::Answer { origin, answer });
-    }
-
     fn append_entry(&mut self, context: &mut Context<'_>) {
-        let payload = self.open_batch().encode();
-        self.batch = None;
-        let index = context.raft.propose(self.now.monotonic, &payload);
-        self.state.header.clock.index = index + 1;
-        let permit = Some(self.window.acquire(self.now.monotonic, payload.len()));
+        let payload = self.entry.take_payload();
+        let index = context.raft.propose(self.entry.get_now().monotonic, &payload);
+        self.entry.set_next_index(index + 1);
+        let permit = Some(self.window.acquire(self.entry.get_now().monotonic, payload.len()));
         self.unapplied.push_back(UnappliedEntry {
             index,
             permit,

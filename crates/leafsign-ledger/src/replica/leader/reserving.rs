@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use leafsign_protocol::TeamId;
 
-use super::{Context, Leader};
+use super::Context;
+use super::certification::Certification;
+use super::entry::EntryBuilder;
 use crate::replica::migration;
 use crate::reservations::{
     CreationRule, MoveStep, Record, RecordWrite, RecordedKey, StoreLayout, StorePlacement,
@@ -24,6 +26,7 @@ const MAX_RESERVE_DIVISOR: u64 = 256;
 
 #[derive(Clone, Debug)]
 pub(super) struct Reserving {
+    reserved_seconds: u64,
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
@@ -62,14 +65,15 @@ struct WriteEffects {
     switch_layout: Option<StoreLayout>,
 }
 
-pub(super) fn get_max_reserve(key: &Key) -> u64 {
+pub fn get_max_reserve(key: &Key) -> u64 {
     key.leaves.capacity / MAX_RESERVE_DIVISOR
 }
 
 impl Reserving {
-    pub fn new(state: &LedgerState) -> Self {
+    pub fn new(state: &LedgerState, reserved_seconds: u64) -> Self {
         let keys = state.list_absent_keys().collect();
         Self {
+            reserved_seconds,
             write: None,
             is_write_due: true,
             record: Record { keys, ..Record::default() },
@@ -123,113 +127,121 @@ impl Reserving {
         }
         self.is_write_due = true;
     }
-}
 
-impl Leader {
-    /// Advances the write of the record, and the operator's command on the stores.
-    pub fn advance_reservations(&mut self, context: &mut Context<'_>) {
-        let summary = context.summary;
-        // The epoch and the placement that a write names must be committed.
-        let is_committed = summary.mark.is_some_and(|mark| mark.position.ballot() == self.ballot)
-            && summary.placement == self.state.extension.placement;
-        if self.is_sealing() || !is_committed {
-            return;
-        }
-        let write = self.reserving.write.as_ref();
+    /// Starts or continues the write of the record, and returns whether it has just been accepted.
+    pub fn advance_write(
+        &mut self,
+        entry: &mut EntryBuilder,
+        certification: &mut Certification,
+        context: &mut Context<'_>,
+        refill_rule: CreationRule,
+    ) -> bool {
+        let (now, summary) = (entry.get_now().monotonic, context.summary);
+        let write = self.write.as_ref();
         if write.is_some_and(|write| write.placement.as_ref() != summary.placement.as_deref()) {
-            self.reserving.restart_write();
+            self.restart_write();
         }
-        if self.is_write_due(summary) {
-            self.start_write(context);
+        if self.is_write_due(now, entry.get_state(), summary) {
+            self.start_write(now, entry.get_state(), refill_rule, context);
         }
-        if let Some(Write { record_write, effects, .. }) = &mut self.reserving.write {
-            let objects = context.stores.get_objects();
-            record_write.advance_write(self.now.monotonic, objects);
-            if let Some(effects) = effects.take_if(|_| record_write.is_accepted()) {
-                self.accept_write(context, effects);
-            }
-        }
-        self.advance_store_command(context);
+        let Some(Write { record_write, effects, .. }) = &mut self.write else { return false };
+        let objects = context.stores.get_objects();
+        record_write.advance_write(now, objects);
+        let Some(effects) = effects.take_if(|_| record_write.is_accepted()) else {
+            return false;
+        };
+        Self::accept_write(entry, certification, context, effects);
+        true
     }
 
-    pub fn allow_switch_to_heads(&mut self, layout: Option<StoreLayout>) {
-        let layout = layout.filter(|_| !self.state.header.has_heads());
-        self.reserving.is_write_due |= layout.is_some() && self.reserving.switch_layout.is_none();
-        self.reserving.switch_layout = layout;
+    pub fn allow_switch_to_heads(&mut self, state: &LedgerState, layout: Option<StoreLayout>) {
+        let layout = layout.filter(|_| !state.header.has_heads());
+        self.is_write_due |= layout.is_some() && self.switch_layout.is_none();
+        self.switch_layout = layout;
     }
 
     /// Answers once the stores know every key, so that a restore can name the ones that it lacks.
-    pub(super) fn answer_after_record_write(&mut self, origin: Origin, answer: Answer) {
-        self.reserving.answers.push((origin, answer));
-        self.reserving.is_write_due = true;
+    pub fn answer_after_record_write(&mut self, origin: Origin, answer: Answer) {
+        self.answers.push((origin, answer));
+        self.is_write_due = true;
     }
 
     /// Requests a write if half of the key's reserve is used.
-    pub(super) fn check_reserve(&mut self, summary: &Summary, key_index: KeyIndex) {
-        let target = self.get_target_ceiling(summary, key_index);
-        let leaves = &self.state.get_key(key_index).leaves;
-        self.reserving.is_write_due |= target > leaves.ceiling
+    pub fn check_reserve(&mut self, state: &LedgerState, summary: &Summary, key_index: KeyIndex) {
+        let target = self.get_target_ceiling(state, summary, key_index);
+        let leaves = &state.get_key(key_index).leaves;
+        self.is_write_due |= target > leaves.ceiling
             && 2 * leaves.ceiling.saturating_sub(leaves.frontier) < target - leaves.frontier;
-        self.reserving.active_keys.insert(key_index);
+        self.active_keys.insert(key_index);
     }
 
     /// Returns the ceiling that the key should have: seconds of its demand, and those of its waiting
     /// requests that will be admitted (S2).
-    pub(super) fn get_target_ceiling(&self, summary: &Summary, key_index: KeyIndex) -> u64 {
-        let key = self.state.get_key(key_index);
+    fn get_target_ceiling(
+        &self,
+        state: &LedgerState,
+        summary: &Summary,
+        key_index: KeyIndex,
+    ) -> u64 {
+        let key = state.get_key(key_index);
         let (leaves, max_reserve) = (&key.leaves, get_max_reserve(key));
         if key.is_frozen {
             return leaves.ceiling;
         }
-        let teams = self.reserving.waiting_ids.get(&key_index).into_iter().flatten();
+        let teams = self.waiting_ids.get(&key_index).into_iter().flatten();
         let waiting_count: u64 = teams
             .map(|(team_id, ids)| {
-                (ids.len() as u64).min(self.count_admissible(key_index, *team_id))
+                (ids.len() as u64).min(count_admissible(state, key_index, *team_id))
             })
             .sum();
         let waiting_count =
             waiting_count.min(leaves.get_unspent().saturating_sub(key.policy.held_leaves));
         // Waiting requests are demand that the rate cannot show yet.
-        let demand = (summary.rates.get_peak_rate(key_index, key) + waiting_count)
-            * self.policy.reserved_seconds;
+        let demand =
+            (summary.rates.get_peak_rate(key_index, key) + waiting_count) * self.reserved_seconds;
         let reserve = demand.max(leaves.capacity / MIN_RESERVE_DIVISOR);
         // A restore skips the leased leaves too, so they count toward the maximum.
         let reserve =
             reserve.min(max_reserve.saturating_sub(leaves.count_unspent_below(leaves.frontier)));
-        let requested_count = self.reserving.requested_counts.get(&key_index).copied().unwrap_or(0);
+        let requested_count = self.requested_counts.get(&key_index).copied().unwrap_or(0);
         (leaves.frontier + reserve.max(waiting_count + requested_count))
-            .min(leaves.get_paced_end(self.state.header.clock.elapsed_us))
+            .min(leaves.get_paced_end(state.header.clock.elapsed_us))
     }
 
-    fn is_write_due(&mut self, summary: &Summary) -> bool {
-        match &self.reserving.write {
+    fn is_write_due(&mut self, now: Duration, state: &LedgerState, summary: &Summary) -> bool {
+        match &self.write {
             Some(write) if write.effects.is_some() => return false,
-            Some(write) if !self.state.header.has_heads() => {
-                self.reserving.is_write_due |=
-                    self.now.monotonic >= write.started_at + migration::MARK_INTERVAL;
+            Some(write) if !state.header.has_heads() => {
+                self.is_write_due |= now >= write.started_at + migration::MARK_INTERVAL;
             }
             _ => {}
         }
-        for key_index in Vec::from_iter(self.reserving.waiting_ids.keys().copied()) {
-            self.check_reserve(summary, key_index);
+        for key_index in Vec::from_iter(self.waiting_ids.keys().copied()) {
+            self.check_reserve(state, summary, key_index);
         }
-        if !self.reserving.is_write_due {
-            self.reserving.waiting_ids.retain(|_, teams| teams.values().any(|ids| !ids.is_empty()));
+        if !self.is_write_due {
+            self.waiting_ids.retain(|_, teams| teams.values().any(|ids| !ids.is_empty()));
         }
-        self.reserving.is_write_due
+        self.is_write_due
     }
 
-    fn start_write(&mut self, context: &mut Context<'_>) {
-        let (summary, header) = (context.summary, self.state.header);
+    fn start_write(
+        &mut self,
+        now: Duration,
+        state: &LedgerState,
+        refill_rule: CreationRule,
+        context: &mut Context<'_>,
+    ) {
+        let (summary, header) = (context.summary, state.header);
         let placement = summary.placement.as_deref();
         let pending_move = placement.and_then(|placement| placement.pending_move.as_ref());
         let step = pending_move.map(|pending_move| pending_move.step);
-        let answers = std::mem::take(&mut self.reserving.answers);
+        let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
-        self.add_new_keys();
+        self.add_new_keys(state);
         // Between the two sets of stores, no ceiling rises.
         if matches!(step, None | Some(MoveStep::MovingHeads)) {
-            effects.ceilings = self.raise_recorded_ceilings(summary);
+            effects.ceilings = self.raise_recorded_ceilings(state, summary);
         }
         let mut record = Record {
             origin: header.origin.expect("an epoch is committed"),
@@ -240,31 +252,31 @@ impl Leader {
                 .filter(|_| step == Some(MoveStep::Retiring))
                 .map(|pending_move| pending_move.destination.record_urls.clone()),
             are_heads_moving: step.is_some(),
-            ..self.reserving.record.clone()
+            ..self.record.clone()
         };
         if !header.has_heads() {
-            effects.switch_layout.clone_from(&self.reserving.switch_layout);
+            effects.switch_layout.clone_from(&self.switch_layout);
             effects.mark = Some(migration::add_mark(&mut record, summary));
             record.is_format_1 = effects.switch_layout.is_none();
         }
         let creation_rule = match step {
             Some(MoveStep::Filling) => CreationRule::Always,
-            _ => self.get_refill_rule(),
+            _ => refill_rule,
         };
         let record_write =
             RecordWrite::new(context.stores.get_records().clone(), record, creation_rule);
-        self.reserving.is_write_due = false;
-        self.reserving.write = Some(Write {
+        self.is_write_due = false;
+        self.write = Some(Write {
             record_write,
-            started_at: self.now.monotonic,
+            started_at: now,
             placement: placement.cloned(),
             effects: Some(effects),
         });
     }
 
-    fn add_new_keys(&mut self) {
-        let Reserving { record, ceiling_ids, active_keys, .. } = &mut self.reserving;
-        let new_keys = self.state.list_keys().skip(ceiling_ids.len());
+    fn add_new_keys(&mut self, state: &LedgerState) {
+        let Self { record, ceiling_ids, active_keys, .. } = self;
+        let new_keys = state.list_keys().skip(ceiling_ids.len());
         let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
             let id = CeilingId::from_public_key(&key.identity.public_key);
             ceiling_ids.push(id);
@@ -277,14 +289,17 @@ impl Leader {
     }
 
     /// Returns the ceilings that exceed the log's.
-    fn raise_recorded_ceilings(&mut self, summary: &Summary) -> BTreeMap<KeyIndex, u64> {
-        let active_keys = std::mem::take(&mut self.reserving.active_keys).into_iter();
+    fn raise_recorded_ceilings(
+        &mut self,
+        state: &LedgerState,
+        summary: &Summary,
+    ) -> BTreeMap<KeyIndex, u64> {
+        let active_keys = std::mem::take(&mut self.active_keys).into_iter();
         let ceilings: BTreeMap<_, _> = active_keys
-            .map(|key_index| (key_index, self.get_target_ceiling(summary, key_index)))
-            .filter(|(key_index, ceiling)| *ceiling > self.state.get_key(*key_index).leaves.ceiling)
+            .map(|key_index| (key_index, self.get_target_ceiling(state, summary, key_index)))
+            .filter(|(key_index, ceiling)| *ceiling > state.get_key(*key_index).leaves.ceiling)
             .collect();
-        let Reserving { record, ceiling_ids, waiting_ids, requested_counts, .. } =
-            &mut self.reserving;
+        let Self { record, ceiling_ids, waiting_ids, requested_counts, .. } = self;
         record.merge_keys(ceilings.iter().map(|(key_index, ceiling)| RecordedKey {
             id: ceiling_ids[key_index.0 as usize],
             ceiling: *ceiling,
@@ -295,23 +310,40 @@ impl Leader {
         ceilings
     }
 
-    fn accept_write(&mut self, context: &Context<'_>, effects: WriteEffects) {
+    fn accept_write(
+        entry: &mut EntryBuilder,
+        certification: &mut Certification,
+        context: &Context<'_>,
+        effects: WriteEffects,
+    ) {
         let WriteEffects { ceilings, answers, mark, switch_layout } = effects;
         if !ceilings.is_empty() || mark.is_some() {
             let entry_index = context.raft.get_log().get_next_index();
             for key_index in ceilings.keys().copied() {
-                let earlier_ceiling = self.state.get_key(key_index).leaves.ceiling;
-                self.certification.add_raise(key_index, entry_index, earlier_ceiling);
+                let earlier_ceiling = entry.get_state().get_key(key_index).leaves.ceiling;
+                certification.add_raise(key_index, entry_index, earlier_ceiling);
             }
-            let mark = mark.unwrap_or(self.state.header.accepted);
-            self.decide(Decision::Accept { mark, ceilings: Vec::from_iter(ceilings) });
+            let mark = mark.unwrap_or(entry.get_state().header.accepted);
+            entry.decide(Decision::Accept { mark, ceilings: Vec::from_iter(ceilings) });
         }
-        answers.into_iter().for_each(|(origin, answer)| self.answer(origin, answer));
+        answers.into_iter().for_each(|(origin, answer)| entry.answer(origin, answer));
         if let Some(layout) = switch_layout {
             tracing::info!("the stores now refuse release 0.2.0; raising the cluster's version");
-            self.decide(Decision::RaiseVersion { cluster_version: HEADS_VERSION });
-            self.place_stores(StorePlacement { layout, ..StorePlacement::default() });
+            entry.decide(Decision::RaiseVersion { cluster_version: HEADS_VERSION });
+            entry.place_stores(StorePlacement { layout, ..StorePlacement::default() });
         }
-        self.finish_record_step(context.summary);
     }
+}
+
+/// Returns how many more of a team's requests for a key the limits of `choose_leaf` admit.
+fn count_admissible(state: &LedgerState, key_index: KeyIndex, team_id: TeamId) -> u64 {
+    let (key, team) = (state.get_key(key_index), state.teams.get(team_id));
+    let grant = key.grant_quotas.get(&team_id);
+    let limits = [
+        grant.map(|quota| quota.leaf_quota.saturating_sub(quota.spent)),
+        team.leaf_quota.map(|quota| quota.saturating_sub(state.teams.get_spent(team_id))),
+        team.rate_limit,
+    ];
+    let unheld_count = key.leaves.get_unspent().saturating_sub(key.policy.held_leaves);
+    limits.into_iter().flatten().fold(unheld_count, u64::min)
 }

@@ -38,9 +38,9 @@ impl Leader {
         let SignerCommand::Sign { session_id, fencing_token, requests } = command else {
             return None;
         };
-        let session = self.state.sessions.find(*session_id);
+        let session = self.entry.get_state().sessions.find(*session_id);
         if session.is_none_or(|session| session.fencing_token != *fencing_token) {
-            self.answer(origin, Answer::StaleFencingToken);
+            self.entry.answer(origin, Answer::StaleFencingToken);
             return None;
         }
         let create_item = |request: &SignRequest| {
@@ -78,8 +78,8 @@ impl Leader {
     ) {
         let session = batch.fencing_token.counter;
         // The session may have expired during the lookup.
-        if self.state.sessions.open.get(&session).is_none() {
-            return self.answer(batch.origin, Answer::StaleFencingToken);
+        if self.entry.get_state().sessions.open.get(&session).is_none() {
+            return self.entry.answer(batch.origin, Answer::StaleFencingToken);
         }
         let mut used_keys = Vec::new();
         for (item, lookup) in batch.items.iter_mut().zip(lookups.iter().copied()) {
@@ -96,7 +96,7 @@ impl Leader {
                 Err(verdict) => verdict,
             };
             if let Verdict::Bind(_) | Verdict::Rebind(_) = item.verdict {
-                self.state.spend_leaf(session, item).expect("the chosen leaf is in the lease");
+                self.entry.spend_leaf(session, item);
                 self.bound_ids.insert(id);
                 self.batch_ids.push(id);
                 used_keys.push(item.key_index);
@@ -106,24 +106,30 @@ impl Leader {
         used_keys.sort_unstable();
         used_keys.dedup();
         for key_index in used_keys {
-            self.record_lease_use(summary, key_index, session);
+            self.leases.record_lease_use(
+                &mut self.entry,
+                &mut self.reserving,
+                summary,
+                key_index,
+                session,
+            );
             self.trees.record_key_use(key_index);
         }
-        // Its leases are decided before it, and its effect is in the state already.
-        self.open_batch().decisions.push(Decision::Sign(batch));
+        self.entry.add_sign_batch(batch);
     }
 
     fn authorize_request(&self, request: &SignRequest) -> Result<(TeamId, KeyIndex, u64), Refusal> {
-        let token = self.state.authenticate_signer(&request.token_hash)?;
+        let token = self.entry.get_state().authenticate_signer(&request.token_hash)?;
         // A refusal quotes the name, and goes to the log.
-        let key_index = self
-            .state
-            .find_granted_key(token.team_id, &request.key_name)
-            .map_err(|refusal| check_name("key", &request.key_name).err().unwrap_or(refusal))?;
+        let key_index =
+            self.entry
+                .get_state()
+                .find_granted_key(token.team_id, &request.key_name)
+                .map_err(|refusal| check_name("key", &request.key_name).err().unwrap_or(refusal))?;
         check_request_id(&request.request_id)?;
         request.annotations.check_annotations()?;
         let is_expected = |expected| {
-            let key = self.state.get_key(key_index);
+            let key = self.entry.get_state().get_key(key_index);
             expected == KeyFingerprint::from_public_key(&key.identity.public_key)
                 || expected == KeyFingerprint::from_public_key(ANY_HSS_KEY)
                     && !key.policy.profile.is_some_and(DeviceProfile::is_bare_lms)
@@ -143,7 +149,10 @@ impl Leader {
         id: u64,
     ) -> Result<u64, Verdict> {
         let refuse = |refusal| Err(Verdict::Refuse(Box::new(refusal)));
-        let (key, team) = (self.state.get_key(item.key_index), self.state.teams.get(item.team_id));
+        let (key, team) = (
+            self.entry.get_state().get_key(item.key_index),
+            self.entry.get_state().teams.get(item.team_id),
+        );
         if key.leaves.get_unspent() == 0 {
             return refuse(Refusal::KeyExhausted);
         }
@@ -161,18 +170,26 @@ impl Leader {
         if self.is_ledger_full {
             return refuse(Refusal::LedgerFull);
         }
-        if let Some(leaf_quota) =
-            team.leaf_quota.filter(|quota| self.state.teams.get_spent(item.team_id) >= *quota)
+        if let Some(leaf_quota) = team
+            .leaf_quota
+            .filter(|quota| self.entry.get_state().teams.get_spent(item.team_id) >= *quota)
         {
             return refuse(Refusal::QuotaExceeded { leaf_quota });
         }
-        let (now_us, rate_limit) = (self.state.header.clock.elapsed_us, team.rate_limit);
+        let (now_us, rate_limit) =
+            (self.entry.get_state().header.clock.elapsed_us, team.rate_limit);
         if let Some(rate_limit) = rate_limit
             .filter(|rate| self.get_team_bucket(item.team_id, *rate).get_level(now_us) == 0)
         {
             return refuse(Refusal::TeamRateExceeded { rate_limit });
         }
-        let Some(leaf) = self.find_leased_leaf(summary, item.key_index, session) else {
+        let Some(leaf) = self.leases.find_leased_leaf(
+            &mut self.entry,
+            &mut self.reserving,
+            summary,
+            item.key_index,
+            session,
+        ) else {
             return Err(self.defer_request(item, id));
         };
         self.reserving.remove_waiting(item.key_index, item.team_id, id);
@@ -184,9 +201,10 @@ impl Leader {
 
     fn defer_request(&mut self, item: &SignItem, id: u64) -> Verdict {
         self.trees.record_key_use(item.key_index);
-        let key = self.state.get_key(item.key_index);
+        let key = self.entry.get_state().get_key(item.key_index);
         let allowed_count =
-            key.leaves.get_paced_end(self.state.header.clock.elapsed_us) - key.leaves.frontier;
+            key.leaves.get_paced_end(self.entry.get_state().header.clock.elapsed_us)
+                - key.leaves.frontier;
         let is_paced = allowed_count < key.leaves.capacity - key.leaves.frontier;
         match self.reserving.add_waiting(item.key_index, item.team_id, id, allowed_count) {
             false if is_paced => Verdict::Refuse(Box::new(Refusal::KeyRateExceeded {
@@ -196,22 +214,10 @@ impl Leader {
         }
     }
 
-    /// Returns how many more of a team's requests for a key the limits of [`Self::choose_leaf`] admit.
-    pub(super) fn count_admissible(&self, key_index: KeyIndex, team_id: TeamId) -> u64 {
-        let (key, team) = (self.state.get_key(key_index), self.state.teams.get(team_id));
-        let grant = key.grant_quotas.get(&team_id);
-        let limits = [
-            grant.map(|quota| quota.leaf_quota.saturating_sub(quota.spent)),
-            team.leaf_quota.map(|quota| quota.saturating_sub(self.state.teams.get_spent(team_id))),
-            team.rate_limit,
-        ];
-        let unheld_count = key.leaves.get_unspent().saturating_sub(key.policy.held_leaves);
-        limits.into_iter().flatten().fold(unheld_count, u64::min)
-    }
-
     /// A new leader starts each team's bucket full, so a team can gain one second's leaves.
     fn get_team_bucket(&mut self, team_id: TeamId, rate: u64) -> &mut TokenBucket {
-        let create_bucket = || TokenBucket::new(rate, rate, self.state.header.clock.elapsed_us);
+        let create_bucket =
+            || TokenBucket::new(rate, rate, self.entry.get_state().header.clock.elapsed_us);
         let bucket = self.team_buckets.entry(team_id).or_insert_with(create_bucket);
         if bucket.rate != rate {
             *bucket = create_bucket();

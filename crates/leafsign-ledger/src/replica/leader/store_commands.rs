@@ -6,22 +6,29 @@ use std::time::Duration;
 
 use leafsign_protocol::{Slot, is_mutant};
 
-use super::{Context, Leader};
+use super::Context;
+use super::entry::EntryBuilder;
+use super::reserving::Reserving;
 use crate::consensus::is_majority;
 use crate::reservations::{
     Content, CreationRule, MoveStep, RecordSet, StoreLayout, StoreMove, StorePlacement,
     compute_store_id,
 };
-use crate::state::{Answer, Decision, Origin};
+use crate::state::{Answer, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::Summary;
 
 pub const UNFINISHED_UPGRADE: &str =
     "the stores can move only once every replica runs this release; finish the upgrade first";
 
-/// A command that waits for the stores.
+/// The command that waits for the stores. A new one replaces it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct StoreCommands {
+    running: Option<StoreCommand>,
+}
+
 #[derive(Clone, Debug)]
-pub(super) struct StoreCommand {
+struct StoreCommand {
     origin: Origin,
     deadline: Duration,
     /// It relies only on observations from this sequence on.
@@ -40,40 +47,11 @@ enum CommandKind {
     },
 }
 
-impl Leader {
-    /// Gives the next slot its head in the destination, once the earlier ones vote there and a majority
-    /// of the others can commit its promotion. `settled_slots` vote with a head where the applied placement has it.
-    pub fn move_next_head(&mut self, summary: &Summary, settled_slots: &[Slot]) {
-        let Some((mut placement, StoreMove { destination, step: MoveStep::MovingHeads })) =
-            self.find_applied_move(summary)
-        else {
-            return;
-        };
-        let slot_count = destination.head_urls.len();
-        let needs_move = |index: &usize| {
-            compute_store_id(&placement.layout.head_urls[*index])
-                != compute_store_id(&destination.head_urls[*index])
-        };
-        let are_moved_slots_settled = (0..slot_count)
-            .all(|index| needs_move(&index) || settled_slots.contains(&Slot(index as u8)));
-        let can_move = |index: &usize| {
-            let others = settled_slots.iter().filter(|slot| usize::from(slot.0) != *index);
-            is_majority(others.count(), slot_count) && are_moved_slots_settled
-        };
-        if let Some(index) = (0..slot_count).filter(needs_move).find(can_move) {
-            placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
-            self.place_stores(placement);
-        } else if !(0..slot_count).any(|index| needs_move(&index)) {
-            self.place_stores(StorePlacement {
-                layout: destination,
-                pending_move: None,
-                ..placement
-            });
-        }
-    }
-
-    pub(super) fn request_refill(
+impl StoreCommands {
+    pub fn request_refill(
         &mut self,
+        entry: &mut EntryBuilder,
+        reserving: &mut Reserving,
         context: &mut Context<'_>,
         origin: Origin,
         are_stores_lost: bool,
@@ -81,48 +59,46 @@ impl Leader {
         if !(context.stores.has_valid_majority() || are_stores_lost) {
             let cause = "most stores have no record, so nothing shows that no other copy of this ledger has run \
                  since they were lost. If none has, pass --stores-lost";
-            return self.refuse_command(origin, cause);
+            return refuse_command(entry, origin, cause);
         }
-        self.start_command(context, origin, CommandKind::Refill);
-        self.reserving.restart_write();
+        self.start_command(entry, context, origin, CommandKind::Refill);
+        reserving.restart_write();
     }
 
-    pub(super) fn request_move(
+    pub fn request_move(
         &mut self,
+        entry: &mut EntryBuilder,
         context: &mut Context<'_>,
         origin: Origin,
         destination: StoreLayout,
         are_stores_lost: bool,
     ) {
-        let Some(placement) = self.state.extension.placement.clone() else {
-            return self.refuse_command(origin, UNFINISHED_UPGRADE);
+        let Some(placement) = entry.get_state().extension.placement.clone() else {
+            return refuse_command(entry, origin, UNFINISHED_UPGRADE);
         };
         let pending_move = placement.pending_move.as_ref();
         let goal = pending_move.map_or(&placement.layout, |pending| &pending.destination);
         if goal.is_equivalent(&destination) {
-            return self.answer(origin, Answer::Operator(Ok(())));
+            return entry.answer(origin, Answer::Operator(Ok(())));
         }
         let is_between_sets =
             pending_move.is_some_and(|pending| pending.step != MoveStep::MovingHeads);
         if !are_stores_lost && (is_between_sets || !context.stores.has_valid_majority()) {
             let cause = "a majority of the current stores must hold the record, so that it can be retired. Repair \
                  them. Only if they are gone permanently, and no other copy of this ledger runs, pass --stores-lost";
-            return self.refuse_command(origin, cause);
+            return refuse_command(entry, origin, cause);
         }
         let records = RecordSet::new(&destination.record_urls);
         self.start_command(
+            entry,
             context,
             origin,
             CommandKind::Move { destination, records, are_stores_lost },
         );
     }
 
-    pub(super) fn refuse_command(&mut self, origin: Origin, cause: &str) {
-        self.answer(origin, Answer::Operator(Err(cause.into())));
-    }
-
-    pub(super) fn get_refill_rule(&self) -> CreationRule {
-        match self.store_command {
+    pub fn get_refill_rule(&self) -> CreationRule {
+        match self.running {
             Some(StoreCommand { kind: CommandKind::Refill, read_sequence, .. }) => {
                 CreationRule::AfterOtherStores(read_sequence)
             }
@@ -130,107 +106,145 @@ impl Leader {
         }
     }
 
-    pub(super) fn advance_store_command(&mut self, context: &mut Context<'_>) {
-        let Some(command) = self.store_command.take() else { return };
+    pub fn advance_command(
+        &mut self,
+        entry: &mut EntryBuilder,
+        reserving: &mut Reserving,
+        context: &mut Context<'_>,
+    ) {
+        let Some(command) = self.running.take() else { return };
         let result = match &command.kind {
-            _ if self.now.monotonic > command.deadline => return self.reserving.restart_write(),
-            CommandKind::Refill => self.reserving.is_complete().then_some(Ok(())),
+            _ if entry.get_now().monotonic > command.deadline => return reserving.restart_write(),
+            CommandKind::Refill => reserving.is_complete().then_some(Ok(())),
             CommandKind::Move { destination, records, are_stores_lost } => {
-                let result = self.check_destination(context, records, command.read_sequence);
-                result.map(|result| result.map(|()| self.start_move(destination, *are_stores_lost)))
+                let result = check_destination(entry, context, records, command.read_sequence);
+                result
+                    .map(|result| result.map(|()| start_move(entry, destination, *are_stores_lost)))
             }
         };
         match result {
-            Some(result) => self.answer(command.origin, Answer::Operator(result)),
-            None => self.store_command = Some(command),
+            Some(result) => entry.answer(command.origin, Answer::Operator(result)),
+            None => self.running = Some(command),
         }
     }
 
-    /// Ends the step of a move that the accepted write of the record has carried out.
-    pub(super) fn finish_record_step(&mut self, summary: &Summary) {
-        match self.find_applied_move(summary) {
-            Some((placement, StoreMove { destination, step: MoveStep::Retiring })) => {
-                self.start_filling(placement, destination)
-            }
-            Some((placement, StoreMove { destination, step: MoveStep::Filling })) => {
-                let pending_move = Some(StoreMove { destination, step: MoveStep::MovingHeads });
-                self.place_stores(StorePlacement { pending_move, ..placement });
-            }
-            _ => {}
-        }
-    }
-
-    pub(super) fn place_stores(&mut self, placement: StorePlacement) {
-        let step = placement.pending_move.as_ref().map(|pending_move| pending_move.step);
-        tracing::info!(
-            generation = placement.generation,
-            ?step,
-            "placing the record and the heads"
-        );
-        self.decide(Decision::PlaceStores(Box::new(placement)));
-    }
-
-    fn start_command(&mut self, context: &mut Context<'_>, origin: Origin, kind: CommandKind) {
-        let read_sequence = context.stores.get_objects().get_next_sequence();
-        let deadline = self.now.monotonic + OPERATOR_TIMEOUT;
-        self.store_command = Some(StoreCommand { origin, deadline, read_sequence, kind });
-    }
-
-    /// Returns `None` until every store has answered. Nothing is retired for a destination that
-    /// could not be filled.
-    fn check_destination(
-        &self,
+    fn start_command(
+        &mut self,
+        entry: &EntryBuilder,
         context: &mut Context<'_>,
-        records: &RecordSet,
-        read_sequence: u64,
-    ) -> Option<Result<(), String>> {
-        let (objects, header) = (context.stores.get_objects(), &self.state.header);
-        let generation = self.state.extension.placement.as_ref()?.generation;
-        records.refresh_records(self.now.monotonic, objects, read_sequence, Duration::MAX);
-        for (store_id, address) in records.list_stores() {
-            let object = objects.find_object(address)?;
-            let problem = match object.find_content_since(read_sequence) {
-                Some(Content::Record(record)) if record.store_id != store_id => continue,
-                Some(Content::Record(record)) if Some(record.origin) != header.origin => {
-                    format!("it holds the record of cluster {}", record.origin)
-                }
-                Some(Content::Record(record))
-                    if record.owner > header.epoch || record.generation > generation =>
-                {
-                    "a later history of this ledger has used it".into()
-                }
-                Some(Content::Record(_) | Content::Missing) => continue,
-                _ => object.get_error()?.into(),
-            };
-            let (slot, url) = (context.config.slot, &address.url);
-            return Some(Err(format!(
-                "nothing was moved, because {slot} cannot use {url}: {problem}"
-            )));
+        origin: Origin,
+        kind: CommandKind,
+    ) {
+        let read_sequence = context.stores.get_objects().get_next_sequence();
+        let deadline = entry.get_now().monotonic + OPERATOR_TIMEOUT;
+        self.running = Some(StoreCommand { origin, deadline, read_sequence, kind });
+    }
+}
+
+/// Gives the next slot its head in the destination, once the earlier ones vote there and a
+/// majority of the others can commit its promotion.
+/// `settled_slots` vote with a head where the applied placement has it.
+pub fn move_next_head(entry: &mut EntryBuilder, summary: &Summary, settled_slots: &[Slot]) {
+    let Some((mut placement, StoreMove { destination, step: MoveStep::MovingHeads })) =
+        find_applied_move(entry.get_state(), summary)
+    else {
+        return;
+    };
+    let slot_count = destination.head_urls.len();
+    let needs_move = |index: &usize| {
+        compute_store_id(&placement.layout.head_urls[*index])
+            != compute_store_id(&destination.head_urls[*index])
+    };
+    let are_moved_slots_settled = (0..slot_count)
+        .all(|index| needs_move(&index) || settled_slots.contains(&Slot(index as u8)));
+    let can_move = |index: &usize| {
+        let others = settled_slots.iter().filter(|slot| usize::from(slot.0) != *index);
+        is_majority(others.count(), slot_count) && are_moved_slots_settled
+    };
+    if let Some(index) = (0..slot_count).filter(needs_move).find(can_move) {
+        placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
+        entry.place_stores(placement);
+    } else if !(0..slot_count).any(|index| needs_move(&index)) {
+        entry.place_stores(StorePlacement { layout: destination, pending_move: None, ..placement });
+    }
+}
+
+/// Ends the step of a move that the accepted write of the record has carried out.
+pub fn finish_record_step(entry: &mut EntryBuilder, summary: &Summary) {
+    match find_applied_move(entry.get_state(), summary) {
+        Some((placement, StoreMove { destination, step: MoveStep::Retiring })) => {
+            start_filling(entry, placement, destination)
         }
-        Some(Ok(()))
-    }
-
-    fn start_move(&mut self, destination: &StoreLayout, are_stores_lost: bool) {
-        let placement = self.state.extension.placement.as_deref().cloned().unwrap_or_default();
-        if are_stores_lost || is_mutant!(SkipsRetirement) {
-            return self.start_filling(placement, destination.clone());
+        Some((placement, StoreMove { destination, step: MoveStep::Filling })) => {
+            let pending_move = Some(StoreMove { destination, step: MoveStep::MovingHeads });
+            entry.place_stores(StorePlacement { pending_move, ..placement });
         }
-        let pending_move = StoreMove { destination: destination.clone(), step: MoveStep::Retiring };
-        self.place_stores(StorePlacement { pending_move: Some(pending_move), ..placement });
+        _ => {}
     }
+}
 
-    fn start_filling(&mut self, mut placement: StorePlacement, destination: StoreLayout) {
-        placement.layout.record_urls.clone_from(&destination.record_urls);
-        placement.generation += 1;
-        placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });
-        self.place_stores(placement);
-    }
+pub fn refuse_command(entry: &mut EntryBuilder, origin: Origin, cause: &str) {
+    entry.answer(origin, Answer::Operator(Err(cause.into())));
+}
 
-    /// Returns `None` while a change of the placement is not applied yet.
-    fn find_applied_move(&self, summary: &Summary) -> Option<(StorePlacement, StoreMove)> {
-        let placement = summary.placement.as_deref()?;
-        let pending_move = placement.pending_move.clone()?;
-        (summary.placement == self.state.extension.placement && !self.is_sealing())
-            .then(|| (placement.clone(), pending_move))
+/// Returns `None` until every store has answered. Nothing is retired for a destination that
+/// could not be filled.
+fn check_destination(
+    entry: &EntryBuilder,
+    context: &mut Context<'_>,
+    records: &RecordSet,
+    read_sequence: u64,
+) -> Option<Result<(), String>> {
+    let (objects, header) = (context.stores.get_objects(), &entry.get_state().header);
+    let generation = entry.get_state().extension.placement.as_ref()?.generation;
+    records.refresh_records(entry.get_now().monotonic, objects, read_sequence, Duration::MAX);
+    for (store_id, address) in records.list_stores() {
+        let object = objects.find_object(address)?;
+        let problem = match object.find_content_since(read_sequence) {
+            Some(Content::Record(record)) if record.store_id != store_id => continue,
+            Some(Content::Record(record)) if Some(record.origin) != header.origin => {
+                format!("it holds the record of cluster {}", record.origin)
+            }
+            Some(Content::Record(record))
+                if record.owner > header.epoch || record.generation > generation =>
+            {
+                "a later history of this ledger has used it".into()
+            }
+            Some(Content::Record(_) | Content::Missing) => continue,
+            _ => object.get_error()?.into(),
+        };
+        let (slot, url) = (context.config.slot, &address.url);
+        return Some(Err(format!("nothing was moved, because {slot} cannot use {url}: {problem}")));
     }
+    Some(Ok(()))
+}
+
+fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout, are_stores_lost: bool) {
+    let placement = entry.get_state().extension.placement.as_deref().cloned().unwrap_or_default();
+    if are_stores_lost || is_mutant!(SkipsRetirement) {
+        return start_filling(entry, placement, destination.clone());
+    }
+    let pending_move = StoreMove { destination: destination.clone(), step: MoveStep::Retiring };
+    entry.place_stores(StorePlacement { pending_move: Some(pending_move), ..placement });
+}
+
+fn start_filling(
+    entry: &mut EntryBuilder,
+    mut placement: StorePlacement,
+    destination: StoreLayout,
+) {
+    placement.layout.record_urls.clone_from(&destination.record_urls);
+    placement.generation += 1;
+    placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });
+    entry.place_stores(placement);
+}
+
+/// Returns `None` while a change of the placement is not applied yet.
+fn find_applied_move(
+    state: &LedgerState,
+    summary: &Summary,
+) -> Option<(StorePlacement, StoreMove)> {
+    let placement = summary.placement.as_deref()?;
+    let pending_move = placement.pending_move.clone()?;
+    (summary.placement == state.extension.placement).then(|| (placement.clone(), pending_move))
 }

@@ -10,10 +10,10 @@ use leafsign_protocol::{
 use proptest::prelude::*;
 
 use super::*;
-use crate::KeyEncryptionKey;
 use crate::consensus::Log;
-use crate::state::Reply;
 use crate::state::tests::fixture::{ADMIN_TOKEN, BURST, Fixture, KEY, ORIGIN};
+use crate::state::{Answer, Records, Reply};
+use crate::{KeyEncryptionKey, Policy};
 
 const TEAM_TOKEN: TokenHash = TokenHash([2; 32]);
 /// Above the operation ID of the fixture's own changes.
@@ -87,18 +87,20 @@ impl Harness {
 
     /// Applies the entry that the leader has built.
     fn commit(&mut self) -> Vec<Reply> {
-        let payload = self.leader.open_batch().encode();
-        (self.leader.batch, self.leader.bound_ids) = Default::default();
+        let payload = self.leader.entry.take_payload();
+        self.leader.bound_ids.clear();
         let effects = self.applied.append_payload(&payload);
         assert!(!self.applied.is_last_entry_refused());
         effects.replies.into_iter().map(|(.., reply)| reply).collect()
     }
 
     fn advance_time(&mut self, duration_ms: u64) {
-        self.leader.now.wall_time_ms += duration_ms;
-        self.leader.now.monotonic += Duration::from_millis(duration_ms);
-        self.leader.open_batch();
-        self.leader.shrink_idle_leases(KEY);
+        let mut now = self.leader.entry.get_now();
+        now.wall_time_ms += duration_ms;
+        now.monotonic += Duration::from_millis(duration_ms);
+        self.leader.set_time(now);
+        self.leader.entry.open_batch();
+        self.leader.leases.shrink_idle_leases(&mut self.leader.entry, KEY);
         self.commit();
     }
 
@@ -116,8 +118,9 @@ impl Harness {
         token_hash: TokenHash,
         request: AdminRequest,
     ) -> Result<(), Refusal> {
-        self.leader.open_batch();
-        self.leader.decide_admin_request(ORIGIN, id, &token_hash, request);
+        self.leader.entry.open_batch();
+        let Leader { entry, rule_index, .. } = &mut self.leader;
+        admin::decide_admin_request(entry, rule_index, ORIGIN, id, &token_hash, request);
         match self.commit().remove(0) {
             Reply::Answer(Answer::Admin { result, .. }) => result,
             reply => panic!("expected an admin reply, got {reply:?}"),
@@ -132,13 +135,14 @@ impl Harness {
         ids: impl IntoIterator<Item = u64>,
     ) -> Vec<Result<u64, Refusal>> {
         let (session_id, name) = (SessionId(session), "signer".into());
-        self.leader.decide(Decision::OpenSession {
+        self.leader.entry.decide(Decision::OpenSession {
             origin: ORIGIN,
             session_id,
             name,
             min_lease_len: 0,
         });
-        let fencing_token = self.leader.state.sessions.find(session_id).unwrap().fencing_token;
+        let fencing_token =
+            self.leader.get_state().sessions.find(session_id).unwrap().fencing_token;
         let create_request = |id: u64| SignRequest {
             token_hash,
             key_name: "firmware".into(),
@@ -324,7 +328,7 @@ proptest! {
                 break;
             }
             if is_stopped {
-                harness.leader.decide(Decision::CloseSession { session_id: SessionId(session) });
+                harness.leader.entry.decide(Decision::CloseSession { session_id: SessionId(session) });
                 harness.commit();
             }
             harness.advance_time(elapsed_ms);
@@ -340,7 +344,8 @@ fn plans_the_next_tree_once_an_idle_key_is_used() {
     applied.certify_trees(2048);
     let mut harness = Harness::from_fixture(applied, Policy::default());
     let count_planned_trees = |harness: &mut Harness| {
-        harness.leader.plan_tree_jobs(&harness.summary);
+        let Leader { entry, trees, .. } = &mut harness.leader;
+        trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), &harness.summary);
         let stages = harness.leader.list_stage_metrics(0);
         stages.iter().find(|stage| stage.name == "build_bytes").unwrap().queued_count
     };

@@ -4,9 +4,8 @@ use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::{AdminTokenChange, CertificateId, RevokedCertificates};
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash};
 
-use super::Leader;
-use super::admin::Event;
-use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, Origin, Token, TokenLogin};
+use super::entry::{EntryBuilder, Event};
+use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, Origin, Token, TokenLogin};
 
 /// The login rule of the admin tokens that descend from an operator's certificate. No real rule's
 /// name has a space.
@@ -14,117 +13,107 @@ const OPERATOR_RULE_NAME: &str = "operator certificate";
 const GENERATION_CLAIM: &str = "certificate_generation";
 const SERIAL_NUMBER_CLAIM: &str = "certificate_serial_number";
 
-impl Leader {
-    pub(super) fn decide_admin_token_change(
-        &mut self,
-        origin: Origin,
-        operation_id: u128,
-        change: AdminTokenChange,
-        certificate: Option<CertificateId>,
-    ) {
-        let event = match change {
-            _ if self.state.recent_operations.contains(&(operation_id, 0)) => None,
-            AdminTokenChange::Create { token_hash, role, expires_in_seconds } => {
-                Some(self.create_token(
-                    (TokenRole::Admin, certificate.map(create_operator_login)),
-                    ADMIN_TEAM,
-                    token_hash,
-                    Some(role),
-                    expires_in_seconds,
-                ))
-            }
-            AdminTokenChange::Revoke { id } => Some(self.revoke_token(ADMIN_TEAM, &id)),
-            AdminTokenChange::RevokeAll => {
-                let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID, None);
-                let token_hashes: Vec<_> = tokens.map(|(token_hash, _)| *token_hash).collect();
-                let description = format!("revoke all {} tokens of team admin", token_hashes.len());
-                Some(Ok((AdminEvent::RevokeTokens { token_hashes }, description)))
-            }
-        };
-        let result = event.map_or(Ok(()), |event| {
-            event.map(|event| self.decide_change(operation_id, None, event))
-        });
-        self.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
-    }
+pub fn decide_admin_token_change(
+    entry: &mut EntryBuilder,
+    origin: Origin,
+    operation_id: u128,
+    change: AdminTokenChange,
+    certificate: Option<CertificateId>,
+) {
+    let event = match change {
+        _ if entry.get_state().recent_operations.contains(&(operation_id, 0)) => None,
+        AdminTokenChange::Create { token_hash, role, expires_in_seconds } => Some(create_token(
+            entry.get_state(),
+            (TokenRole::Admin, certificate.map(create_operator_login)),
+            ADMIN_TEAM,
+            token_hash,
+            Some(role),
+            expires_in_seconds,
+        )),
+        AdminTokenChange::Revoke { id } => Some(revoke_token(entry.get_state(), ADMIN_TEAM, &id)),
+        AdminTokenChange::RevokeAll => {
+            let tokens = entry.get_state().tokens.list_for_team(ADMIN_TEAM_ID, None);
+            let token_hashes: Vec<_> = tokens.map(|(token_hash, _)| *token_hash).collect();
+            let description = format!("revoke all {} tokens of team admin", token_hashes.len());
+            Some(Ok((AdminEvent::RevokeTokens { token_hashes }, description)))
+        }
+    };
+    let result = event
+        .map_or(Ok(()), |event| event.map(|event| entry.decide_change(operation_id, None, event)));
+    entry.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
+}
 
-    /// Revokes the admin tokens that descend from a certificate in `revoked`.
-    pub fn revoke_operator_tokens(&mut self, revoked: &RevokedCertificates) {
-        let RevokedCertificates { generation, serial_numbers } = revoked;
-        let is_sealing = self.is_sealing();
-        if is_sealing || *generation == 0 && serial_numbers.is_empty() {
-            return;
-        }
-        let is_revoked = |token: &Token| {
-            let certificate = token.login.as_deref().and_then(parse_operator_login);
-            certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
-        };
-        let tokens = self.state.tokens.list_for_team(ADMIN_TEAM_ID, None);
-        let token_hashes: Vec<_> =
-            tokens.filter(|(_, token)| is_revoked(token)).map(|(hash, _)| *hash).collect();
-        if !token_hashes.is_empty() {
-            let count = token_hashes.len();
-            let description = format!(
-                "revoke {count} tokens of team admin, whose operator certificate is revoked"
-            );
-            let event = (AdminEvent::RevokeTokens { token_hashes }, description);
-            self.decide_change(self.now.entropy.into(), None, event);
-        }
+/// Revokes the admin tokens that descend from a certificate in `revoked`.
+pub fn revoke_operator_tokens(entry: &mut EntryBuilder, revoked: &RevokedCertificates) {
+    let RevokedCertificates { generation, serial_numbers } = revoked;
+    if *generation == 0 && serial_numbers.is_empty() {
+        return;
     }
+    let is_revoked = |token: &Token| {
+        let certificate = token.login.as_deref().and_then(parse_operator_login);
+        certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
+    };
+    let tokens = entry.get_state().tokens.list_for_team(ADMIN_TEAM_ID, None);
+    let token_hashes: Vec<_> =
+        tokens.filter(|(_, token)| is_revoked(token)).map(|(hash, _)| *hash).collect();
+    if !token_hashes.is_empty() {
+        let count = token_hashes.len();
+        let description =
+            format!("revoke {count} tokens of team admin, whose operator certificate is revoked");
+        let event = (AdminEvent::RevokeTokens { token_hashes }, description);
+        entry.decide_change(entry.get_now().entropy.into(), None, event);
+    }
+}
 
-    /// An admin token inherits `caller_login`, so that it cannot outlive the certificate behind it.
-    pub(super) fn create_token(
-        &self,
-        (caller_role, caller_login): (TokenRole, Option<TokenLogin>),
-        team: &str,
-        token_hash: TokenHash,
-        role: Option<TokenRole>,
-        lifetime_seconds: Option<u64>,
-    ) -> Result<Event, Refusal> {
-        let team_id = self.state.teams.find_team(team)?;
-        let role = role.unwrap_or(Token::get_default_role(team_id));
-        if (role == TokenRole::Signer) == (team_id == ADMIN_TEAM_ID) {
-            return Err(Refusal::InvalidRequest(format!(
-                "role {} is invalid for team {team:?}: the team \"admin\" has the roles admin, \
-                 manager and auditor, and every other team has the role signer",
-                role.as_str()
-            )));
-        }
-        if role == TokenRole::Admin && caller_role != TokenRole::Admin {
-            return Err(Refusal::Forbidden(
-                "a manager cannot create a token with the role admin: use manager or auditor"
-                    .into(),
-            ));
-        }
-        if lifetime_seconds == Some(0) {
-            return Err(Refusal::InvalidRequest("expires_in_seconds is 0: use 1 or more".into()));
-        }
-        let id = token_hash.to_token_id();
-        if self.state.tokens.get(&token_hash).is_some() {
-            return Err(Refusal::AlreadyExists(format!("token {id}")));
-        }
-        let now_ms = self.state.header.clock.wall_time_ms;
-        let expires_at_ms =
-            lifetime_seconds.map(|seconds| now_ms.saturating_add(seconds.saturating_mul(1000)));
-        let mut description = format!("create token {id} of team {team}");
-        if team_id == ADMIN_TEAM_ID {
-            description += &format!(" (role {})", role.as_str());
-        }
-        let login = caller_login.filter(|_| team_id == ADMIN_TEAM_ID);
-        Ok((
-            AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login },
-            description,
-        ))
+/// An admin token inherits `caller_login`, so that it cannot outlive the certificate behind it.
+pub fn create_token(
+    state: &LedgerState,
+    (caller_role, caller_login): (TokenRole, Option<TokenLogin>),
+    team: &str,
+    token_hash: TokenHash,
+    role: Option<TokenRole>,
+    lifetime_seconds: Option<u64>,
+) -> Result<Event, Refusal> {
+    let team_id = state.teams.find_team(team)?;
+    let role = role.unwrap_or(Token::get_default_role(team_id));
+    if (role == TokenRole::Signer) == (team_id == ADMIN_TEAM_ID) {
+        return Err(Refusal::InvalidRequest(format!(
+            "role {} is invalid for team {team:?}: the team \"admin\" has the roles admin, \
+             manager and auditor, and every other team has the role signer",
+            role.as_str()
+        )));
     }
+    if role == TokenRole::Admin && caller_role != TokenRole::Admin {
+        return Err(Refusal::Forbidden(
+            "a manager cannot create a token with the role admin: use manager or auditor".into(),
+        ));
+    }
+    if lifetime_seconds == Some(0) {
+        return Err(Refusal::InvalidRequest("expires_in_seconds is 0: use 1 or more".into()));
+    }
+    let id = token_hash.to_token_id();
+    if state.tokens.get(&token_hash).is_some() {
+        return Err(Refusal::AlreadyExists(format!("token {id}")));
+    }
+    let now_ms = state.header.clock.wall_time_ms;
+    let expires_at_ms =
+        lifetime_seconds.map(|seconds| now_ms.saturating_add(seconds.saturating_mul(1000)));
+    let mut description = format!("create token {id} of team {team}");
+    if team_id == ADMIN_TEAM_ID {
+        description += &format!(" (role {})", role.as_str());
+    }
+    let login = caller_login.filter(|_| team_id == ADMIN_TEAM_ID);
+    Ok((AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login }, description))
+}
 
-    /// The last admin token can be revoked too, since the operator can issue another.
-    pub(super) fn revoke_token(&self, team: &str, id: &str) -> Result<Event, Refusal> {
-        let (&token_hash, _) = (self.state.tokens)
-            .find_by_id(self.state.teams.find_team(team)?, id)
-            .filter(|(_, token)| !token.is_revoked)
-            .ok_or_else(|| Refusal::NotFound(format!("token {id:?} of team {team:?}")))?;
-        let description = format!("revoke token {} of team {team}", token_hash.to_token_id());
-        Ok((AdminEvent::RevokeTokens { token_hashes: vec![token_hash] }, description))
-    }
+/// The last admin token can be revoked too, since the operator can issue another.
+pub fn revoke_token(state: &LedgerState, team: &str, id: &str) -> Result<Event, Refusal> {
+    let (&token_hash, _) = (state.tokens)
+        .find_by_id(state.teams.find_team(team)?, id)
+        .filter(|(_, token)| !token.is_revoked)
+        .ok_or_else(|| Refusal::NotFound(format!("token {id:?} of team {team:?}")))?;
+    let description = format!("revoke token {} of team {team}", token_hash.to_token_id());
+    Ok((AdminEvent::RevokeTokens { token_hashes: vec![token_hash] }, description))
 }
 
 fn create_operator_login(certificate: CertificateId) -> TokenLogin {

@@ -11,8 +11,9 @@ use leafsign_flow::StageMetrics;
 use leafsign_protocol::signer::{BUSY_JOB_CAPACITY, TreeJob, TreeJobId};
 use leafsign_protocol::{TreeId, encode};
 
-use super::Leader;
-use crate::state::{Decision, Key, KeyIndex, SliceLayout, TreeUpload};
+use super::entry::EntryBuilder;
+use super::uploads::Uploads;
+use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout, TreeUpload};
 use crate::work::Summary;
 use crate::{KeyEncryptionKey, ReplicaError};
 
@@ -70,33 +71,26 @@ impl TreeWork {
         self.active_keys.insert(key_index);
     }
 
-    pub fn list_metrics(&self) -> [StageMetrics; 1] {
-        let create_metrics = |name, queued_count, in_flight, limit| StageMetrics {
-            name,
-            queued_count,
-            in_flight,
-            limit,
+    pub fn get_metrics(&self) -> StageMetrics {
+        StageMetrics {
+            name: "build_bytes",
+            queued_count: self.queue.len(),
+            in_flight: self.claimed_bytes,
+            limit: MAX_URGENT_CLAIMED_BYTES,
             ..StageMetrics::default()
-        };
-        [create_metrics(
-            "build_bytes",
-            self.queue.len(),
-            self.claimed_bytes,
-            MAX_URGENT_CLAIMED_BYTES,
-        )]
+        }
     }
-}
 
-impl Leader {
     /// Renews the claims on `held_jobs`, and returns new jobs for about `capacity` leaves.
     pub fn assign_tree_jobs(
         &mut self,
+        now: Duration,
+        state: &LedgerState,
         key_encryption_key: &KeyEncryptionKey,
         held_jobs: &[TreeJobId],
         mut capacity: u32,
     ) -> Result<Vec<TreeJob>, ReplicaError> {
-        let (TreeWork { claims, lost_slices, claimed_bytes, queue, .. }, now) =
-            (&mut self.trees, self.now.monotonic);
+        let Self { claims, lost_slices, claimed_bytes, queue, .. } = self;
         for job_id in held_jobs {
             claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
         }
@@ -105,7 +99,7 @@ impl Leader {
         for &(seconds, key_index, tree_index) in
             queue.iter().take_while(|tree| tree.0 < max_seconds)
         {
-            let key = self.state.get_key(key_index);
+            let key = state.get_key(key_index);
             let (layout, is_urgent) = (key.get_layout(), seconds < URGENT_SECONDS);
             let max_claimed_bytes =
                 if is_urgent { MAX_URGENT_CLAIMED_BYTES } else { MAX_CLAIMED_BYTES };
@@ -150,15 +144,15 @@ impl Leader {
         Ok(jobs)
     }
 
-    pub fn collect_tree_job(&mut self, job_id: TreeJobId, nodes: Bytes) {
-        let Some(claim) = self.trees.claims.get_mut(&job_id) else { return };
+    pub fn collect_tree_job(&mut self, uploads: &mut Uploads, job_id: TreeJobId, nodes: Bytes) {
+        let Some(claim) = self.claims.get_mut(&job_id) else { return };
         if nodes.len() == claim.layout.get_nodes_len()
             && !std::mem::replace(&mut claim.has_result, true)
         {
             let slices =
                 vec![claim.layout.create_slice(claim.identifier, claim.slice_index, nodes)];
             let upload = encode(&TreeUpload { top_summary_nodes: Bytes::new(), slices });
-            self.uploads.add_slice(
+            uploads.add_slice(
                 claim.key_index,
                 job_id.tree_id.tree_index,
                 claim.slice_index,
@@ -167,32 +161,11 @@ impl Leader {
         }
     }
 
-    pub(super) fn skip_leaves(&mut self, tree_id: TreeId, leaves: Range<u32>) {
-        let Some(&key_index) = self.state.key_ids.get(&tree_id.key_id) else { return };
-        let key = self.state.get_key(key_index);
-        let first_leaf = u64::from(tree_id.tree_index) * key.get_tree_len();
-        let leaves = first_leaf + u64::from(leaves.start)..first_leaf + u64::from(leaves.end);
-        if key.can_skip_faulty(&leaves) {
-            let description = format!(
-                "skip leaves {leaves:?} of key {}: they were built wrongly",
-                key.identity.name
-            );
-            self.decide(Decision::SkipLeaves { key_index, leaves, description });
-        }
-    }
-
     /// Updates the queue from the keys' demand, and ends the logged and the silent claims.
-    pub(super) fn plan_tree_jobs(&mut self, summary: &Summary) {
-        let TreeWork {
-            claims,
-            lost_slices,
-            claimed_bytes,
-            queue,
-            active_keys,
-            planned_key_count,
-            ..
-        } = &mut self.trees;
-        let state = &self.state;
+    pub fn plan_tree_jobs(&mut self, now: Duration, state: &LedgerState, summary: &Summary) {
+        let Self {
+            claims, lost_slices, claimed_bytes, queue, active_keys, planned_key_count, ..
+        } = self;
         let first_new_index = std::mem::replace(planned_key_count, summary.key_count);
         active_keys
             .extend((first_new_index..summary.key_count).map(|index| KeyIndex(index as u32)));
@@ -213,7 +186,7 @@ impl Leader {
                 .is_some_and(|key| key.needs_slice(tree_id.tree_index, slice_index))
         };
         claims.retain(|job_id, claim| {
-            let is_lost = !claim.has_result && self.now.monotonic >= claim.renewed_at + JOB_TIMEOUT;
+            let is_lost = !claim.has_result && now >= claim.renewed_at + JOB_TIMEOUT;
             if is_lost {
                 let (_, builder_count) =
                     lost_slices.entry(*job_id).or_insert((claim.slice_index, 1));
@@ -223,6 +196,18 @@ impl Leader {
         });
         lost_slices.retain(|job_id, (slice_index, _)| is_needed(job_id, *slice_index));
         *claimed_bytes = claims.values().map(|claim| claim.layout.get_nodes_len()).sum();
+    }
+}
+
+pub fn skip_leaves(entry: &mut EntryBuilder, tree_id: TreeId, leaves: Range<u32>) {
+    let Some(&key_index) = entry.get_state().key_ids.get(&tree_id.key_id) else { return };
+    let key = entry.get_state().get_key(key_index);
+    let first_leaf = u64::from(tree_id.tree_index) * key.get_tree_len();
+    let leaves = first_leaf + u64::from(leaves.start)..first_leaf + u64::from(leaves.end);
+    if key.can_skip_faulty(&leaves) {
+        let description =
+            format!("skip leaves {leaves:?} of key {}: they were built wrongly", key.identity.name);
+        entry.decide(Decision::SkipLeaves { key_index, leaves, description });
     }
 }
 

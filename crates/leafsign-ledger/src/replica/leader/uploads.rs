@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_flow::{DelayWindow, Permit, RoundTripEstimator, StageMetrics};
 
-use super::{Context, Leader};
+use super::entry::EntryBuilder;
 use crate::replica::messages::KeyCreation;
 use crate::state::{Decision, KeyIndex, Origin};
 
@@ -33,7 +33,7 @@ pub(super) struct Uploads {
 }
 
 #[derive(Clone, Debug)]
-enum Subject {
+pub(super) enum Subject {
     Slice { key_index: KeyIndex, tree_index: u32, slice_index: u32 },
     Key(Origin, Arc<KeyCreation>),
 }
@@ -99,38 +99,31 @@ impl Uploads {
             }
         }
     }
-}
 
-impl Leader {
-    /// Adds fragments to an entry that has `request_bytes` of requests.
-    pub(super) fn send_uploads(&mut self, context: &Context<'_>, request_bytes: usize) {
-        let spare_bytes =
-            if self.uploads.can_send() { self.uploads.window.get_available() } else { 0 };
+    /// Adds fragments to an entry that has `request_bytes` of requests, and calls `finish_upload`
+    /// directly after the last fragment of each upload.
+    pub fn send_fragments(
+        &mut self,
+        entry: &mut EntryBuilder,
+        request_bytes: usize,
+        mut finish_upload: impl FnMut(&mut EntryBuilder, Subject),
+    ) {
+        let spare_bytes = if self.can_send() { self.window.get_available() } else { 0 };
         let (max_bytes, mut sent_bytes) = (request_bytes + spare_bytes.min(MAX_FRAGMENT_BYTES), 0);
         while sent_bytes < max_bytes
-            && let Some((_, remaining)) = self.uploads.queue.front_mut()
+            && let Some((_, remaining)) = self.queue.front_mut()
         {
             let bytes = remaining.split_to(remaining.len().min(max_bytes - sent_bytes));
             sent_bytes += bytes.len();
-            let finished = self.uploads.queue.pop_front_if(|(_, remaining)| remaining.is_empty());
-            let is_first = !std::mem::replace(&mut self.uploads.has_started, finished.is_none());
-            self.decide(Decision::Upload { is_first, bytes });
-            match finished {
-                Some((Subject::Key(origin, creation), _)) => {
-                    self.decide_key_creation(origin, &creation)
-                }
-                Some((Subject::Slice { key_index, tree_index, slice_index }, _)) => {
-                    self.decide(Decision::StoreSlice { key_index, tree_index, slice_index });
-                    self.certification.add_key(key_index);
-                    self.check_reserve(context.summary, key_index);
-                }
-                None => {}
+            let finished = self.queue.pop_front_if(|(_, remaining)| remaining.is_empty());
+            let is_first = !std::mem::replace(&mut self.has_started, finished.is_none());
+            entry.decide(Decision::Upload { is_first, bytes });
+            if let Some((subject, _)) = finished {
+                finish_upload(entry, subject);
             }
         }
-        let permit = self
-            .uploads
-            .window
-            .acquire(self.now.monotonic, sent_bytes.saturating_sub(request_bytes));
-        self.uploads.in_flight.push_back((None, permit));
+        let now = entry.get_now().monotonic;
+        let permit = self.window.acquire(now, sent_bytes.saturating_sub(request_bytes));
+        self.in_flight.push_back((None, permit));
     }
 }

@@ -1,0 +1,130 @@
+//! The log entry that the leader is building, and the speculative state that includes it.
+
+use std::time::Duration;
+
+use leafsign_protocol::TokenHash;
+
+use crate::replica::io::Now;
+use crate::reservations::StorePlacement;
+use crate::state::{
+    AdminEvent, Answer, Batch, Change, Decision, Effects, LedgerState, Origin, Records, SignBatch,
+    SignItem,
+};
+
+/// An event, and its description for the audit log.
+pub type Event = (AdminEvent, String);
+
+/// The only writer of the speculative state, so that the state and the entry cannot diverge.
+#[derive(Clone, Debug)]
+pub struct EntryBuilder {
+    now: Now,
+    state: LedgerState,
+    /// Its decisions are in `state` already.
+    batch: Option<Batch>,
+    /// The monotonic time of the last batch's clock.
+    batch_opened_at: Duration,
+}
+
+impl EntryBuilder {
+    /// `state` includes every entry below `next_index`.
+    pub fn new(now: Now, state: LedgerState, next_index: u64) -> Self {
+        let mut builder = Self { now, state, batch: None, batch_opened_at: now.monotonic };
+        builder.set_next_index(next_index);
+        builder
+    }
+
+    pub fn get_state(&self) -> &LedgerState {
+        &self.state
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn get_state_mut(&mut self) -> &mut LedgerState {
+        &mut self.state
+    }
+
+    pub fn get_now(&self) -> Now {
+        self.now
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    pub fn set_next_index(&mut self, next_index: u64) {
+        self.state.header.clock.index = next_index;
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.batch.is_some()
+    }
+
+    /// Fixes the clocks of the next entry, before its first decision.
+    pub fn open_batch(&mut self) {
+        self.get_batch();
+    }
+
+    pub fn decide(&mut self, decision: Decision) {
+        self.get_batch().decisions.push(decision.clone());
+        let result =
+            self.state.apply_decision(decision, &mut Records::Speculative, &mut Effects::default());
+        result.expect("a speculative state uses no storage");
+    }
+
+    pub fn answer(&mut self, origin: Origin, answer: Answer) {
+        self.get_batch().decisions.push(Decision::Answer { origin, answer });
+    }
+
+    /// `token_hash` is `None` for the operator.
+    pub fn decide_change(
+        &mut self,
+        operation_id: u128,
+        token_hash: Option<&TokenHash>,
+        (event, description): Event,
+    ) {
+        let credential_id = token_hash.map(TokenHash::to_credential_id);
+        self.decide(Decision::Change(Box::new(Change {
+            operation_id,
+            credential_id,
+            event,
+            description,
+        })));
+    }
+
+    pub fn place_stores(&mut self, placement: StorePlacement) {
+        let step = placement.pending_move.as_ref().map(|pending_move| pending_move.step);
+        tracing::info!(
+            generation = placement.generation,
+            ?step,
+            "placing the record and the heads"
+        );
+        self.decide(Decision::PlaceStores(Box::new(placement)));
+    }
+
+    /// Spends the leaf of `item`, whose batch must then go to [`Self::add_sign_batch`].
+    pub fn spend_leaf(&mut self, session: u64, item: &SignItem) {
+        self.state.spend_leaf(session, item).expect("the chosen leaf is in the lease");
+    }
+
+    /// Its leases are decided before it, and its effect is in the state already.
+    pub fn add_sign_batch(&mut self, batch: SignBatch) {
+        self.get_batch().decisions.push(Decision::Sign(batch));
+    }
+
+    /// Returns the encoded entry, and starts an empty one.
+    pub fn take_payload(&mut self) -> bytes::Bytes {
+        let payload = self.get_batch().encode();
+        self.batch = None;
+        payload
+    }
+
+    fn get_batch(&mut self) -> &mut Batch {
+        self.batch.get_or_insert_with(|| {
+            let Now { wall_time_ms, monotonic, .. } = self.now;
+            let elapsed_us = monotonic.saturating_sub(self.batch_opened_at).as_micros() as u64;
+            self.batch_opened_at = monotonic;
+            self.state.advance_clock(wall_time_ms, elapsed_us);
+            let version = self.state.header.get_entry_version();
+            Batch { version, wall_time_ms, elapsed_us, decisions: Vec::new() }
+        })
+    }
+}

@@ -1,0 +1,215 @@
+//! Passes requests and the replica's events to the leader's components.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leafsign_flow::StageMetrics;
+use leafsign_protocol::operator::RevokedCertificates;
+use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
+use leafsign_protocol::{SessionId, Slot, TreeId};
+
+use super::sealing::Suspicion;
+use super::store_commands::UNFINISHED_UPGRADE;
+use super::uploads::Subject;
+use super::{Context, Leader, admin, maintenance, store_commands, tokens, trees};
+use crate::replica::messages::Request;
+use crate::reservations::StoreLayout;
+use crate::state::{Answer, Decision, Origin, Seal, StateDigest};
+use crate::work::Summary;
+use crate::{KeyEncryptionKey, ReplicaError};
+
+/// What the replica knows of the whole cluster, for the leader's periodic decisions.
+pub struct ClusterView {
+    /// Whether the disks have no room for new bindings.
+    pub is_ledger_full: bool,
+    /// The highest of any replica.
+    pub last_refused_index: Option<u64>,
+    /// The highest cluster version that every slot supports, if all answer.
+    pub common_version: Option<u32>,
+    /// The slots that vote with a head where the applied placement has it.
+    pub settled_slots: Vec<Slot>,
+    /// Where the heads are, once the cluster can switch to them.
+    pub switch_layout: Option<StoreLayout>,
+    pub revoked_certificates: Arc<RevokedCertificates>,
+}
+
+impl Leader {
+    pub fn run_maintenance(&mut self, context: &Context<'_>, cluster: &ClusterView) {
+        let Context { config, summary, .. } = context;
+        self.is_ledger_full = cluster.is_ledger_full;
+        self.reserving.allow_switch_to_heads(self.entry.get_state(), cluster.switch_layout.clone());
+        if self.is_sealing() {
+            return;
+        }
+        let entry = &mut self.entry;
+        store_commands::move_next_head(entry, summary, &cluster.settled_slots);
+        tokens::revoke_operator_tokens(entry, &cluster.revoked_certificates);
+        self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
+        self.sessions.expire_sessions(entry, config.timing.get_session_timeout());
+        self.key_sweep.check_next_keys(entry, &mut self.leases, config.policy.block_slice_count);
+        maintenance::remove_expired_tokens(entry);
+        self.checkpoints.decide_if_due(entry, context, cluster.last_refused_index);
+        if let Some(cluster_version) = cluster.common_version {
+            maintenance::raise_version(entry, cluster_version);
+        }
+    }
+
+    /// Advances the write of the record, and the operator's command on the stores.
+    pub fn advance_reservations(&mut self, context: &mut Context<'_>) {
+        let summary = context.summary;
+        // The epoch and the placement that a write names must be committed.
+        let is_committed = summary.mark.is_some_and(|mark| mark.position.ballot() == self.ballot)
+            && summary.placement == self.get_state().extension.placement;
+        if self.is_sealing() || !is_committed {
+            return;
+        }
+        let (entry, refill_rule) = (&mut self.entry, self.store_commands.get_refill_rule());
+        if self.reserving.advance_write(entry, &mut self.certification, context, refill_rule) {
+            store_commands::finish_record_step(entry, summary);
+        }
+        self.store_commands.advance_command(entry, &mut self.reserving, context);
+    }
+
+    pub fn record_session_contact(&mut self, session_id: SessionId) {
+        self.sessions.record_contact(self.entry.get_now().monotonic, session_id);
+    }
+
+    pub fn log_digest(&mut self, digest: StateDigest) {
+        if !self.is_sealing() {
+            self.entry.decide(Decision::CheckDigest(digest));
+        }
+    }
+
+    pub fn assign_tree_jobs(
+        &mut self,
+        key_encryption_key: &KeyEncryptionKey,
+        held_jobs: &[TreeJobId],
+        capacity: u32,
+    ) -> Result<Vec<TreeJob>, ReplicaError> {
+        let (now, state) = (self.entry.get_now().monotonic, self.entry.get_state());
+        self.trees.assign_tree_jobs(now, state, key_encryption_key, held_jobs, capacity)
+    }
+
+    pub fn collect_tree_job(&mut self, job_id: TreeJobId, nodes: Bytes) {
+        self.trees.collect_tree_job(&mut self.uploads, job_id, nodes);
+    }
+
+    pub fn list_trees_to_certify(&mut self, summary: &Summary) -> Vec<TreeId> {
+        self.certification.list_trees_to_certify(self.entry.get_state(), summary)
+    }
+
+    pub fn store_certificates(&mut self, certificates: Vec<(TreeId, Option<Bytes>)>) {
+        self.certification.store_certificates(&mut self.entry, certificates);
+    }
+
+    /// Stops deciding.
+    pub fn suspect_rollback(&mut self, suspicion: Suspicion) {
+        self.sealing.suspect_rollback(self.entry.get_state(), suspicion);
+    }
+
+    pub fn record_foreign_store(&mut self, seal: Seal) {
+        self.sealing.record_foreign_store(self.entry.get_state(), seal);
+    }
+
+    /// `input_count` proposals wait for a decision.
+    pub fn list_stage_metrics(&self, input_count: usize) -> Vec<StageMetrics> {
+        vec![
+            self.window.get_metrics("commit_bytes", input_count),
+            self.uploads.get_metrics(),
+            self.trees.get_metrics(),
+            self.certification.get_metrics(),
+        ]
+    }
+
+    pub(super) fn is_sealing(&self) -> bool {
+        self.sealing.is_active(self.get_state())
+    }
+
+    pub(super) fn decide_request(
+        &mut self,
+        context: &mut Context<'_>,
+        origin: Origin,
+        request: Request,
+    ) {
+        let entry = &mut self.entry;
+        match request {
+            Request::Signer(command) => match Arc::unwrap_or_clone(command) {
+                SignerCommand::OpenSession { session_id, name, min_lease_len } => {
+                    entry.decide(Decision::OpenSession { origin, session_id, name, min_lease_len })
+                }
+                SignerCommand::CloseSession { session_id } => {
+                    entry.decide(Decision::CloseSession { session_id });
+                    entry.answer(origin, Answer::SessionClosed);
+                }
+                SignerCommand::Admin { operation_id, token_hash, request } => {
+                    admin::decide_admin_request(
+                        entry,
+                        &mut self.rule_index,
+                        origin,
+                        operation_id,
+                        &token_hash,
+                        request,
+                    )
+                }
+                SignerCommand::Sign { .. } => unreachable!("requests to sign are looked up first"),
+            },
+            Request::Barrier => entry.answer(origin, Answer::Barrier),
+            Request::Checkpoint => {
+                self.checkpoints.request_checkpoint();
+                entry.answer(origin, Answer::Operator(Ok(())));
+            }
+            Request::CreateKey(creation) => self.uploads.add_key(origin, creation),
+            Request::SkipLeaves { tree_id, leaves } => {
+                trees::skip_leaves(entry, tree_id, leaves);
+                entry.answer(origin, Answer::Operator(Ok(())));
+            }
+            Request::RecordBackup { index, wall_time_ms } => {
+                entry.decide(Decision::RecordBackup { index, wall_time_ms });
+                entry.answer(origin, Answer::Operator(Ok(())));
+            }
+            Request::ChangeAdminTokens { operation_id, change } => {
+                tokens::decide_admin_token_change(entry, origin, operation_id, change, None)
+            }
+            Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
+                tokens::decide_admin_token_change(
+                    entry,
+                    origin,
+                    operation_id,
+                    change,
+                    Some(certificate),
+                )
+            }
+            Request::RefillStores { are_stores_lost } => self.store_commands.request_refill(
+                entry,
+                &mut self.reserving,
+                context,
+                origin,
+                are_stores_lost,
+            ),
+            Request::MoveStores { .. } => {
+                store_commands::refuse_command(entry, origin, UNFINISHED_UPGRADE)
+            }
+            Request::MoveLayout { destination, are_stores_lost } => self
+                .store_commands
+                .request_move(entry, context, origin, destination, are_stores_lost),
+        }
+    }
+
+    pub(super) fn send_uploads(&mut self, summary: &Summary, request_bytes: usize) {
+        self.uploads.send_fragments(
+            &mut self.entry,
+            request_bytes,
+            |entry, subject| match subject {
+                Subject::Key(origin, creation) => {
+                    let answer = admin::decide_key_creation(entry, &creation);
+                    self.reserving.answer_after_record_write(origin, answer);
+                }
+                Subject::Slice { key_index, tree_index, slice_index } => {
+                    entry.decide(Decision::StoreSlice { key_index, tree_index, slice_index });
+                    self.certification.add_key(key_index);
+                    self.reserving.check_reserve(entry.get_state(), summary, key_index);
+                }
+            },
+        );
+    }
+}
