@@ -11,10 +11,9 @@ use super::maintenance::Checkpoints;
 use super::messages::{MAX_ENTRY_BYTES, PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Phase, Replica};
-use crate::disk::{Damage, Metadata};
 use crate::state::Effects;
 use crate::timing::OPERATOR_TIMEOUT;
-use crate::work::{ApplyTask, Completion, JobOutput, Lane, Read, Snapshot, Summary, Task};
+use crate::work::{ApplyTask, Completion, JobOutput, Read, Snapshot, Summary, Task};
 
 /// Bytes of entries beyond `log_retention_len` that are kept for a peer that answers.
 const MAX_PEER_RETENTION_BYTES: usize = 16 << 20;
@@ -25,10 +24,7 @@ impl Replica {
             Completion::Synced { log_generation, mark } => {
                 self.raft.handle_sync(log_generation, mark)
             }
-            Completion::QuorumEligible if self.is_eligibility_requested => {
-                self.metadata = Metadata { is_quorum_eligible: true, damage: Damage::None }
-            }
-            Completion::QuorumEligible => {}
+            Completion::QuorumEligible => self.eligibility.finish_write(),
             Completion::LogDiscarded => actions.push(Action::Run(Task::Apply(ApplyTask::Discard))),
             Completion::Applied { summary, effects, snapshot } => {
                 self.handle_applied(summary, effects, snapshot, actions)
@@ -49,9 +45,7 @@ impl Replica {
                 self.scrub.set_applier_blocked(self.now.monotonic, is_blocked)
             }
             Completion::Job { lane, output } => {
-                if lane != Lane::Checkpoint {
-                    *self.job_counts.get_mut(&lane).expect("a finished job was counted") -= 1;
-                }
+                self.jobs.finish_job(lane);
                 self.handle_job_output(output, actions);
                 self.start_queries(lane, actions);
             }
@@ -78,8 +72,9 @@ impl Replica {
             self.decline_all(actions);
         }
         self.summary = summary;
-        self.has_continuous_uptime |=
-            self.is_committing() && self.summary.members.is_promoted(self.raft.get_id());
+        if self.is_committing() && self.summary.members.is_promoted(self.raft.get_id()) {
+            self.gate.start_uptime();
+        }
         self.compact_log();
         if let Some((slot, digest)) = effects.logged_digest {
             self.checkpoints.record_peer_digest(slot, digest);

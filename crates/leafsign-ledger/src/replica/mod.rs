@@ -2,42 +2,47 @@
 //! input, and returns actions. It has no lock, no thread and no I/O, and a clone of it is a memory
 //! snapshot.
 //!
-//! A request's path: [`signers`] receives the submission, [`requests`] forwards it, the [`leader`]
+//! A request's path: [`signer_routing`] receives the submission, [`requests`] forwards it, the [`leader`]
 //! decides it, the heads of a majority commit it, the applier checks and records the decision, and
 //! [`requests`] answers.
 //!
 //! The components own their state and return events. The `*routing` modules pass events between
 //! them, and only this file changes the phase.
 
+mod catch_up_routing;
 mod completions;
+mod eligibility;
 mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
 mod inputs;
 mod io;
+mod job_queues;
 mod key_builds;
 mod leader;
 mod maintenance;
+mod maintenance_routing;
 mod marks;
 mod messages;
 mod migration;
 mod operator;
+mod peer_routing;
 mod peers;
 mod placement;
 mod query_queue;
+mod query_routing;
 mod recovery;
 mod recovery_routing;
 mod request_routing;
 mod requests;
-mod routing;
 mod seal_cause;
+mod signer_routing;
 mod signers;
 mod status;
 mod store_routing;
 mod stores;
 mod timers;
 
-use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,8 +50,10 @@ use std::time::Duration;
 use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
+use self::eligibility::QuorumEligibility;
 use self::inputs::Inputs;
 pub use self::io::{Action, Input, Now};
+use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
 use self::leader::Leader;
 use self::maintenance::{Checkpoints, DiskMonitor, Exports, Scrub};
@@ -55,10 +62,9 @@ use self::messages::{PeerFrame, PeerMessage};
 use self::migration::RecordCheck;
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
-use self::query_queue::QueryQueue;
-use self::recovery::{CatchUp, ColdStart, Diagnosis};
+use self::placement::LeaderPlacement;
+use self::recovery::{CampaignGate, CatchUp, ColdStart, Diagnosis};
 use self::requests::{ProposalTracker, ReplyQueue};
-use self::routing::WaitingQuery;
 use self::seal_cause::SealCause;
 use self::signers::Signers;
 use self::stores::Stores;
@@ -68,7 +74,7 @@ use crate::disk::Metadata;
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
-use crate::work::{ApplyTask, Job, Lane, LogTask, Read, Summary, Task};
+use crate::work::{ApplyTask, Job, LogTask, Read, Summary, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Bytes of entries in one task of the applier, so that the leader's lookups run between tasks.
@@ -89,17 +95,12 @@ pub struct Replica {
     dispatched_count: u64,
     /// When this process last learned of a commit, or that nothing waits for one.
     committed_at: Option<Duration>,
-    /// See [`messages::DiskReport::has_continuous_uptime`].
-    has_continuous_uptime: bool,
-    /// See [`messages::HeadReport::is_confirmed`].
-    is_confirmed: bool,
-    may_campaign: bool,
+    gate: CampaignGate,
     /// `None` unless a majority answers and no group commits.
     diagnosis: Option<Diagnosis>,
     /// The diagnosis, once it is final and this replica has the highest log.
     seal_cause: Option<SealCause>,
-    metadata: Metadata,
-    is_eligibility_requested: bool,
+    eligibility: QuorumEligibility,
     marks: Marks,
     stores: Stores,
     record_check: RecordCheck,
@@ -112,13 +113,11 @@ pub struct Replica {
     exports: Exports,
     scrub: Scrub,
     disk_monitor: DiskMonitor,
-    queries: BTreeMap<Lane, QueryQueue<WaitingQuery>>,
+    jobs: JobQueues,
     key_builds: KeyBuilds,
     awaited_epoch: Option<AwaitedEpoch>,
     revoked_certificates: Arc<RevokedCertificates>,
-    job_counts: BTreeMap<Lane, usize>,
-    /// Since when a better replica than this leader has been ready.
-    outranked_since: Option<Duration>,
+    leader_placement: LeaderPlacement,
     draining_since: Option<Duration>,
 }
 
@@ -163,7 +162,7 @@ impl Replica {
             dispatched_count: summary.get_applied_count(),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
             disk_monitor: DiskMonitor::new(config.min_free_bytes),
-            queries: BTreeMap::new(),
+            jobs: JobQueues::default(),
             checkpoints: Checkpoints::new(
                 config.slot,
                 config.replica_count,
@@ -171,17 +170,14 @@ impl Replica {
             ),
             summary,
             committed_at: None,
-            has_continuous_uptime: false,
-            is_confirmed: false,
-            may_campaign: false,
+            gate: CampaignGate::default(),
             diagnosis: None,
             seal_cause: None,
-            metadata,
-            is_eligibility_requested: false,
+            eligibility: QuorumEligibility::new(metadata),
             marks: Marks::default(),
             stores: Stores::new(&config),
             record_check: RecordCheck::default(),
-            peers: Peers::new(now),
+            peers: Peers::new(now, config.timing.max_clock_error_ms),
             signers: Signers::default(),
             proposals: ProposalTracker::new(config.slot, now.entropy),
             inputs: Inputs::default(),
@@ -190,8 +186,7 @@ impl Replica {
             key_builds: KeyBuilds::default(),
             awaited_epoch: None,
             revoked_certificates: Arc::default(),
-            job_counts: BTreeMap::new(),
-            outranked_since: None,
+            leader_placement: LeaderPlacement::default(),
             draining_since: None,
             config: Arc::new(config),
         }
@@ -296,7 +291,7 @@ impl Replica {
     fn run_maintenance(&mut self, actions: &mut Vec<Action>) {
         let now = self.now.monotonic;
         self.inputs.remove_expired(now);
-        self.signers.remove_silent(now);
+        self.signers.remove_timed_out(now);
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
         self.record_promotion(actions);
@@ -337,8 +332,7 @@ impl Replica {
         let gap_ms = now.wall_time_ms.abs_diff(earlier.wall_time_ms).max(monotonic_gap_ms);
         if gap_ms > self.config.timing.max_pause_ms {
             tracing::warn!(gap_ms, "the clocks show a gap, so the replica reads its head again");
-            (self.has_continuous_uptime, self.is_confirmed, self.may_campaign) =
-                (false, false, false);
+            self.gate = CampaignGate::default();
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.forget_head();
             self.raft.release_head(now.monotonic);
@@ -392,7 +386,8 @@ impl Replica {
 
     fn prepare_to_lead(&mut self, ballot: Ballot, actions: &mut Vec<Action>) {
         tracing::info!(term = %ballot.term, "this replica leads");
-        (self.phase, self.outranked_since) = (Phase::Preparing(ballot), None);
+        self.phase = Phase::Preparing(ballot);
+        self.leader_placement = LeaderPlacement::default();
         actions.push(Action::Run(Task::Apply(ApplyTask::TakeSnapshot)));
     }
 
@@ -423,10 +418,7 @@ impl Replica {
             && self.is_committing()
             && self.raft.is_intact()
             && self.summary.members.is_promoted(self.raft.get_id());
-        if is_promoted
-            && !self.metadata.is_quorum_eligible
-            && !std::mem::replace(&mut self.is_eligibility_requested, true)
-        {
+        if is_promoted && self.eligibility.request_write() {
             actions.push(Action::Run(Task::Log(LogTask::SetQuorumEligible)));
         }
     }
@@ -490,22 +482,20 @@ impl Replica {
 
     /// Returns false, and starts nothing, if the read's lane is full.
     fn start_read(&mut self, read: Read, actions: &mut Vec<Action>) -> bool {
-        self.start_in_lane(read.get_lane(), Task::Apply(ApplyTask::Read(read)), actions)
+        let is_admitted = self.jobs.admit_job(read.get_lane());
+        if is_admitted {
+            actions.push(Action::Run(Task::Apply(ApplyTask::Read(read))));
+        }
+        is_admitted
     }
 
     /// Returns false, and starts nothing, if the job's lane is full.
     fn start_job(&mut self, job: Job, actions: &mut Vec<Action>) -> bool {
-        self.start_in_lane(job.lane, Task::Job(job), actions)
-    }
-
-    fn start_in_lane(&mut self, lane: Lane, task: Task, actions: &mut Vec<Action>) -> bool {
-        let count = self.job_counts.entry(lane).or_default();
-        let has_room = *count < lane.get_capacity();
-        if has_room {
-            *count += 1;
-            actions.push(Action::Run(task));
+        let is_admitted = self.jobs.admit_job(job.lane);
+        if is_admitted {
+            actions.push(Action::Run(Task::Job(job)));
         }
-        has_room
+        is_admitted
     }
 
     fn send_to_peer(

@@ -1,15 +1,14 @@
-//! Status reports between replicas, and the dispatch of their other frames.
+//! The peers' status reports, and the round trips and the lag that follow from them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use leafsign_protocol::operator::Role;
 use leafsign_protocol::signer::CONGESTION_DELAY;
-use leafsign_protocol::{Address, LogPosition, Priority, Slot};
+use leafsign_protocol::{LogPosition, Mark, ReplicaId, Slot};
 
-use super::messages::{Echo, PeerFrame, PeerMessage, PeerStatus, StatusReport};
-use super::{Action, Now, Replica};
-use crate::consensus::Message;
+use super::io::Now;
+use super::messages::{Echo, PeerStatus, StatusReport};
 use crate::timing::NODE_TIMEOUT;
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
@@ -18,11 +17,10 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 600;
 /// A replica lags if it lacks an entry that a peer reported as applied this long ago. Reports take
 /// time, so the real lag is 40 to 170 ms longer.
 const MAX_LAG: Duration = Duration::from_millis(60);
-/// A follower drops appends while this many entries wait for its applier.
-const MAX_UNAPPLIED_COUNT: u64 = 4096;
 
 #[derive(Clone, Debug)]
 pub struct Peers {
+    max_clock_error_ms: u64,
     started_at: Duration,
     /// This process has sent the reports from `first_counter` to `counter`.
     first_counter: u64,
@@ -44,16 +42,29 @@ pub struct Peer {
     pub round_trip_us: Option<u64>,
 }
 
+pub struct ReportOutcome {
+    /// Whether the report replaced the peer's last one.
+    pub is_new: bool,
+    /// Whether it echoes a report that this process has not sent: the process was reverted or
+    /// cloned, or its clock was behind when it started.
+    pub has_unsent_echo: bool,
+}
+
 impl Peers {
     /// The counter starts above that of an earlier process, which had the same ID.
-    pub fn new(Now { monotonic, wall_time_ms, .. }: Now) -> Self {
+    pub fn new(Now { monotonic, wall_time_ms, .. }: Now, max_clock_error_ms: u64) -> Self {
         Self {
+            max_clock_error_ms,
             started_at: monotonic,
             first_counter: wall_time_ms + 1,
             counter: wall_time_ms,
             peers: BTreeMap::new(),
             progress: VecDeque::new(),
         }
+    }
+
+    pub fn find_peer(&self, slot: Slot) -> Option<&Peer> {
+        self.peers.get(&slot)
     }
 
     /// Returns the last report of every peer ever heard.
@@ -77,6 +88,21 @@ impl Peers {
         ignored.filter(|peer| peer.is_delayed == is_delayed).map(Peer::get_slot).collect()
     }
 
+    /// Returns the peers that answer: the ready ones first, and the nearest first among them.
+    pub fn list_repair_sources(&self, now: Duration) -> Vec<Slot> {
+        let mut peers = Vec::from_iter(self.list_answering(now));
+        peers.sort_by_key(|peer| {
+            (!peer.get_status().is_ready, peer.round_trip_us.unwrap_or(u64::MAX))
+        });
+        peers.into_iter().map(|peer| peer.get_slot()).collect()
+    }
+
+    /// Returns the ready peers, nearest first.
+    pub fn list_ready_slots(&self, now: Duration) -> Vec<Slot> {
+        let ready = self.list_statuses(now).filter(|status| status.is_ready);
+        self.list_repair_sources(now).into_iter().take(ready.count()).collect()
+    }
+
     /// Returns the committing leader with the highest ballot.
     pub fn find_leader(&self, now: Duration) -> Option<&PeerStatus> {
         let leaders = self
@@ -89,109 +115,13 @@ impl Peers {
     pub fn get_idle_duration(&self, now: Duration, slot: Slot) -> Duration {
         now.saturating_sub(self.peers.get(&slot).map_or(self.started_at, |peer| peer.heard_at))
     }
-}
 
-impl Peer {
-    pub fn get_status(&self) -> &PeerStatus {
-        &self.report.status
-    }
-
-    pub fn get_slot(&self) -> Slot {
-        self.report.status.disk.id.slot
-    }
-
-    pub fn is_heard(&self, now: Duration) -> bool {
-        now < self.heard_at + NODE_TIMEOUT
-    }
-}
-
-impl Replica {
-    pub(super) fn handle_peer_frame(
-        &mut self,
-        from: Slot,
-        frame: PeerFrame,
-        actions: &mut Vec<Action>,
-    ) {
-        let PeerFrame { sender, wall_time_ms, message } = frame;
-        if sender.slot != from || from == self.config.slot || from.0 >= self.config.replica_count {
-            return;
-        }
-        // A replica whose clock is wrong is ignored, since the skip by time relies on the entries'
-        // times (S8). Data can be old from waiting in a link's queue, so it is judged by
-        // its sender's last report.
-        let is_data = matches!(
-            message,
-            PeerMessage::Forward(_)
-                | PeerMessage::CopyReply(_)
-                | PeerMessage::Consensus(Message::Append { .. })
-        );
-        let clock_offset_ms = match self.peers.peers.get(&from) {
-            Some(peer) if is_data => peer.clock_offset_ms,
-            _ => self.find_clock_offset(wall_time_ms),
-        };
-        let now = self.now.monotonic;
-        match message {
-            PeerMessage::Status(report) if report.status.disk.id == sender => {
-                self.record_report(*report, clock_offset_ms)
-            }
-            _ if clock_offset_ms.is_some() => {}
-            PeerMessage::Status(_) => {}
-            PeerMessage::Consensus(message) => {
-                let is_backlogged =
-                    self.dispatched_count - self.summary.get_applied_count() > MAX_UNAPPLIED_COUNT;
-                // A resumed snapshot of an earlier release can elect itself without heads.
-                let is_outdated = self.peers.peers.get(&from).is_some_and(|peer| {
-                    peer.get_status().head.0.is_none() && self.summary.header.has_heads()
-                });
-                if self.is_replicating() && !(is_data && is_backlogged) && !is_outdated {
-                    self.raft.handle_message(now, sender, message);
-                }
-            }
-            PeerMessage::Forward(proposals) => {
-                proposals.into_iter().for_each(|proposal| self.inputs.push(now, from, proposal))
-            }
-            PeerMessage::Checked { mark, refusal_hash } => {
-                self.replies.record_peer_check(from, mark, refusal_hash)
-            }
-            PeerMessage::RequestPromise { .. } | PeerMessage::Promise { .. } => {}
-            PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
-            PeerMessage::CopyRequest(frame) => {
-                self.handle_operator_frame(Address::Replica(from), None, frame, actions)
-            }
-            PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
-        }
-    }
-
-    pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
-        let (status, now) = (self.get_peer_status(), self.now.monotonic);
-        self.peers.counter += 1;
-        for slot in self.config.list_peer_slots() {
-            let echo = self.peers.peers.get(&slot).map(|peer| Echo {
-                id: peer.report.status.disk.id,
-                counter: peer.report.counter,
-                delayed_sent_us: peer.report.sent_us
-                    + now.saturating_sub(peer.heard_at).as_micros() as u64,
-            });
-            let report = StatusReport {
-                counter: self.peers.counter,
-                sent_us: now.as_micros() as u64,
-                echo,
-                status: status.clone(),
-            };
-            self.send_to_peer(
-                slot,
-                Priority::Control,
-                PeerMessage::Status(Box::new(report)),
-                actions,
-            );
-        }
-    }
-
-    pub(super) fn is_lagging(&self) -> bool {
+    /// Returns whether this replica, which has applied `applied` and follows `leader`, lags its peers.
+    pub fn is_lagging(&self, now: Duration, applied: Option<Mark>, leader: Slot) -> bool {
         let is_overdue = |(heard_at, position): &(Duration, LogPosition)| {
-            let age = self.now.monotonic.saturating_sub(*heard_at);
+            let age = now.saturating_sub(*heard_at);
             (MAX_LAG..NODE_TIMEOUT).contains(&age)
-                && Some(*position) > self.summary.mark.map(|mark| mark.position)
+                && Some(*position) > applied.map(|mark| mark.position)
         };
         // The reports that would show a lag are late too if every link to this replica is.
         let is_behind_queue = |peer: &Peer| {
@@ -200,38 +130,57 @@ impl Replica {
                 .front()
                 .zip(peer.round_trip_us)
                 .map_or(0, |(latest_us, min_us)| latest_us - min_us);
-            peer.get_slot() == self.raft.get_vote().leader.slot
-                && Duration::from_micros(added_us) > CONGESTION_DELAY
+            peer.get_slot() == leader && Duration::from_micros(added_us) > CONGESTION_DELAY
         };
-        self.peers.progress.iter().any(is_overdue)
-            || self.peers.list_answering(self.now.monotonic).any(is_behind_queue)
+        self.progress.iter().any(is_overdue) || self.list_answering(now).any(is_behind_queue)
     }
 
-    /// Returns how far `wall_time_ms` is ahead of this replica's clock, if that exceeds the tolerance.
-    pub(super) fn find_clock_offset(&self, wall_time_ms: u64) -> Option<i64> {
-        let is_skewed = self.config.timing.is_clock_skewed(self.now.wall_time_ms, wall_time_ms);
-        is_skewed.then(|| wall_time_ms.wrapping_sub(self.now.wall_time_ms) as i64)
+    /// Returns the next report for each of `slots`.
+    pub fn create_reports(
+        &mut self,
+        now: Duration,
+        slots: impl Iterator<Item = Slot>,
+        status: &PeerStatus,
+    ) -> Vec<(Slot, StatusReport)> {
+        self.counter += 1;
+        let create_report = |slot| {
+            let echo = self.peers.get(&slot).map(|peer| Echo {
+                id: peer.report.status.disk.id,
+                counter: peer.report.counter,
+                delayed_sent_us: peer.report.sent_us
+                    + now.saturating_sub(peer.heard_at).as_micros() as u64,
+            });
+            let (counter, sent_us) = (self.counter, now.as_micros() as u64);
+            (slot, StatusReport { counter, sent_us, echo, status: status.clone() })
+        };
+        slots.map(create_report).collect()
     }
 
-    fn record_report(&mut self, report: StatusReport, clock_offset_ms: Option<i64>) {
-        let (now, id) = (self.now.monotonic, report.status.disk.id);
-        let echo = report.echo.filter(|echo| echo.id == self.raft.get_id());
-        // This process was reverted or cloned, or its clock was behind when it started.
-        if let Some(echo) = echo.filter(|echo| echo.counter > self.peers.counter) {
-            (self.peers.first_counter, self.peers.counter) = (echo.counter + 1, echo.counter);
-            self.has_continuous_uptime = false;
+    /// `clock_offset_ms` is that of the report's frame, if it exceeds the tolerance.
+    pub fn record_report(
+        &mut self,
+        now: Duration,
+        own_id: ReplicaId,
+        report: StatusReport,
+        clock_offset_ms: Option<i64>,
+    ) -> ReportOutcome {
+        let id = report.status.disk.id;
+        let echo = report.echo.filter(|echo| echo.id == own_id);
+        let future_echo = echo.filter(|echo| echo.counter > self.counter);
+        let has_unsent_echo = future_echo.is_some();
+        if let Some(echo) = future_echo {
+            (self.first_counter, self.counter) = (echo.counter + 1, echo.counter);
         }
         // An earlier process, with another monotonic clock, sent the report that it repeats.
-        let echo = echo.filter(|echo| echo.counter >= self.peers.first_counter);
-        let Peers { peers, progress, .. } = &mut self.peers;
+        let echo = echo.filter(|echo| echo.counter >= self.first_counter);
+        let Self { peers, progress, .. } = self;
         // Keeping the highest counter is what lets a reverted peer notice.
         if peers.get(&id.slot).is_some_and(|peer| {
             peer.report.status.disk.id == id && peer.report.counter >= report.counter
         }) {
-            return;
+            return ReportOutcome { is_new: false, has_unsent_echo };
         }
         if let Some(mark) = report.status.applied {
-            self.replies.record_peer_check(id.slot, mark, report.status.refusal_hash);
             while progress.pop_front_if(|(heard_at, _)| *heard_at + NODE_TIMEOUT < now).is_some() {}
             progress.extend(report.status.is_ready.then_some((now, mark.position)));
         }
@@ -249,7 +198,7 @@ impl Replica {
             Some(offset_ms) => {
                 offset_ms < 0
                     && offset_ms.unsigned_abs().saturating_sub(max_transit_ms)
-                        <= self.config.timing.max_clock_error_ms
+                        <= self.max_clock_error_ms
             }
         };
         let round_trip_us = round_trips_us.iter().min().copied();
@@ -264,5 +213,20 @@ impl Replica {
                 round_trip_us,
             },
         );
+        ReportOutcome { is_new: true, has_unsent_echo }
+    }
+}
+
+impl Peer {
+    pub fn get_status(&self) -> &PeerStatus {
+        &self.report.status
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.report.status.disk.id.slot
+    }
+
+    pub fn is_heard(&self, now: Duration) -> bool {
+        now < self.heard_at + NODE_TIMEOUT
     }
 }

@@ -1,24 +1,35 @@
 //! Which replica should lead, and which should succeed it. Raft alone decides who wins.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use super::messages::PeerStatus;
-use super::peers::Peer;
-use super::{Phase, Replica};
+use super::peers::{Peer, Peers};
+use crate::consensus::Raft;
 use crate::timing::{DRAIN_NOTICE, HANDOVER_DELAY, STATUS_INTERVAL};
 
 /// Round trips that differ by less count as equal.
 const ROUND_TRIP_STEP_US: u64 = 10_000;
 
-impl Replica {
+#[derive(Clone, Debug, Default)]
+pub struct LeaderPlacement {
+    /// Since when a better replica than this leader has been ready.
+    outranked_since: Option<Duration>,
+}
+
+impl LeaderPlacement {
     /// Names the leader's successor, and hands over to a better replica, or if this one shuts down.
-    pub(super) fn place_leadership(&mut self) {
-        if !matches!(self.phase, Phase::Leading(_)) || !self.raft.is_leader() {
-            return;
-        }
-        let (now, own, members) =
-            (self.now.monotonic, self.get_peer_status(), self.raft.get_log().get_members());
-        let candidates = self.peers.list_answering(now).filter(|peer| {
+    /// `own` is the leader's status.
+    pub fn place_leadership(
+        &mut self,
+        now: Duration,
+        raft: &mut Raft,
+        peers: &Peers,
+        own: &PeerStatus,
+        draining_since: Option<Duration>,
+    ) {
+        let members = raft.get_log().get_members();
+        let candidates = peers.list_answering(now).filter(|peer| {
             peer.get_status().is_ready && members.is_promoted(peer.get_status().disk.id)
         });
         let best =
@@ -30,14 +41,14 @@ impl Replica {
             peer.round_trip_us.unwrap_or(0) + ROUND_TRIP_STEP_US < max_round_trip_us / 4
         };
         let successor = candidates.min_by_key(|peer| (is_near(peer), get_rank(peer.get_status())));
-        self.raft.set_successor(successor.map(|peer| peer.get_status().disk.id));
+        raft.set_successor(successor.map(|peer| peer.get_status().disk.id));
 
         // Every region's latency depends on the leader's round trips.
         let is_better = |status: &PeerStatus| {
             let is_more_central =
                 status.round_trip_sum_us + ROUND_TRIP_STEP_US < own.round_trip_sum_us * 9 / 10;
             // A replica that stalls would lose the lead again.
-            self.peers.get_idle_duration(now, status.disk.id.slot) < 2 * STATUS_INTERVAL
+            peers.get_idle_duration(now, status.disk.id.slot) < 2 * STATUS_INTERVAL
                 && !status.is_lagging
                 && status.heard_count >= own.heard_count
                 && status.can_use_stores()
@@ -49,10 +60,10 @@ impl Replica {
         // Without its stores, this leader slows every commit down or runs out of reserved leaves.
         let delay = if own.can_use_stores() { HANDOVER_DELAY } else { DRAIN_NOTICE };
         let is_due = since.is_some_and(|since| now >= since + delay)
-            || self.draining_since.is_some_and(|since| now >= since + DRAIN_NOTICE);
+            || draining_since.is_some_and(|since| now >= since + DRAIN_NOTICE);
         if let Some(id) = best.filter(|_| is_due).map(|status| status.disk.id) {
             tracing::info!(successor = %id, "handing leadership over");
-            self.raft.hand_over(now, id);
+            raft.hand_over(now, id);
         }
     }
 }

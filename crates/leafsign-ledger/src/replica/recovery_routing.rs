@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
-use leafsign_protocol::{Epoch, Slot, is_mutant};
+use leafsign_protocol::{Epoch, Slot};
 
 use super::marks::Relation;
 use super::messages::{DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
-    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, HeadsAssessment, NewEpoch, NodeReport,
-    Recovery, assess_heads, diagnose_group,
+    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, NewEpoch, NodeReport, Recovery,
+    assess_heads, diagnose_group,
 };
 use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
@@ -22,28 +22,22 @@ impl Replica {
     /// Updates whether this replica may campaign (S7), and why no group commits if none does.
     pub(super) fn check_group(&mut self) {
         if self.is_committing() || !self.is_replicating() {
-            self.may_campaign = self.has_continuous_uptime;
+            self.gate.update_from_uptime();
             (self.diagnosis, self.seal_cause) = (None, None);
             return self.set_group_lost(false);
         }
         let Some(nodes) = self.create_node_report() else { return };
         let (now, own) = (self.now.monotonic, self.get_peer_status());
         let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
-        let is_confirmed =
-            statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
-        let is_vouched =
-            is_confirmed || (nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors));
         let heads =
             assess_heads(&self.summary.header, self.raft.get_log(), &statuses, nodes.commit_count);
-        // Only a head that was rolled back lets a log win that lacks a committed entry.
-        self.may_campaign = nodes.loss.is_none()
-            && (self.has_continuous_uptime || (is_vouched && heads == HeadsAssessment::Current));
+        self.gate.update_without_commits(&statuses, &nodes, heads);
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
         let (header, log, delayed_slots) =
             (&self.summary.header, self.raft.get_log(), self.list_delayed_slots());
         let diagnosis = is_lost.then(|| {
-            diagnose_group(header, log, &statuses, &delayed_slots, &nodes, self.may_campaign)
+            diagnose_group(header, log, &statuses, &delayed_slots, &nodes, self.gate.may_campaign())
         });
         self.diagnosis = diagnosis;
         self.set_group_lost(is_lost);
@@ -87,7 +81,7 @@ impl Replica {
         let error = match (self.check_coordinator(false), self.seal_cause) {
             (Err(error), _) => error,
             (Ok(()), Some(SealCause::NoSurvivor)) => {
-                self.is_confirmed = true;
+                self.gate.confirm_history();
                 let epoch = self.raft.get_log().get_last_ballot().term.epoch;
                 let plan = RecoveryPlan {
                     epoch,
@@ -208,7 +202,7 @@ impl Replica {
         let batch =
             Batch { version, wall_time_ms: self.now.wall_time_ms, elapsed_us: 0, decisions };
         let members = Members::new(voters.into_iter().collect());
-        self.is_confirmed = true;
+        self.gate.confirm_history();
         self.raft.start_epoch(self.now.monotonic, head, kept_count, members, &batch.encode());
         Some(())
     }
@@ -349,7 +343,7 @@ impl Replica {
             delayed_replicas: self.peers.list_ignored_slots(now, true),
             observed,
             has_signer: !signers.is_empty(),
-            has_continuous_uptime: self.has_continuous_uptime
+            has_continuous_uptime: self.gate.has_continuous_uptime()
                 || self.peers.list_statuses(now).any(|status| status.disk.has_continuous_uptime)
                 || signers.iter().any(has_served),
             participants,

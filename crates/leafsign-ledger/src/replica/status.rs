@@ -15,7 +15,6 @@ use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
 use super::store_routing::find_obstacle;
 use super::{Action, Replica};
-use crate::disk::Damage;
 use crate::state::{HEADS_VERSION, Seal};
 use crate::timing::HEAD_IDLE_TIMEOUT;
 use crate::work::{Read, StatusRecipient};
@@ -85,6 +84,14 @@ impl Replica {
             && self.get_seal().is_none()
     }
 
+    pub(super) fn is_lagging(&self) -> bool {
+        self.peers.is_lagging(
+            self.now.monotonic,
+            self.summary.mark,
+            self.raft.get_vote().leader.slot,
+        )
+    }
+
     fn is_voter(&self) -> bool {
         self.is_replicating()
             && self.is_committing()
@@ -105,7 +112,7 @@ impl Replica {
     }
 
     pub(super) fn get_observed_marks(&self) -> ObservedMarks {
-        let (header, mut observed) = (&self.summary.header, self.signers.observed);
+        let (header, mut observed) = (&self.summary.header, self.signers.get_observed_marks());
         let wall_time_ms = header.clock.wall_time_ms;
         observed.merge(&ObservedMarks {
             answered: self.get_confirmed_mark().map(|mark| AnsweredMark { mark, wall_time_ms }),
@@ -156,9 +163,9 @@ impl Replica {
             kept: self.raft.get_commit_mark(),
             is_provisional: self.summary.header.is_provisional()
                 && self.raft.get_commit_count() == self.summary.get_applied_count(),
-            is_quorum_eligible: self.metadata.is_quorum_eligible,
-            is_quarantined: self.metadata.damage != Damage::None,
-            has_continuous_uptime: self.has_continuous_uptime,
+            is_quorum_eligible: self.eligibility.is_eligible(),
+            is_quarantined: self.eligibility.is_quarantined(),
+            has_continuous_uptime: self.gate.has_continuous_uptime(),
             seal: self.get_seal(),
             observed: self.get_observed_marks(),
         }
@@ -202,7 +209,7 @@ impl Replica {
                 generation: self.stores.get_generation(),
                 can_write_records: self.stores.can_write_records(),
                 is_electable: self.diagnosis == Some(Diagnosis::Electable),
-                is_confirmed: self.is_confirmed,
+                is_confirmed: self.gate.is_confirmed(),
             })),
         }
     }
@@ -255,7 +262,7 @@ impl Replica {
             self.summary.header.clock.wall_time_ms + HEAD_IDLE_TIMEOUT.as_millis() as u64;
         self.is_serving()
             && self.raft.has_head()
-            && self.metadata.is_quorum_eligible
+            && self.eligibility.is_eligible()
             && self.draining_since.is_none()
             && self
                 .peers

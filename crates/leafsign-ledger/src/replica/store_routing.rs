@@ -20,7 +20,10 @@ impl Replica {
         let placement = self.summary.placement.as_ref().filter(|_| log_epoch <= header.epoch);
         let event = self.stores.observe_stores(self.now.monotonic, header.origin, placement);
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
-        self.raft.set_permissions(Permissions { can_write_head, may_campaign: self.may_campaign });
+        self.raft.set_permissions(Permissions {
+            can_write_head,
+            may_campaign: self.gate.may_campaign(),
+        });
         self.route_head_event(event);
     }
 

@@ -6,6 +6,7 @@ mod cold_start;
 mod diagnosis;
 #[cfg(test)]
 mod diagnosis_tests;
+mod gate;
 mod plan;
 #[cfg(test)]
 mod plan_tests;
@@ -14,6 +15,7 @@ mod report;
 
 pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
-pub use self::diagnosis::{Diagnosis, HeadsAssessment, assess_heads, diagnose_group};
+pub use self::diagnosis::{Diagnosis, assess_heads, diagnose_group};
+pub use self::gate::CampaignGate;
 pub use self::plan::Recovery;
 pub use self::report::NodeReport;

@@ -1,0 +1,95 @@
+//! Replaces the applied state: by a catch-up, or by discarding it.
+
+use std::time::Duration;
+
+use leafsign_protocol::operator::OperatorReplyFrame;
+use leafsign_protocol::{Mark, Priority, Slot};
+
+use super::eligibility::QuorumEligibility;
+use super::messages::PeerMessage;
+use super::recovery::{CatchUp, CatchUpEvent};
+use super::{Action, Phase, Replica};
+use crate::disk::Metadata;
+use crate::work::{ApplyTask, LogTask, Task};
+
+impl Replica {
+    pub(super) fn start_catch_up(&mut self, leader: Slot, actions: &mut Vec<Action>) {
+        // The leader asks again, so a replica that is still applying can wait.
+        if matches!(self.phase, Phase::Following | Phase::Recovering(_))
+            && self.dispatched_count == self.summary.get_applied_count()
+        {
+            self.decline_all(actions);
+            let (now, entropy) = (self.now.monotonic, self.draw_random());
+            let (mark, archive_len) = (self.summary.mark, self.summary.archive_len);
+            let catch_up = CatchUp::new(now, entropy, leader, mark, archive_len);
+            self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
+            self.poll_catch_up(actions);
+        }
+    }
+
+    pub(super) fn poll_catch_up(&mut self, actions: &mut Vec<Action>) {
+        let ready_peers = self.peers.list_ready_slots(self.now.monotonic);
+        self.with_catch_up(actions, |catch_up, now| catch_up.poll(now, &ready_peers));
+    }
+
+    pub(super) fn handle_copy_reply(
+        &mut self,
+        frame: OperatorReplyFrame,
+        actions: &mut Vec<Action>,
+    ) {
+        if !self.scrub.awaits_reply(&frame) {
+            return self.with_catch_up(actions, |catch_up, now| catch_up.handle_reply(now, frame));
+        }
+        let sources = self.peers.list_repair_sources(self.now.monotonic);
+        let event = self.scrub.handle_reply(self.now.monotonic, frame, &sources);
+        self.route_scrub_event(event, actions);
+    }
+
+    /// Calls `access` if a catch-up is running, and routes its events.
+    pub(super) fn with_catch_up(
+        &mut self,
+        actions: &mut Vec<Action>,
+        access: impl FnOnce(&mut CatchUp, Duration),
+    ) {
+        let Phase::CatchingUp(catch_up) = &mut self.phase else { return };
+        access(catch_up, self.now.monotonic);
+        for event in catch_up.take_events() {
+            let task = match event {
+                CatchUpEvent::Request { source, frame } => {
+                    let message = PeerMessage::CopyRequest(frame);
+                    self.send_to_peer(source, Priority::Log, message, actions);
+                    continue;
+                }
+                CatchUpEvent::Append(records) => ApplyTask::AppendCopy(records),
+                CatchUpEvent::Install(checkpoint) => ApplyTask::Install(checkpoint),
+                CatchUpEvent::Abandon => ApplyTask::RemoveCopy,
+            };
+            if !matches!(task, ApplyTask::AppendCopy(_)) {
+                self.enter_phase(Phase::Replacing);
+            }
+            actions.push(Action::Run(Task::Apply(task)));
+        }
+    }
+
+    /// Discards the history that ends at `kept`, because a restore or another branch has replaced it.
+    pub(super) fn discard_history(&mut self, kept: Mark, actions: &mut Vec<Action>) {
+        // The leader keeps asking such a replica to catch up, which no source can let it do.
+        let is_idle = match &self.phase {
+            Phase::CatchingUp(catch_up) => !catch_up.is_appending(),
+            phase => matches!(phase, Phase::Following | Phase::Recovering(_)),
+        };
+        if !is_idle
+            || self.raft.get_commit_mark() != Some(kept)
+            || self.dispatched_count != self.summary.get_applied_count()
+        {
+            return;
+        }
+        tracing::warn!("another history has replaced this replica's; discarding it");
+        self.decline_all(actions);
+        self.eligibility = QuorumEligibility::new(Metadata::default());
+        self.gate.end_uptime();
+        self.committed_at = None;
+        self.enter_phase(Phase::Replacing);
+        actions.push(Action::Run(Task::Log(LogTask::Discard)));
+    }
+}

@@ -1,0 +1,183 @@
+//! Routes the events of the checkpoints, their exports, the scrub and the disk monitor.
+
+use leafsign_protocol::operator::{
+    Checkpoint, ChunkRequest, OperatorFrame, OperatorReply, OperatorRequest,
+};
+use leafsign_protocol::{Mark, Priority};
+
+use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
+use super::messages::{PeerMessage, Request};
+use super::requests::Proposer;
+use super::{Action, Replica};
+use crate::ReplicaError;
+use crate::consensus::is_majority;
+use crate::state::{HEADS_VERSION, StateDigest};
+use crate::storage::ScrubCursor;
+use crate::timing::OPERATOR_TIMEOUT;
+use crate::work::{ApplyTask, Caller, Job, LogTask, Read, Task};
+
+/// Checkpoints and their exports.
+impl Replica {
+    pub(super) fn handle_encoded(
+        &mut self,
+        checkpoint: Checkpoint,
+        digest: StateDigest,
+        actions: &mut Vec<Action>,
+    ) {
+        self.checkpoints.record_encoded(checkpoint, digest);
+        if let Some(leader) = self.get_leader() {
+            leader.log_digest(digest);
+        }
+        self.compare_digests(actions);
+    }
+
+    pub(super) fn compare_digests(&mut self, actions: &mut Vec<Action>) {
+        for status in self.peers.list_statuses(self.now.monotonic) {
+            if let Some(digest) = status.digest {
+                self.checkpoints.record_peer_digest(status.disk.id.slot, digest);
+            }
+        }
+        match self.checkpoints.compare_digests() {
+            Some(CheckpointEvent::Confirmed(checkpoint)) => {
+                let job = Job::save_checkpoint(self.summary.generation, checkpoint);
+                actions.push(Action::Run(Task::Job(job)));
+            }
+            Some(CheckpointEvent::Outvoted(position)) => {
+                let cause = format!(
+                    "its state at {position} differs from that of a majority of the replicas"
+                );
+                self.stop(Err(ReplicaError::Inconsistent(cause)), actions);
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn handle_saved(&mut self, mark: Mark, actions: &mut Vec<Action>) {
+        self.checkpoints.record_saved(mark);
+        if self.is_replicating() {
+            let next_index = mark.position.index + 1;
+            actions.push(Action::Run(Task::Log(LogTask::Purge { next_index })));
+        }
+        self.poll_exports(actions);
+    }
+
+    /// A backup must hold every entry that is applied now, so it waits for the next checkpoint.
+    pub(super) fn request_backup(&mut self, caller: Caller, base: Option<Mark>) -> bool {
+        let applied_count = self.summary.get_applied_count();
+        let is_queued =
+            self.exports.enqueue_request(self.now.monotonic, caller, base, applied_count);
+        if is_queued && self.summary.header.cluster_version >= HEADS_VERSION {
+            self.propose(Proposer::Replica, Request::Checkpoint, None, OPERATOR_TIMEOUT);
+        }
+        is_queued
+    }
+
+    pub(super) fn poll_exports(&mut self, actions: &mut Vec<Action>) {
+        let saved_count = self.checkpoints.get_saved_count();
+        while let Some(event) = self.exports.poll(self.now.monotonic, saved_count) {
+            let (caller, cause) = match event {
+                ExportEvent::Ready { caller, base } => {
+                    if self.is_replicating()
+                        && self.start_read(Read::Export { caller, base }, actions)
+                    {
+                        continue;
+                    }
+                    (caller, "is not ready for this request")
+                }
+                ExportEvent::TimedOut(caller) => {
+                    (caller, "has no recent checkpoint that a majority has confirmed")
+                }
+            };
+            self.answer_caller(caller, Err(self.create_unavailable(cause)), actions);
+        }
+    }
+
+    /// Returns whether the request is answered, or its read has started.
+    pub(super) fn read_chunk(
+        &mut self,
+        caller: Caller,
+        request: ChunkRequest,
+        actions: &mut Vec<Action>,
+    ) -> bool {
+        match self.exports.find_chunk(self.now.monotonic, request) {
+            Some(Chunk::State(bytes)) => {
+                self.answer_caller(caller, Ok(OperatorReply::Chunk(bytes)), actions);
+                true
+            }
+            Some(Chunk::Archive(range)) => {
+                self.start_job(Job::read_chunk(self.summary.generation, caller, range), actions)
+            }
+            None => false,
+        }
+    }
+}
+
+/// The scrub and the disk space.
+impl Replica {
+    /// Gives the data up if no repair unblocks the applier, but only while the other replicas
+    /// serve without this one.
+    pub(super) fn poll_scrub(&mut self, actions: &mut Vec<Action>) {
+        let now = self.now.monotonic;
+        if self.scrub.is_repair_overdue(now)
+            && is_majority(
+                self.peers.list_ready_slots(self.now.monotonic).len(),
+                self.config.replica_count,
+            )
+        {
+            let cause = "no peer has supplied a damaged record of the archive".into();
+            return self.stop(Err(ReplicaError::Inconsistent(cause)), actions);
+        }
+        let event = self.scrub.poll(now, self.summary.archive_len);
+        self.route_scrub_event(event, actions);
+    }
+
+    pub(super) fn handle_scrubbed(
+        &mut self,
+        generation: u64,
+        cursor: ScrubCursor,
+        damaged_offset: Option<u64>,
+        actions: &mut Vec<Action>,
+    ) {
+        // An unfinished copy is either installed or removed first.
+        let damaged_offset = damaged_offset.filter(|offset| {
+            generation == self.summary.generation && *offset < self.summary.archive_len
+        });
+        if self.scrub.is_applier_blocked() {
+            actions.push(Action::Run(Task::Apply(ApplyTask::Resume)));
+        }
+        let (now, sources) =
+            (self.now.monotonic, self.peers.list_repair_sources(self.now.monotonic));
+        let event = self.scrub.handle_scrubbed(now, cursor, damaged_offset, (generation, &sources));
+        self.route_scrub_event(event, actions);
+    }
+
+    pub(super) fn is_ledger_full(&self) -> bool {
+        let peers = self.peers.list_statuses(self.now.monotonic).map(|status| status.is_disk_full);
+        is_ledger_full(peers.chain([self.disk_monitor.is_full()]), self.config.replica_count)
+    }
+
+    pub(super) fn route_scrub_event(
+        &mut self,
+        event: Option<ScrubEvent>,
+        actions: &mut Vec<Action>,
+    ) {
+        let job = match event {
+            None => return,
+            Some(ScrubEvent::Verify { cursor, byte_count }) => {
+                Job::scrub_archive(self.summary.generation, cursor, byte_count)
+            }
+            Some(ScrubEvent::Repair { generation, cursor, offset, records }) => {
+                Job::repair_archive(generation, cursor, offset, records)
+            }
+            Some(ScrubEvent::Request { peer, sequence, offset }) => {
+                // The peer answers only if its history has this replica's mark.
+                let Some(checkpoint) = self.summary.mark else { return };
+                let end = self.summary.archive_len;
+                let request = OperatorRequest::ReadArchive { checkpoint, offset, end };
+                let message = PeerMessage::CopyRequest(OperatorFrame { sequence, request });
+                return self.send_to_peer(peer, Priority::Log, message, actions);
+            }
+        };
+        assert!(self.start_job(job, actions), "one scrub job runs at a time");
+    }
+}

@@ -1,0 +1,104 @@
+//! Routes the frames of other replicas, and sends them this replica's status.
+
+use leafsign_protocol::{Address, Priority, Slot};
+
+use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
+use super::{Action, Phase, Replica};
+use crate::consensus::Message;
+
+/// A follower drops appends while this many entries wait for its applier.
+const MAX_UNAPPLIED_COUNT: u64 = 4096;
+
+impl Replica {
+    pub(super) fn handle_peer_frame(
+        &mut self,
+        from: Slot,
+        frame: PeerFrame,
+        actions: &mut Vec<Action>,
+    ) {
+        let PeerFrame { sender, wall_time_ms, message } = frame;
+        if sender.slot != from || from == self.config.slot || from.0 >= self.config.replica_count {
+            return;
+        }
+        // A replica whose clock is wrong is ignored, since the skip by time relies on the entries'
+        // times (S8). Data can be old from waiting in a link's queue, so it is judged by
+        // its sender's last report.
+        let is_data = matches!(
+            message,
+            PeerMessage::Forward(_)
+                | PeerMessage::CopyReply(_)
+                | PeerMessage::Consensus(Message::Append { .. })
+        );
+        let clock_offset_ms = match self.peers.find_peer(from) {
+            Some(peer) if is_data => peer.clock_offset_ms,
+            _ => self.find_clock_offset(wall_time_ms),
+        };
+        let now = self.now.monotonic;
+        match message {
+            PeerMessage::Status(report) if report.status.disk.id == sender => {
+                self.record_report(*report, clock_offset_ms)
+            }
+            _ if clock_offset_ms.is_some() => {}
+            PeerMessage::Status(_) => {}
+            PeerMessage::Consensus(message) => {
+                let is_backlogged =
+                    self.dispatched_count - self.summary.get_applied_count() > MAX_UNAPPLIED_COUNT;
+                // A resumed snapshot of an earlier release can elect itself without heads.
+                let is_outdated = self.peers.find_peer(from).is_some_and(|peer| {
+                    peer.get_status().head.0.is_none() && self.summary.header.has_heads()
+                });
+                if self.is_replicating() && !(is_data && is_backlogged) && !is_outdated {
+                    self.raft.handle_message(now, sender, message);
+                }
+            }
+            PeerMessage::Forward(proposals) => {
+                proposals.into_iter().for_each(|proposal| self.inputs.push(now, from, proposal))
+            }
+            PeerMessage::Checked { mark, refusal_hash } => {
+                self.replies.record_peer_check(from, mark, refusal_hash)
+            }
+            PeerMessage::RequestPromise { .. } | PeerMessage::Promise { .. } => {}
+            PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
+            PeerMessage::CopyRequest(frame) => {
+                self.handle_operator_frame(Address::Replica(from), None, frame, actions)
+            }
+            PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
+        }
+    }
+
+    pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
+        let (status, slots) = (self.get_peer_status(), self.config.list_peer_slots());
+        for (slot, report) in self.peers.create_reports(self.now.monotonic, slots, &status) {
+            let message = PeerMessage::Status(Box::new(report));
+            self.send_to_peer(slot, Priority::Control, message, actions);
+        }
+    }
+
+    pub(super) fn place_leadership(&mut self) {
+        if matches!(self.phase, Phase::Leading(_)) && self.raft.is_leader() {
+            let (now, own) = (self.now.monotonic, self.get_peer_status());
+            let Self { leader_placement, raft, peers, draining_since, .. } = self;
+            leader_placement.place_leadership(now, raft, peers, &own, *draining_since);
+        }
+    }
+
+    /// Returns how far `wall_time_ms` is ahead of this replica's clock, if that exceeds the tolerance.
+    pub(super) fn find_clock_offset(&self, wall_time_ms: u64) -> Option<i64> {
+        let is_skewed = self.config.timing.is_clock_skewed(self.now.wall_time_ms, wall_time_ms);
+        is_skewed.then(|| wall_time_ms.wrapping_sub(self.now.wall_time_ms) as i64)
+    }
+
+    fn record_report(&mut self, report: StatusReport, clock_offset_ms: Option<i64>) {
+        let PeerStatus { applied, refusal_hash, .. } = report.status;
+        let (slot, own_id) = (report.status.disk.id.slot, self.raft.get_id());
+        let outcome = self.peers.record_report(self.now.monotonic, own_id, report, clock_offset_ms);
+        if outcome.has_unsent_echo {
+            self.gate.end_uptime();
+        }
+        if outcome.is_new
+            && let Some(mark) = applied
+        {
+            self.replies.record_peer_check(slot, mark, refusal_hash);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Starts the jobs that answer queries and build keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::signer::Outcome;
+use leafsign_protocol::{Mark, Refusal};
+
+use super::job_queues::WaitingQuery;
+use super::leader::check_key_request;
+use super::messages::Request;
+use super::query_queue::QueryEvent;
+use super::requests::{Content, Proposer};
+use super::{Action, Replica};
+use crate::timing::KEY_UPLOAD_TIMEOUT;
+use crate::vault::{GeneratedKey, PartialKey};
+use crate::work::{AdminQuery, Job, Lane, Waiter};
+
+impl Replica {
+    /// Answers `query` from its snapshot, when its team's turn comes.
+    pub(super) fn enqueue_query(
+        &mut self,
+        waiter: Waiter,
+        mark: Mark,
+        deadline: Duration,
+        query: Box<AdminQuery>,
+        actions: &mut Vec<Action>,
+    ) {
+        let lane = query.get_lane();
+        if !self.jobs.push_query(deadline, WaitingQuery { waiter, mark, query }) {
+            return self.decline_submission(waiter, actions);
+        }
+        self.start_queries(lane, actions);
+    }
+
+    /// Starts a query on each idle thread of `lane`.
+    pub(super) fn start_queries(&mut self, lane: Lane, actions: &mut Vec<Action>) {
+        while let Some(event) = self.jobs.pop_query(self.now.monotonic, lane) {
+            match event {
+                QueryEvent::TimedOut(query) => self.decline_submission(query.waiter, actions),
+                QueryEvent::Start(WaitingQuery { waiter, mark, query }) => {
+                    let job = Job::answer_query(waiter, mark, self.now.wall_time_ms, *query);
+                    assert!(self.start_job(job, actions), "{lane:?} has an idle thread");
+                }
+            }
+        }
+    }
+
+    pub(super) fn build_key(
+        &mut self,
+        waiter: Waiter,
+        mark: Mark,
+        deadline: Duration,
+        query: Box<AdminQuery>,
+        actions: &mut Vec<Action>,
+    ) {
+        let AdminQuery { operation_id, token_hash, ref snapshot, .. } = *query;
+        let AdminRequest::CreateKey(spec) = &query.request else {
+            panic!("only a request for a key builds one");
+        };
+        let refusal = match check_key_request(&snapshot.state, operation_id, &token_hash, spec) {
+            Ok(false) => return self.enqueue_query(waiter, mark, deadline, query, actions),
+            Ok(true) if self.is_ledger_full() => Refusal::LedgerFull,
+            Ok(true) => {
+                if !self.key_builds.contains(operation_id)
+                    && !self.start_job(Job::build_key(operation_id, spec.params, None), actions)
+                {
+                    return self.decline_submission(waiter, actions);
+                }
+                let now = self.now.monotonic;
+                return self.key_builds.insert(now, waiter, operation_id, token_hash, spec.clone());
+            }
+            Err(refusal) => refusal,
+        };
+        let outcome = Outcome::Admin { operation_id, result: Err(refusal) };
+        self.send_reply(waiter, mark, deadline, Content::Outcome(outcome), actions);
+    }
+
+    /// The next step waits behind those of the other builds.
+    pub(super) fn continue_key_build(
+        &mut self,
+        operation_id: u128,
+        key: Box<PartialKey>,
+        actions: &mut Vec<Action>,
+    ) {
+        let (built_count, leaf_count) = key.get_progress();
+        let percent_built = (100 * built_count / leaf_count) as u8;
+        let params =
+            self.key_builds.record_progress(self.now.monotonic, operation_id, percent_built);
+        let job = params.map(|params| Job::build_key(operation_id, params, Some(key)));
+        if !job.is_some_and(|job| self.start_job(job, actions)) {
+            self.decline_proposal(Proposer::KeyBuild(operation_id), actions);
+        }
+    }
+
+    pub(super) fn propose_key(&mut self, operation_id: u128, key: Arc<GeneratedKey>) {
+        if let Some(creation) = self.key_builds.create_proposal(operation_id, key) {
+            let request = Request::CreateKey(Arc::new(creation));
+            self.propose(Proposer::KeyBuild(operation_id), request, None, KEY_UPLOAD_TIMEOUT);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Whether this replica may campaign: only while something shows that the stores were not restored
+//! together with the disks (S7).
+
+use leafsign_protocol::is_mutant;
+
+use super::diagnosis::HeadsAssessment;
+use super::report::NodeReport;
+use crate::replica::messages::PeerStatus;
+
+/// The default is the state of a process that has just started.
+#[derive(Clone, Debug, Default)]
+pub struct CampaignGate {
+    has_continuous_uptime: bool,
+    is_confirmed: bool,
+    may_campaign: bool,
+}
+
+impl CampaignGate {
+    /// See [`crate::replica::messages::DiskReport::has_continuous_uptime`].
+    pub fn has_continuous_uptime(&self) -> bool {
+        self.has_continuous_uptime
+    }
+
+    /// See [`crate::replica::messages::HeadReport::is_confirmed`].
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    /// Returns the result of the last update.
+    pub fn may_campaign(&self) -> bool {
+        self.may_campaign
+    }
+
+    /// Call it when this process applies an entry as a promoted member of a group that commits.
+    pub fn start_uptime(&mut self) {
+        self.has_continuous_uptime = true;
+    }
+
+    pub fn end_uptime(&mut self) {
+        self.has_continuous_uptime = false;
+    }
+
+    /// Records an operator's `recover --nothing-lost`, or this replica's cold start.
+    pub fn confirm_history(&mut self) {
+        self.is_confirmed = true;
+    }
+
+    /// Call it while a group commits, or Raft is paused.
+    pub fn update_from_uptime(&mut self) {
+        self.may_campaign = self.has_continuous_uptime;
+    }
+
+    /// `statuses` are those of this replica and of the peers that answer.
+    pub fn update_without_commits(
+        &mut self,
+        statuses: &[&PeerStatus],
+        nodes: &NodeReport,
+        heads: HeadsAssessment,
+    ) {
+        let is_confirmed =
+            statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
+        let has_evidence =
+            is_confirmed || (nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors));
+        // Only a head that was rolled back lets a log win that lacks a committed entry.
+        self.may_campaign = nodes.loss.is_none()
+            && (self.has_continuous_uptime || (has_evidence && heads == HeadsAssessment::Current));
+    }
+}
