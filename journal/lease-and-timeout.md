@@ -6,7 +6,7 @@ The usual scheme avoids that wait: a whole range counts as spent when it is gran
 We wanted the price of the round trip in numbers, and a trace that shows why we pay it.
 
 ## Method
-`leafsign-testkit/src/model/lease_and_timeout.rs` runs both schemes on the same seeded requests and faults. It is a simulation:
+The code is removed; check out commit 0879095 to run it. There, `leafsign-testkit/src/model/lease_and_timeout.rs` runs both schemes on the same seeded requests and faults. It is a simulation:
 latency is only the round trips (central-west 65 ms, central-europe 80 ms, west-europe 140 ms; one replica per region, the leader in central,
 followers count acknowledgements). It has no hashing, queueing or fsync, and the binding scheme's latency is therefore the floor, not a measurement.
 

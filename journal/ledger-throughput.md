@@ -8,6 +8,7 @@ Real signers need about 100 cores for 500,000 signatures/s, so they cannot find 
 - **Stand-ins that speak the protocol** (chosen; `ledger-load`). They heartbeat, open sessions, batch and resubmit, and answer tree jobs with constant bytes. The ledger does all its real work:
   TLS, fsync, the index, summaries and certificates. What they leave out is fetching trees and leaf hashes.
 - For etcd, its JSON gateway would have been less code but slower than its gRPC API, so `etcd-load` sends gRPC. etcd runs without TLS, which favours it.
+  `etcd-load` and `scripts/ledger-throughput compare` are removed; commit 0879095 has them.
 
 ## Results
 `scripts/ledger-throughput`, at a021767, before the ledger stored leaf hashes. One 32-vCPU machine whose load average was 54 to 126 from other work, so pinning reserved nothing

@@ -1,6 +1,5 @@
 //! Messages between a signer and the replicas. None is lost unless its link resets.
 
-use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::admin::{AdminReply, AdminRequest};
-use crate::request_id::quote_request_id;
 use crate::{
     Appended, Attributes, Epoch, FencingToken, KeyFingerprint, Mark, MessageDigest, Priority,
     Refusal, SessionId, Slot, TeamId, TokenHash, TreeId,
@@ -157,20 +155,11 @@ pub struct SignRequest {
     pub annotations: Attributes,
 }
 
-impl SignRequest {
-    /// Returns the IDs under which a binding of this request may be stored, in lookup order.
-    /// Release 0.1.0 stored a quoted ID with its quotes. A new binding is stored under `request_id`.
-    pub fn list_stored_ids(&self) -> impl Iterator<Item = Cow<'_, str>> {
-        let quoted_id = self.is_id_quoted.then(|| quote_request_id(&self.request_id).into());
-        quoted_id.into_iter().chain([self.request_id.as_str().into()])
-    }
-}
-
 /// Why a signer may have a tree's seed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TreeClaim {
     Lease(SessionId),
-    /// The binding is stored under `request_id`, or under its [`quote_request_id`].
+    /// The binding is stored under `request_id`, or under its quoted form.
     Binding {
         team_id: TeamId,
         request_id: CompactString,

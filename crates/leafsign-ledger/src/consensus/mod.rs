@@ -233,10 +233,6 @@ impl Raft {
             && (self.is_leader() || self.election.leader_commit == self.get_commit_mark())
     }
 
-    pub fn get_durable_count(&self) -> u64 {
-        self.durable_count
-    }
-
     pub fn is_leader(&self) -> bool {
         self.replication.is_some()
     }

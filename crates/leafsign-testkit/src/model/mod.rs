@@ -5,7 +5,6 @@
 
 pub mod head_writes;
 pub mod heads;
-pub mod lease_and_timeout;
 pub mod leases;
 pub mod liveness;
 pub mod log;

@@ -4,7 +4,6 @@
 
 mod head_writes;
 mod heads;
-mod lease_and_timeout;
 mod leases;
 mod liveness;
 mod records;
