@@ -13,7 +13,7 @@ use super::requests::Proposer;
 use super::{Action, Phase, Replica};
 use crate::state::Effects;
 use crate::timing::OPERATOR_TIMEOUT;
-use crate::work::{ApplyTask, Completion, JobOutput, Read, Snapshot, Summary, Task};
+use crate::work::{AppliedSummary, ApplyTask, Completion, JobOutput, Read, Snapshot, Task};
 
 /// Bytes of entries beyond `log_retention_len` that are kept for a peer that answers.
 const MAX_PEER_RETENTION_BYTES: usize = 16 << 20;
@@ -55,7 +55,7 @@ impl Replica {
 
     fn handle_applied(
         &mut self,
-        summary: Summary,
+        summary: AppliedSummary,
         effects: Effects,
         snapshot: Option<Arc<Snapshot>>,
         actions: &mut Vec<Action>,
@@ -138,7 +138,7 @@ impl Replica {
         }
     }
 
-    fn handle_replaced(&mut self, summary: Summary) {
+    fn handle_replaced(&mut self, summary: AppliedSummary) {
         if summary.generation != self.summary.generation {
             self.raft.install_checkpoint(
                 self.now.monotonic,

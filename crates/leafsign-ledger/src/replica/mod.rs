@@ -74,7 +74,7 @@ use crate::disk::Metadata;
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
-use crate::work::{ApplyTask, Job, LogTask, Read, Summary, Task};
+use crate::work::{AppliedSummary, ApplyTask, Job, LogTask, Read, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Bytes of entries in one task of the applier, so that the leader's lookups run between tasks.
@@ -90,7 +90,7 @@ pub struct Replica {
     timers: Timers,
     raft: Raft,
     /// The applied state, as of the applier's last completion.
-    summary: Summary,
+    summary: AppliedSummary,
     /// The count of entries given to the applier.
     dispatched_count: u64,
     /// When this process last learned of a commit, or that nothing waits for one.
@@ -144,7 +144,7 @@ impl Replica {
         config: ReplicaConfig,
         now: Now,
         metadata: Metadata,
-        summary: Summary,
+        summary: AppliedSummary,
         log: Log,
     ) -> Self {
         assert_eq!(

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::Completion;
 use super::jobs::{Caller, CheckpointFile, Job, JobContext, JobOutput, Lane, StatusRecipient};
-use super::snapshot::{KeyRates, Snapshot, Summary};
+use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::read_checkpoint;
 use crate::state::{
@@ -130,8 +130,8 @@ impl Applier {
         &mut self.state
     }
 
-    pub fn get_summary(&self) -> Summary {
-        Summary {
+    pub fn get_summary(&self) -> AppliedSummary {
+        AppliedSummary {
             generation: self.generation,
             mark: self.state.history.get_mark(),
             header: self.state.header,

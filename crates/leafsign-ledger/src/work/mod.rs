@@ -25,7 +25,7 @@ pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::describe::AdminQuery;
 pub use self::jobs::{Caller, Job, JobContext, JobOutput, Lane, Metrics, StatusRecipient, Waiter};
 pub use self::log_writer::{LogTask, LogWriter};
-pub use self::snapshot::{Snapshot, Summary};
+pub use self::snapshot::{AppliedSummary, Snapshot};
 use crate::ReplicaError;
 use crate::state::{Effects, Lookup, SignBatch};
 
@@ -48,7 +48,7 @@ pub enum Completion {
     LogDiscarded,
     /// `snapshot` is set if a reply needs the state.
     Applied {
-        summary: Summary,
+        summary: AppliedSummary,
         effects: Effects,
         snapshot: Option<Arc<Snapshot>>,
     },
@@ -69,7 +69,7 @@ pub enum Completion {
         archive_len: Option<u64>,
     },
     /// The state was installed or discarded, or a copy was removed.
-    Replaced(Summary),
+    Replaced(AppliedSummary),
     /// Whether the applier now holds its tasks back, because a lookup needs a damaged record.
     Blocked(bool),
     /// Ends a job, or a [`Read`].

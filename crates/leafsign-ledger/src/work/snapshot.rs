@@ -13,7 +13,7 @@ const AVERAGING_US: u64 = 300 * MICROS_PER_SECOND;
 
 /// What the event loop knows of the applied state. It follows every run of entries.
 #[derive(Clone, Debug)]
-pub struct Summary {
+pub struct AppliedSummary {
     /// Counts the replacements of the state, so that the results of earlier jobs are ignored.
     pub generation: u64,
     pub mark: Option<Mark>,
@@ -52,7 +52,7 @@ struct RateEstimate {
     decayed_duration_us: u128,
 }
 
-impl Summary {
+impl AppliedSummary {
     pub fn get_applied_count(&self) -> u64 {
         self.mark.map_or(0, |mark| mark.position.index + 1)
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Parser;
-use leafsign_testkit::simulator::{Summary, run_seeds, start_log};
+use leafsign_testkit::simulator::{SimulationSummary, run_seeds, start_log};
 use tracing_subscriber::filter::Targets;
 
 /// Simulates leafsign clusters under random faults; exits with 1 if a promise is violated.
@@ -44,8 +44,8 @@ fn main() -> anyhow::Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-fn merge_summaries(paths: &[PathBuf]) -> anyhow::Result<Summary> {
-    paths.iter().try_fold(Summary::default(), |total, path| {
+fn merge_summaries(paths: &[PathBuf]) -> anyhow::Result<SimulationSummary> {
+    paths.iter().try_fold(SimulationSummary::default(), |total, path| {
         let describe = || format!("cannot read the summary {}", path.display());
         let bytes = std::fs::read(path).with_context(describe)?;
         Ok(total.merge(serde_json::from_slice(&bytes).with_context(describe)?))

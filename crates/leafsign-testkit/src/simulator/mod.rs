@@ -52,7 +52,7 @@ pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
 pub use self::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
 pub use self::network::{Cut, NodeId, Noise};
-pub use self::report::{Property, Report, Summary, Violation};
+pub use self::report::{Property, Report, SimulationSummary, Violation};
 use self::schedule::Schedule;
 pub use self::settings::{Build, Settings};
 pub use self::store::StoreTrouble;
@@ -61,9 +61,10 @@ pub use self::workload::{MAIN_KEY, TEAM, create_key_request};
 pub use self::world::World;
 
 /// Runs each of `seeds` on the current rayon pool.
-pub fn run_seeds(seeds: Range<u64>) -> Summary {
-    let summaries = seeds.into_par_iter().map(|seed| Summary::from_report(seed, run_seed(seed)));
-    summaries.reduce(Summary::default, Summary::merge)
+pub fn run_seeds(seeds: Range<u64>) -> SimulationSummary {
+    let summaries =
+        seeds.into_par_iter().map(|seed| SimulationSummary::from_report(seed, run_seed(seed)));
+    summaries.reduce(SimulationSummary::default, SimulationSummary::merge)
 }
 
 /// Runs the configuration and the random faults of `seed`.

@@ -59,7 +59,7 @@ pub enum Limit {
 
 /// The results of many runs. Summaries of disjoint seed ranges can be merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Summary {
+pub struct SimulationSummary {
     pub seed_count: u64,
     /// By seed.
     pub violations: BTreeMap<u64, Violation>,
@@ -78,7 +78,7 @@ impl Limit {
     }
 }
 
-impl Summary {
+impl SimulationSummary {
     pub fn from_report(seed: u64, report: Report) -> Self {
         let violations = report.violation.into_iter().map(|violation| (seed, violation)).collect();
         Self { seed_count: 1, violations, counters: report.counters }

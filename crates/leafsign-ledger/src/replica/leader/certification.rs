@@ -8,7 +8,7 @@ use leafsign_protocol::{TreeId, is_mutant};
 
 use super::entry::EntryBuilder;
 use crate::state::{Decision, KeyIndex, LedgerState};
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 const MAX_CERTIFYING_COUNT: usize = 256;
 
@@ -46,7 +46,11 @@ impl Certification {
     }
 
     /// The applier checks each tree again, against the committed state.
-    pub fn list_trees_to_certify(&mut self, state: &LedgerState, summary: &Summary) -> Vec<TreeId> {
+    pub fn list_trees_to_certify(
+        &mut self,
+        state: &LedgerState,
+        summary: &AppliedSummary,
+    ) -> Vec<TreeId> {
         let applied_index = summary.mark.map(|mark| mark.position.index);
         let max_index = applied_index.min(summary.header.get_accepted_index());
         let (Self { keys, running }, mut tree_ids) = (self, Vec::new());

@@ -8,7 +8,7 @@ use super::entry::EntryBuilder;
 use super::reserving::{Reserving, get_max_reserve};
 use crate::Policy;
 use crate::state::{Decision, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, RangeQueue};
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 /// An idle lease shrinks to the smallest size after this time.
 const SHRINK_TIMEOUT_US: u64 = 10 * MICROS_PER_SECOND;
@@ -44,7 +44,7 @@ impl Leases {
         &mut self,
         entry: &mut EntryBuilder,
         reserving: &mut Reserving,
-        summary: &Summary,
+        summary: &AppliedSummary,
         key_index: KeyIndex,
         session: u64,
     ) -> Option<u64> {
@@ -67,7 +67,7 @@ impl Leases {
         &mut self,
         entry: &mut EntryBuilder,
         reserving: &mut Reserving,
-        summary: &Summary,
+        summary: &AppliedSummary,
         key_index: KeyIndex,
         session: u64,
     ) {
@@ -110,7 +110,7 @@ impl Leases {
         &mut self,
         entry: &mut EntryBuilder,
         reserving: &mut Reserving,
-        summary: &Summary,
+        summary: &AppliedSummary,
         key_index: KeyIndex,
         session: u64,
     ) {

@@ -59,7 +59,7 @@ use super::stores::Stores;
 use crate::consensus::Raft;
 use crate::state::{Decision, LedgerState, Lookup, Origin, SignBatch, TokenBucket};
 use crate::timing::{BATCH_INTERVAL, IDLE_ENTRY_INTERVAL};
-use crate::work::{ApplyTask, Summary, Task};
+use crate::work::{AppliedSummary, ApplyTask, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Under full load, the applier looks one round up while this thread decides another.
@@ -71,7 +71,7 @@ const MAX_UNAPPLIED_BYTES: usize = 16 << 20;
 pub struct Context<'a> {
     pub config: &'a ReplicaConfig,
     pub raft: &'a mut Raft,
-    pub summary: &'a Summary,
+    pub summary: &'a AppliedSummary,
     pub stores: &'a mut Stores,
     pub inputs: &'a mut Inputs,
     pub actions: &'a mut Vec<Action>,
@@ -186,7 +186,7 @@ impl Leader {
     }
 
     /// Returns false if a decision was refused, so that this state must be built again (D2).
-    pub fn handle_applied(&mut self, summary: &Summary) -> bool {
+    pub fn handle_applied(&mut self, summary: &AppliedSummary) -> bool {
         let applied_count = summary.get_applied_count();
         while let Some(entry) = self.unapplied.pop_front_if(|entry| entry.index < applied_count) {
             entry.bound_ids.iter().for_each(|id| _ = self.bound_ids.remove(id));

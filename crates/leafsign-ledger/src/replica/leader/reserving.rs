@@ -18,7 +18,7 @@ use crate::reservations::{
 use crate::state::{
     AcceptedMark, Answer, CeilingId, Decision, HEADS_VERSION, Key, KeyIndex, LedgerState, Origin,
 };
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 /// A restore skips the reserve, which is between these fractions of a key's capacity.
 const MIN_RESERVE_DIVISOR: u64 = 65_536;
@@ -167,7 +167,12 @@ impl Reserving {
     }
 
     /// Requests a write if half of the key's reserve is used.
-    pub fn check_reserve(&mut self, state: &LedgerState, summary: &Summary, key_index: KeyIndex) {
+    pub fn check_reserve(
+        &mut self,
+        state: &LedgerState,
+        summary: &AppliedSummary,
+        key_index: KeyIndex,
+    ) {
         let target = self.get_target_ceiling(state, summary, key_index);
         let leaves = &state.get_key(key_index).leaves;
         self.is_write_due |= target > leaves.ceiling
@@ -180,7 +185,7 @@ impl Reserving {
     fn get_target_ceiling(
         &self,
         state: &LedgerState,
-        summary: &Summary,
+        summary: &AppliedSummary,
         key_index: KeyIndex,
     ) -> u64 {
         let key = state.get_key(key_index);
@@ -208,7 +213,12 @@ impl Reserving {
             .min(leaves.get_paced_end(state.header.clock.elapsed_us))
     }
 
-    fn is_write_due(&mut self, now: Duration, state: &LedgerState, summary: &Summary) -> bool {
+    fn is_write_due(
+        &mut self,
+        now: Duration,
+        state: &LedgerState,
+        summary: &AppliedSummary,
+    ) -> bool {
         match &self.write {
             Some(write) if write.effects.is_some() => return false,
             Some(write) if !state.header.has_heads() => {
@@ -292,7 +302,7 @@ impl Reserving {
     fn raise_recorded_ceilings(
         &mut self,
         state: &LedgerState,
-        summary: &Summary,
+        summary: &AppliedSummary,
     ) -> BTreeMap<KeyIndex, u64> {
         let active_keys = std::mem::take(&mut self.active_keys).into_iter();
         let ceilings: BTreeMap<_, _> = active_keys

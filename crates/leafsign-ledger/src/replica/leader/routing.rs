@@ -15,7 +15,7 @@ use super::{Context, Leader, admin, maintenance, store_commands, tokens, trees};
 use crate::replica::messages::Request;
 use crate::reservations::StoreLayout;
 use crate::state::{Answer, Decision, Origin, Seal, StateDigest};
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 use crate::{KeyEncryptionKey, ReplicaError};
 
 /// What the replica knows of the whole cluster, for the leader's periodic decisions.
@@ -94,7 +94,7 @@ impl Leader {
         self.trees.collect_tree_job(&mut self.uploads, job_id, nodes);
     }
 
-    pub fn list_trees_to_certify(&mut self, summary: &Summary) -> Vec<TreeId> {
+    pub fn list_trees_to_certify(&mut self, summary: &AppliedSummary) -> Vec<TreeId> {
         self.certification.list_trees_to_certify(self.entry.get_state(), summary)
     }
 
@@ -195,7 +195,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn send_uploads(&mut self, summary: &Summary, request_bytes: usize) {
+    pub(super) fn send_uploads(&mut self, summary: &AppliedSummary, request_bytes: usize) {
         self.uploads.send_fragments(
             &mut self.entry,
             request_bytes,

@@ -12,7 +12,7 @@ use super::Leader;
 use crate::state::{
     Answer, Batch, Decision, KeyIndex, Lookup, Origin, SignBatch, SignItem, TokenBucket, Verdict,
 };
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 pub(super) fn list_bound_ids(hasher: &FixedState, batch: &Batch) -> Vec<u64> {
     let items = batch.decisions.iter().flat_map(|decision| match decision {
@@ -72,7 +72,7 @@ impl Leader {
 
     pub(super) fn decide_sign_batch(
         &mut self,
-        summary: &Summary,
+        summary: &AppliedSummary,
         mut batch: SignBatch,
         lookups: &[Lookup],
     ) {
@@ -143,7 +143,7 @@ impl Leader {
     /// Returns the next leaf of the session's lease, and counts it toward the team's rate.
     fn choose_leaf(
         &mut self,
-        summary: &Summary,
+        summary: &AppliedSummary,
         session: u64,
         item: &SignItem,
         id: u64,

@@ -16,7 +16,7 @@ use crate::reservations::{
 };
 use crate::state::{Answer, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 pub const UNFINISHED_UPGRADE: &str =
     "the stores can move only once every replica runs this release; finish the upgrade first";
@@ -144,7 +144,7 @@ impl StoreCommands {
 /// Gives the next slot its head in the destination, once the earlier ones vote there and a
 /// majority of the others can commit its promotion.
 /// `settled_slots` vote with a head where the applied placement has it.
-pub fn move_next_head(entry: &mut EntryBuilder, summary: &Summary, settled_slots: &[Slot]) {
+pub fn move_next_head(entry: &mut EntryBuilder, summary: &AppliedSummary, settled_slots: &[Slot]) {
     let Some((mut placement, StoreMove { destination, step: MoveStep::MovingHeads })) =
         find_applied_move(entry.get_state(), summary)
     else {
@@ -170,7 +170,7 @@ pub fn move_next_head(entry: &mut EntryBuilder, summary: &Summary, settled_slots
 }
 
 /// Ends the step of a move that the accepted write of the record has carried out.
-pub fn finish_record_step(entry: &mut EntryBuilder, summary: &Summary) {
+pub fn finish_record_step(entry: &mut EntryBuilder, summary: &AppliedSummary) {
     match find_applied_move(entry.get_state(), summary) {
         Some((placement, StoreMove { destination, step: MoveStep::Retiring })) => {
             start_filling(entry, placement, destination)
@@ -242,7 +242,7 @@ fn start_filling(
 /// Returns `None` while a change of the placement is not applied yet.
 fn find_applied_move(
     state: &LedgerState,
-    summary: &Summary,
+    summary: &AppliedSummary,
 ) -> Option<(StorePlacement, StoreMove)> {
     let placement = summary.placement.as_deref()?;
     let pending_move = placement.pending_move.clone()?;

@@ -22,7 +22,7 @@ const FIRST_OPERATION_ID: u128 = 1000;
 struct Harness {
     applied: Fixture,
     leader: Leader,
-    summary: Summary,
+    summary: AppliedSummary,
 }
 
 impl Harness {
@@ -35,7 +35,7 @@ impl Harness {
 
     fn from_fixture(applied: Fixture, policy: Policy) -> Self {
         let state = &applied.state;
-        let summary = Summary {
+        let summary = AppliedSummary {
             generation: 0,
             mark: state.history.get_mark(),
             header: state.header,

@@ -14,7 +14,7 @@ use leafsign_protocol::{TreeId, encode};
 use super::entry::EntryBuilder;
 use super::uploads::Uploads;
 use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout, TreeUpload};
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 use crate::{KeyEncryptionKey, ReplicaError};
 
 /// Lower trees are built for this much traffic beyond the frontier, and at least one tree.
@@ -162,7 +162,7 @@ impl TreeWork {
     }
 
     /// Updates the queue from the keys' demand, and ends the logged and the silent claims.
-    pub fn plan_tree_jobs(&mut self, now: Duration, state: &LedgerState, summary: &Summary) {
+    pub fn plan_tree_jobs(&mut self, now: Duration, state: &LedgerState, summary: &AppliedSummary) {
         let Self {
             claims, lost_slices, claimed_bytes, queue, active_keys, planned_key_count, ..
         } = self;

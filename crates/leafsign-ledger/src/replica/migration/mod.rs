@@ -12,7 +12,7 @@ use std::time::Duration;
 pub use self::record_check::{Obstacle, RecordCheck, find_obstacle, is_record_current};
 use crate::reservations::{Record, RecordedMark, RecordedTerm};
 use crate::state::AcceptedMark;
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 /// Period at which the leader writes a mark.
 pub const MARK_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,7 +20,7 @@ pub const MARK_INTERVAL: Duration = Duration::from_secs(1);
 pub const IDLE_ENTRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Puts the last applied entry, which is the leader's own, into `record`, and returns it.
-pub fn add_mark(record: &mut Record, summary: &Summary) -> AcceptedMark {
+pub fn add_mark(record: &mut Record, summary: &AppliedSummary) -> AcceptedMark {
     let (mark, clock) = (summary.mark.expect("an entry is applied"), summary.header.clock);
     let (elapsed_us, wall_time_ms) = (clock.elapsed_us, clock.wall_time_ms);
     record.mark = Some(RecordedMark { mark, elapsed_us, wall_time_ms });

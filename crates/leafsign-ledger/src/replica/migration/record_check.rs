@@ -9,7 +9,7 @@ use crate::consensus::Raft;
 use crate::replica::marks::{Marks, Relation};
 use crate::reservations::Record;
 use crate::state::Seal;
-use crate::work::Summary;
+use crate::work::AppliedSummary;
 
 /// A record counts only while its mark is at most this old, by the ledger's clock.
 const MAX_MARK_AGE: Duration = MARK_INTERVAL.saturating_mul(5);
@@ -73,7 +73,7 @@ pub fn find_obstacle(marks: &mut Marks, raft: &Raft, record: &Record) -> Option<
 }
 
 /// Returns whether the mark of a record without an obstacle is recent, and its term covers `applied`.
-pub fn is_record_current(summary: &Summary, applied: Mark, record: &Record) -> bool {
+pub fn is_record_current(summary: &AppliedSummary, applied: Mark, record: &Record) -> bool {
     let header = &summary.header;
     let is_recent = record.mark.is_some_and(|recorded| {
         let age =
