@@ -119,10 +119,11 @@ impl Replica {
         if snapshot.state.history.get_mark() != self.summary.mark {
             return;
         }
-        let Self { config, raft, summary, stores, inputs, .. } = self;
+        let Self { config, raft, summary, stores, proposal_queue, .. } = self;
         let result = match &mut self.phase {
             Phase::Preparing(_) => {
-                let context = leader::Context { config, raft, summary, stores, inputs, actions };
+                let context =
+                    leader::Context { config, raft, summary, stores, proposal_queue, actions };
                 Leader::new(self.now, &context, snapshot.state.clone())
                     .map(|leader| self.enter_phase(Phase::Leading(Box::new(leader))))
             }

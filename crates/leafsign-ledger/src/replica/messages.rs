@@ -32,7 +32,7 @@ pub struct PeerFrame {
 pub enum PeerMessage {
     Consensus(consensus::Message),
     Status(Box<StatusReport>),
-    /// Inputs for the leader's next entry.
+    /// Proposals for the leader's next entry.
     Forward(Vec<Proposal>),
     /// The sender has applied the leader's entries up to `mark`.
     Checked {

@@ -15,7 +15,6 @@ mod eligibility;
 mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
-mod inputs;
 mod io;
 mod job_queues;
 mod key_builds;
@@ -29,6 +28,7 @@ mod operator;
 mod peer_routing;
 mod peers;
 mod placement;
+mod proposal_queue;
 mod query_queue;
 mod query_routing;
 mod recovery;
@@ -51,7 +51,6 @@ use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
 use self::eligibility::QuorumEligibility;
-use self::inputs::Inputs;
 pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
 use self::key_builds::KeyBuilds;
@@ -63,6 +62,7 @@ use self::migration::RecordCheck;
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
 use self::placement::LeaderPlacement;
+use self::proposal_queue::ProposalQueue;
 use self::recovery::{CampaignGate, CatchUp, ColdStart, Diagnosis};
 use self::requests::{ProposalTracker, ReplyQueue};
 use self::seal_cause::SealCause;
@@ -107,7 +107,7 @@ pub struct Replica {
     peers: Peers,
     signers: Signers,
     proposals: ProposalTracker,
-    inputs: Inputs,
+    proposal_queue: ProposalQueue,
     replies: ReplyQueue,
     checkpoints: Checkpoints,
     exports: Exports,
@@ -180,7 +180,7 @@ impl Replica {
             peers: Peers::new(now, config.timing.max_clock_error_ms),
             signers: Signers::default(),
             proposals: ProposalTracker::new(config.slot, now.entropy),
-            inputs: Inputs::default(),
+            proposal_queue: ProposalQueue::default(),
             replies: ReplyQueue::default(),
             exports: Exports::default(),
             key_builds: KeyBuilds::default(),
@@ -233,7 +233,7 @@ impl Replica {
     pub fn list_stage_metrics(&self) -> Vec<leafsign_flow::StageMetrics> {
         let mut stages = vec![self.proposals.get_metrics()];
         if let Phase::Leading(leader) = &self.phase {
-            stages.extend(leader.list_stage_metrics(self.inputs.get_count()));
+            stages.extend(leader.list_stage_metrics(self.proposal_queue.get_count()));
         }
         stages
     }
@@ -290,7 +290,7 @@ impl Replica {
 
     fn run_maintenance(&mut self, actions: &mut Vec<Action>) {
         let now = self.now.monotonic;
-        self.inputs.remove_expired(now);
+        self.proposal_queue.remove_expired(now);
         self.signers.remove_timed_out(now);
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
@@ -380,7 +380,9 @@ impl Replica {
         match ballot {
             _ if ballot == phase_ballot => {}
             Some(ballot) => self.prepare_to_lead(ballot, actions),
-            None => (self.phase, self.inputs) = (Phase::Following, Inputs::default()),
+            None => {
+                (self.phase, self.proposal_queue) = (Phase::Following, ProposalQueue::default())
+            }
         }
     }
 
@@ -471,12 +473,20 @@ impl Replica {
         actions: &mut Vec<Action>,
         access: impl FnOnce(&mut Leader, &mut leader::Context<'_>) -> T,
     ) -> Option<T> {
-        let Self { phase: Phase::Leading(leader), config, raft, summary, stores, inputs, .. } =
-            self
+        let Self {
+            phase: Phase::Leading(leader),
+            config,
+            raft,
+            summary,
+            stores,
+            proposal_queue,
+            ..
+        } = self
         else {
             return None;
         };
-        let mut context = leader::Context { config, raft, summary, stores, inputs, actions };
+        let mut context =
+            leader::Context { config, raft, summary, stores, proposal_queue, actions };
         context.raft.is_leader().then(|| access(leader, &mut context))
     }
 

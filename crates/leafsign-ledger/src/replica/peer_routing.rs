@@ -51,9 +51,9 @@ impl Replica {
                     self.raft.handle_message(now, sender, message);
                 }
             }
-            PeerMessage::Forward(proposals) => {
-                proposals.into_iter().for_each(|proposal| self.inputs.push(now, from, proposal))
-            }
+            PeerMessage::Forward(proposals) => proposals
+                .into_iter()
+                .for_each(|proposal| self.proposal_queue.push(now, from, proposal)),
             PeerMessage::Checked { mark, refusal_hash } => {
                 self.replies.record_peer_check(from, mark, refusal_hash)
             }

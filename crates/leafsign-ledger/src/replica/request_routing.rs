@@ -38,9 +38,9 @@ impl Replica {
         let (now, ballot) = (self.now.monotonic, self.raft.get_vote());
         for Forward { priority, proposals } in self.proposals.take_forwards(now, ballot) {
             match ballot.leader.slot {
-                slot if slot == self.config.slot => {
-                    proposals.into_iter().for_each(|proposal| self.inputs.push(now, slot, proposal))
-                }
+                slot if slot == self.config.slot => proposals
+                    .into_iter()
+                    .for_each(|proposal| self.proposal_queue.push(now, slot, proposal)),
                 slot => self.send_to_peer(slot, priority, PeerMessage::Forward(proposals), actions),
             }
         }

@@ -101,7 +101,7 @@ impl Replica {
                 if is_accepted && self.raft.is_leader() {
                     let counter = compute_shortcut_counter(shortcut);
                     let proposal = Proposal { counter, timeout_ms, mark, request };
-                    self.inputs.push(now, shortcut.follower, proposal);
+                    self.proposal_queue.push(now, shortcut.follower, proposal);
                 }
             }
             _ if !is_accepted => self.decline_submission(waiter, actions),

@@ -51,10 +51,10 @@ use self::store_commands::StoreCommands;
 pub use self::store_commands::UNFINISHED_UPGRADE;
 use self::trees::TreeWork;
 use self::uploads::Uploads;
-use super::inputs::Inputs;
 use super::io::{Action, Now};
 use super::messages::{MAX_ENTRY_BYTES, Request};
 use super::migration;
+use super::proposal_queue::ProposalQueue;
 use super::stores::Stores;
 use crate::consensus::Raft;
 use crate::state::{Decision, LedgerState, Lookup, Origin, SignBatch, TokenBucket};
@@ -73,7 +73,7 @@ pub struct Context<'a> {
     pub raft: &'a mut Raft,
     pub summary: &'a AppliedSummary,
     pub stores: &'a mut Stores,
-    pub inputs: &'a mut Inputs,
+    pub proposal_queue: &'a mut ProposalQueue,
     pub actions: &'a mut Vec<Action>,
 }
 
@@ -87,7 +87,7 @@ pub struct Leader {
     /// The name and the request bytes of each round whose lookup is running.
     rounds: VecDeque<(u64, usize)>,
     round_count: u64,
-    /// Limits the unapplied entries, so that a backlog waits in the inputs, where deadlines apply.
+    /// Limits the unapplied entries, so that a backlog waits in the proposal queue, where deadlines apply.
     window: DelayWindow,
     unapplied: VecDeque<UnappliedEntry>,
     /// A hash of each request ID that an unapplied entry, or the batch, binds. A collision only
@@ -202,13 +202,13 @@ impl Leader {
     /// Starts the rounds that are due, and returns when to call again.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Duration> {
         let now = self.entry.get_now().monotonic;
-        context.inputs.remove_expired(now);
+        context.proposal_queue.remove_expired(now);
         while self.rounds.len() < MAX_ROUND_COUNT && self.window.get_available() > 0 {
-            let is_full = context.inputs.get_byte_count() >= MAX_ENTRY_BYTES;
+            let is_full = context.proposal_queue.get_byte_count() >= MAX_ENTRY_BYTES;
             let is_sealing = self.is_sealing();
             // A change must not be logged before the requests that were authorized without it.
             if !self.rounds.is_empty()
-                && (is_sealing || !is_full || !context.inputs.is_next_signing())
+                && (is_sealing || !is_full || !context.proposal_queue.is_next_signing())
             {
                 break;
             }
@@ -218,7 +218,7 @@ impl Leader {
                 }
                 break;
             }
-            let has_work = context.inputs.get_byte_count() > 0
+            let has_work = context.proposal_queue.get_byte_count() > 0
                 || self.entry.is_open()
                 || self.uploads.can_send();
             let interval = match has_work {
@@ -261,8 +261,8 @@ impl Leader {
         self.entry.open_batch();
         let (mut sign_inputs, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_ENTRY_BYTES
-            && (self.rounds.is_empty() || context.inputs.is_next_signing())
-            && let Some((origin, proposal, proposal_bytes)) = context.inputs.pop()
+            && (self.rounds.is_empty() || context.proposal_queue.is_next_signing())
+            && let Some((origin, proposal, proposal_bytes)) = context.proposal_queue.pop()
         {
             // No input crosses a restore, or comes from a history that this one lacks (H6).
             let is_foreign = proposal.mark.is_some_and(|mark| {

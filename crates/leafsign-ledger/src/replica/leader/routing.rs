@@ -111,10 +111,10 @@ impl Leader {
         self.sealing.record_foreign_store(self.entry.get_state(), seal);
     }
 
-    /// `input_count` proposals wait for a decision.
-    pub fn list_stage_metrics(&self, input_count: usize) -> Vec<StageMetrics> {
+    /// `queued_count` proposals wait for a decision.
+    pub fn list_stage_metrics(&self, queued_count: usize) -> Vec<StageMetrics> {
         vec![
-            self.window.get_metrics("commit_bytes", input_count),
+            self.window.get_metrics("commit_bytes", queued_count),
             self.uploads.get_metrics(),
             self.trees.get_metrics(),
             self.certification.get_metrics(),

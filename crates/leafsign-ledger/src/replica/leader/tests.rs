@@ -63,7 +63,7 @@ impl Harness {
             ),
             summary: &summary,
             stores: &mut Stores::new(&config),
-            inputs: &mut Inputs::default(),
+            proposal_queue: &mut ProposalQueue::default(),
             actions: &mut Vec::new(),
         };
         let now = Now { wall_time_ms: applied.wall_time_ms, ..Now::default() };

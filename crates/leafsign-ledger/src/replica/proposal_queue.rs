@@ -13,13 +13,13 @@ use crate::state::Origin;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default)]
-pub struct Inputs {
+pub struct ProposalQueue {
     /// With each one's deadline and estimated bytes.
     queue: VecDeque<(Slot, Proposal, Duration, usize)>,
     byte_count: usize,
 }
 
-impl Inputs {
+impl ProposalQueue {
     /// Drops the proposal if the queue is full; its origin declines it at its deadline.
     pub fn push(&mut self, now: Duration, slot: Slot, proposal: Proposal) {
         if self.byte_count < MAX_QUEUED_BYTES {
