@@ -1,6 +1,6 @@
 //! Runs a [`Replica`] on real threads, clocks and stores.
 //!
-//! One thread runs the step function, one the log writer and one the applier. Each lane of jobs has
+//! One thread runs the step function, one the log writer and one the applier. Each job queue has
 //! its own threads, and the stores' requests run on the caller's tokio runtime.
 
 mod stores;

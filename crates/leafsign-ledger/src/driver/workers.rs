@@ -1,4 +1,4 @@
-//! The threads of the log writer, the applier and the lanes. Each ends with its queue, or after an error.
+//! The threads of the log writer, the applier and the job queues. Each ends with its queue, or after an error.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,18 +7,19 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 
 use crate::replica::Input;
 use crate::work::{
-    Applier, ApplyOutput, ApplyTask, Completion, Job, JobContext, Lane, LogTask, LogWriter, Task,
+    Applier, ApplyOutput, ApplyTask, Completion, Job, JobContext, JobQueueKind, LogTask, LogWriter,
+    Task,
 };
 
 /// The replica bounds each queue.
 pub struct Workers {
     log_tasks: Sender<LogTask>,
     apply_tasks: Sender<ApplyTask>,
-    lanes: Lanes,
+    job_senders: JobSenders,
 }
 
 #[derive(Clone)]
-struct Lanes(Arc<BTreeMap<Lane, Sender<Job>>>);
+struct JobSenders(Arc<BTreeMap<JobQueueKind, Sender<Job>>>);
 
 pub fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) {
     std::thread::Builder::new()
@@ -30,21 +31,25 @@ pub fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) {
 impl Workers {
     pub fn start(log_writer: LogWriter, applier: Applier, inputs: &Sender<Input>) -> Self {
         let context = applier.get_context();
-        let lanes = Lanes(Arc::new(
-            Lane::ALL.into_iter().map(|lane| (lane, start_lane(lane, &context, inputs))).collect(),
+        let job_senders = JobSenders(Arc::new(
+            JobQueueKind::ALL
+                .into_iter()
+                .map(|queue_kind| (queue_kind, start_job_threads(queue_kind, &context, inputs)))
+                .collect(),
         ));
         let ((log_tasks, log_queue), (apply_tasks, apply_queue)) = (unbounded(), unbounded());
-        let (job_lanes, completions) = (lanes.clone(), inputs.clone());
+        let (own_job_senders, completions) = (job_senders.clone(), inputs.clone());
         spawn_thread("log".into(), move || {
-            let result = write_log(log_writer, &log_queue, &job_lanes, &completions);
+            let result = write_log(log_writer, &log_queue, &own_job_senders, &completions);
             result.unwrap_or_else(|error| _ = completions.send(Completion::Failed(error).into()));
         });
-        let (job_lanes, completions) = (lanes.clone(), inputs.clone());
+        let (own_job_senders, completions) = (job_senders.clone(), inputs.clone());
         spawn_thread("apply".into(), move || {
-            let result = apply_tasks_in_order(applier, &apply_queue, &job_lanes, &completions);
+            let result =
+                apply_tasks_in_order(applier, &apply_queue, &own_job_senders, &completions);
             result.unwrap_or_else(|error| _ = completions.send(Completion::Failed(error).into()));
         });
-        Self { log_tasks, apply_tasks, lanes }
+        Self { log_tasks, apply_tasks, job_senders }
     }
 
     /// A worker that has failed has reported it, so its tasks can be dropped.
@@ -52,21 +57,21 @@ impl Workers {
         match task {
             Task::Log(task) => _ = self.log_tasks.send(task),
             Task::Apply(task) => _ = self.apply_tasks.send(task),
-            Task::Job(job) => self.lanes.run_job(job),
+            Task::Job(job) => self.job_senders.run_job(job),
         }
     }
 }
 
-impl Lanes {
+impl JobSenders {
     fn run_job(&self, job: Job) {
-        let _ = self.0[&job.lane].send(job);
+        let _ = self.0[&job.queue_kind].send(job);
     }
 }
 
 fn write_log(
     mut writer: LogWriter,
     queue: &Receiver<LogTask>,
-    lanes: &Lanes,
+    job_senders: &JobSenders,
     inputs: &Sender<Input>,
 ) -> Result<(), crate::ReplicaError> {
     let mut jobs = Vec::new();
@@ -76,7 +81,7 @@ fn write_log(
             .run_tasks(tasks, &mut jobs)?
             .into_iter()
             .for_each(|completion| _ = inputs.send(completion.into()));
-        jobs.drain(..).for_each(|job| lanes.run_job(job));
+        jobs.drain(..).for_each(|job| job_senders.run_job(job));
     }
     Ok(())
 }
@@ -84,7 +89,7 @@ fn write_log(
 fn apply_tasks_in_order(
     mut applier: Applier,
     queue: &Receiver<ApplyTask>,
-    lanes: &Lanes,
+    job_senders: &JobSenders,
     inputs: &Sender<Input>,
 ) -> Result<(), crate::ReplicaError> {
     let mut outputs = Vec::new();
@@ -95,22 +100,26 @@ fn apply_tasks_in_order(
                 ApplyOutput::Completion(completion) => {
                     _ = inputs.send(Input::Completion(completion))
                 }
-                ApplyOutput::Job(job) => lanes.run_job(job),
+                ApplyOutput::Job(job) => job_senders.run_job(job),
             }
         }
     }
     Ok(())
 }
 
-fn start_lane(lane: Lane, context: &Arc<JobContext>, inputs: &Sender<Input>) -> Sender<Job> {
+fn start_job_threads(
+    queue_kind: JobQueueKind,
+    context: &Arc<JobContext>,
+    inputs: &Sender<Input>,
+) -> Sender<Job> {
     let (sender, jobs) = unbounded::<Job>();
-    for index in 0..lane.get_thread_count() {
+    for index in 0..queue_kind.get_thread_count() {
         let (jobs, context, inputs) = (jobs.clone(), context.clone(), inputs.clone());
-        spawn_thread(format!("{lane:?}-{index}").to_lowercase(), move || {
+        spawn_thread(format!("{queue_kind:?}-{index}").to_lowercase(), move || {
             for job in jobs {
-                let completion = job
-                    .run(&context)
-                    .map_or_else(Completion::Failed, |output| Completion::Job { lane, output });
+                let completion = job.run(&context).map_or_else(Completion::Failed, |output| {
+                    Completion::Job { queue_kind, output }
+                });
                 let _ = inputs.send(completion.into());
             }
         });

@@ -44,10 +44,10 @@ impl Replica {
             Completion::Blocked(is_blocked) => {
                 self.scrub.set_applier_blocked(self.now.monotonic, is_blocked)
             }
-            Completion::Job { lane, output } => {
-                self.jobs.finish_job(lane);
+            Completion::Job { queue_kind, output } => {
+                self.jobs.finish_job(queue_kind);
                 self.handle_job_output(output, actions);
-                self.start_queries(lane, actions);
+                self.start_queries(queue_kind, actions);
             }
             Completion::Failed(error) => self.stop(Err(error), actions),
         }

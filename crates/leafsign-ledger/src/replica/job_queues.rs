@@ -6,12 +6,12 @@ use std::time::Duration;
 use leafsign_protocol::Mark;
 
 use super::query_queue::{QueryEvent, QueryQueue};
-use crate::work::{AdminQuery, Lane, Waiter};
+use crate::work::{AdminQuery, JobQueueKind, Waiter};
 
 #[derive(Clone, Debug, Default)]
 pub struct JobQueues {
-    job_counts: BTreeMap<Lane, usize>,
-    queries: BTreeMap<Lane, QueryQueue<WaitingQuery>>,
+    job_counts: BTreeMap<JobQueueKind, usize>,
+    queries: BTreeMap<JobQueueKind, QueryQueue<WaitingQuery>>,
 }
 
 #[derive(Clone, Debug)]
@@ -22,18 +22,18 @@ pub struct WaitingQuery {
 }
 
 impl JobQueues {
-    /// Counts a new job, unless `lane` is at its capacity. Returns whether the job may start.
-    pub fn admit_job(&mut self, lane: Lane) -> bool {
-        let count = self.job_counts.entry(lane).or_default();
-        let has_room = *count < lane.get_capacity();
+    /// Counts a new job, unless `queue_kind` is at its capacity. Returns whether the job may start.
+    pub fn admit_job(&mut self, queue_kind: JobQueueKind) -> bool {
+        let count = self.job_counts.entry(queue_kind).or_default();
+        let has_room = *count < queue_kind.get_capacity();
         *count += usize::from(has_room);
         has_room
     }
 
     /// The jobs of checkpoints start without [`Self::admit_job`].
-    pub fn finish_job(&mut self, lane: Lane) {
-        if lane != Lane::Checkpoint {
-            *self.job_counts.get_mut(&lane).expect("a finished job was counted") -= 1;
+    pub fn finish_job(&mut self, queue_kind: JobQueueKind) {
+        if queue_kind != JobQueueKind::Checkpoint {
+            *self.job_counts.get_mut(&queue_kind).expect("a finished job was counted") -= 1;
         }
     }
 
@@ -41,15 +41,19 @@ impl JobQueues {
     pub fn push_query(&mut self, deadline: Duration, waiting: WaitingQuery) -> bool {
         let query = &waiting.query;
         let token = query.snapshot.state.authenticate(&query.token_hash);
-        let (team_id, lane) = (token.ok().map(|token| token.team_id), query.get_lane());
-        self.queries.entry(lane).or_default().push(team_id, deadline, waiting)
+        let (team_id, queue_kind) = (token.ok().map(|token| token.team_id), query.get_queue_kind());
+        self.queries.entry(queue_kind).or_default().push(team_id, deadline, waiting)
     }
 
-    /// Returns `None` while no thread of `lane` is idle.
-    pub fn pop_query(&mut self, now: Duration, lane: Lane) -> Option<QueryEvent<WaitingQuery>> {
-        if self.job_counts.get(&lane) >= Some(&lane.get_thread_count()) {
+    /// Returns `None` while no thread of `queue_kind` is idle.
+    pub fn pop_query(
+        &mut self,
+        now: Duration,
+        queue_kind: JobQueueKind,
+    ) -> Option<QueryEvent<WaitingQuery>> {
+        if self.job_counts.get(&queue_kind) >= Some(&queue_kind.get_thread_count()) {
             return None;
         }
-        self.queries.get_mut(&lane)?.pop(now)
+        self.queries.get_mut(&queue_kind)?.pop(now)
     }
 }

@@ -490,18 +490,18 @@ impl Replica {
         context.raft.is_leader().then(|| access(leader, &mut context))
     }
 
-    /// Returns false, and starts nothing, if the read's lane is full.
+    /// Returns false, and starts nothing, if the read's queue is full.
     fn start_read(&mut self, read: Read, actions: &mut Vec<Action>) -> bool {
-        let is_admitted = self.jobs.admit_job(read.get_lane());
+        let is_admitted = self.jobs.admit_job(read.get_queue_kind());
         if is_admitted {
             actions.push(Action::Run(Task::Apply(ApplyTask::Read(read))));
         }
         is_admitted
     }
 
-    /// Returns false, and starts nothing, if the job's lane is full.
+    /// Returns false, and starts nothing, if the job's queue is full.
     fn start_job(&mut self, job: Job, actions: &mut Vec<Action>) -> bool {
-        let is_admitted = self.jobs.admit_job(job.lane);
+        let is_admitted = self.jobs.admit_job(job.queue_kind);
         if is_admitted {
             actions.push(Action::Run(Task::Job(job)));
         }

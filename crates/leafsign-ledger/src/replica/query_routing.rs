@@ -15,7 +15,7 @@ use super::requests::{Content, Proposer};
 use super::{Action, Replica};
 use crate::timing::KEY_UPLOAD_TIMEOUT;
 use crate::vault::{GeneratedKey, PartialKey};
-use crate::work::{AdminQuery, Job, Lane, Waiter};
+use crate::work::{AdminQuery, Job, JobQueueKind, Waiter};
 
 impl Replica {
     /// Answers `query` from its snapshot, when its team's turn comes.
@@ -27,21 +27,21 @@ impl Replica {
         query: Box<AdminQuery>,
         actions: &mut Vec<Action>,
     ) {
-        let lane = query.get_lane();
+        let queue_kind = query.get_queue_kind();
         if !self.jobs.push_query(deadline, WaitingQuery { waiter, mark, query }) {
             return self.decline_submission(waiter, actions);
         }
-        self.start_queries(lane, actions);
+        self.start_queries(queue_kind, actions);
     }
 
-    /// Starts a query on each idle thread of `lane`.
-    pub(super) fn start_queries(&mut self, lane: Lane, actions: &mut Vec<Action>) {
-        while let Some(event) = self.jobs.pop_query(self.now.monotonic, lane) {
+    /// Starts a query on each idle thread of `queue_kind`.
+    pub(super) fn start_queries(&mut self, queue_kind: JobQueueKind, actions: &mut Vec<Action>) {
+        while let Some(event) = self.jobs.pop_query(self.now.monotonic, queue_kind) {
             match event {
                 QueryEvent::TimedOut(query) => self.decline_submission(query.waiter, actions),
                 QueryEvent::Start(WaitingQuery { waiter, mark, query }) => {
                     let job = Job::answer_query(waiter, mark, self.now.wall_time_ms, *query);
-                    assert!(self.start_job(job, actions), "{lane:?} has an idle thread");
+                    assert!(self.start_job(job, actions), "{queue_kind:?} has an idle thread");
                 }
             }
         }

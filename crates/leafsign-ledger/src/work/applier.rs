@@ -12,7 +12,9 @@ use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId};
 use parking_lot::Mutex;
 
 use super::Completion;
-use super::jobs::{Caller, CheckpointFile, Job, JobContext, JobOutput, Lane, StatusRecipient};
+use super::jobs::{
+    Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
+};
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::read_checkpoint;
@@ -211,16 +213,17 @@ impl Applier {
             ApplyTask::Install(checkpoint) => self.replace_state(Some(&checkpoint))?,
             ApplyTask::Discard => self.replace_state(None)?,
             ApplyTask::Read(read) => {
-                let lane = read.get_lane();
+                let queue_kind = read.get_queue_kind();
                 match self.start_read(read) {
                     Ok(Some(job)) => {
                         outputs.push(ApplyOutput::Job(job));
                         return Ok(None);
                     }
-                    Ok(None) => Completion::Job { lane, output: JobOutput::None },
-                    Err(error) if error.is_damaged_record() => {
-                        Completion::Job { lane, output: JobOutput::ReadFailed { waiter: None } }
-                    }
+                    Ok(None) => Completion::Job { queue_kind, output: JobOutput::None },
+                    Err(error) if error.is_damaged_record() => Completion::Job {
+                        queue_kind,
+                        output: JobOutput::ReadFailed { waiter: None },
+                    },
                     Err(error) => return Err(error),
                 }
             }
@@ -360,12 +363,12 @@ impl From<Completion> for ApplyOutput {
 }
 
 impl Read {
-    pub fn get_lane(&self) -> Lane {
+    pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
-            Self::Tree { .. } | Self::Leaves { .. } => Lane::Tree,
-            Self::CheckLeaf { .. } | Self::Certify(_) => Lane::Hash,
-            Self::Export { .. } | Self::Archive { .. } => Lane::Export,
-            Self::Receipt(_) | Self::Status { .. } => Lane::Describe,
+            Self::Tree { .. } | Self::Leaves { .. } => JobQueueKind::Tree,
+            Self::CheckLeaf { .. } | Self::Certify(_) => JobQueueKind::Hash,
+            Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
+            Self::Receipt(_) | Self::Status { .. } => JobQueueKind::Describe,
         }
     }
 }

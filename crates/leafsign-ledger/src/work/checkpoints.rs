@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 
 use super::Completion;
 use super::applier::Applier;
-use super::jobs::{Caller, CheckpointFile, Job, JobOutput, Lane};
+use super::jobs::{Caller, CheckpointFile, Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::disk::write_checkpoint;
 use crate::state::{LedgerState, StateDigest};
@@ -23,7 +23,7 @@ impl Applier {
         let archive_sync = self.archive.create_sync_job()?;
         let (state, archive_len, generation) =
             (self.state.clone(), self.archive_len, self.generation);
-        Ok(Job::new(Lane::Checkpoint, move |_| {
+        Ok(Job::new(JobQueueKind::Checkpoint, move |_| {
             // A saved checkpoint must never name bytes that a power loss can take.
             archive_sync.run()?;
             let checkpoint = Checkpoint {
@@ -77,7 +77,7 @@ impl Applier {
     ) -> Result<Job, ReplicaError> {
         let contains_base = base.map_or(Ok(Some(true)), |base| self.contains(&base))? == Some(true);
         let generation = self.generation;
-        Ok(Job::new(Lane::Export, move |context| {
+        Ok(Job::new(JobQueueKind::Export, move |context| {
             let file = context.checkpoint_file.lock();
             let checkpoint = file.checkpoint.clone().filter(|_| file.generation == generation);
             let Some(mut checkpoint) = checkpoint else {
@@ -99,7 +99,7 @@ impl Applier {
         let is_available = self.contains(checkpoint)? == Some(true)
             && !range.is_empty()
             && range.end <= archive_len;
-        Ok(Job::new(Lane::Export, move |context| {
+        Ok(Job::new(JobQueueKind::Export, move |context| {
             let (archive, Range { start, end }) = (context.get_archive(), range);
             // A failed read makes the scrub examine that record. The records before it are of use.
             let records = is_available.then(|| {
@@ -115,7 +115,7 @@ impl Applier {
 impl Job {
     /// Writes the checkpoint file, unless the state of `generation` has been replaced.
     pub fn save_checkpoint(generation: u64, checkpoint: Checkpoint) -> Self {
-        Self::new(Lane::Checkpoint, move |context| {
+        Self::new(JobQueueKind::Checkpoint, move |context| {
             let (mark, mut file) = (checkpoint.mark, context.checkpoint_file.lock());
             let saved_index = file.checkpoint.as_ref().map(|saved| saved.mark.position.index);
             if file.generation == generation && saved_index < Some(mark.position.index) {
@@ -128,7 +128,7 @@ impl Job {
 
     /// Reads `range` of an exported archive, without verifying it.
     pub fn read_chunk(generation: u64, caller: Caller, range: Range<u64>) -> Self {
-        Self::new(Lane::Export, move |context| {
+        Self::new(JobQueueKind::Export, move |context| {
             let len = (range.end - range.start) as usize;
             let chunk = keep_io_error(context.get_archive().read_unverified(range.start, len))?;
             Ok(create_answer(generation, caller, chunk.map(OperatorReply::Chunk)))

@@ -19,7 +19,7 @@ use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage
 use leafsign_protocol::{Appended, Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
-use super::jobs::{Caller, Job, JobOutput, Lane, Metrics, StatusRecipient, Waiter};
+use super::jobs::{Caller, Job, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter};
 use super::snapshot::Snapshot;
 use crate::state::{KeyIndex, Token};
 use crate::storage::StorageError;
@@ -40,17 +40,17 @@ pub struct AdminQuery {
 }
 
 impl AdminQuery {
-    pub fn get_lane(&self) -> Lane {
+    pub fn get_queue_kind(&self) -> JobQueueKind {
         match self.request {
-            AdminRequest::SearchAudit(_) => Lane::Search,
-            _ => Lane::Describe,
+            AdminRequest::SearchAudit(_) => JobQueueKind::Search,
+            _ => JobQueueKind::Describe,
         }
     }
 }
 
 impl Job {
     pub fn answer_query(waiter: Waiter, mark: Mark, wall_time_ms: u64, query: AdminQuery) -> Self {
-        Self::new(query.get_lane(), move |context| {
+        Self::new(query.get_queue_kind(), move |context| {
             let (snapshot, token_hash) = (&query.snapshot, &query.token_hash);
             let result = match query.request {
                 AdminRequest::SearchAudit(search) => {
@@ -76,7 +76,7 @@ impl Job {
 impl Applier {
     pub(super) fn describe_receipt(&self, caller: Caller) -> Job {
         let (receipt, generation) = (self.state.receipt.clone(), self.generation);
-        Job::new(Lane::Describe, move |_| {
+        Job::new(JobQueueKind::Describe, move |_| {
             let result = Ok(OperatorReply::Receipt(receipt.map(Arc::unwrap_or_clone)));
             Ok(JobOutput::Answer { generation, caller, result })
         })
@@ -89,7 +89,7 @@ impl Applier {
         mut status: Box<ReplicaStatus>,
     ) -> Job {
         let (snapshot, generation) = (self.take_snapshot(), self.generation);
-        Job::new(Lane::Describe, move |context| {
+        Job::new(JobQueueKind::Describe, move |context| {
             let (state, is_ready) = (&snapshot.state, status.readiness == Readiness::Ready);
             let suspects = state.keys.iter().filter(|key| key.is_reuse_suspected);
             status.suspect_keys = suspects.map(|key| key.identity.name.to_string()).collect();

@@ -1,4 +1,4 @@
-//! Work that runs beside applying, on the threads of a [`Lane`].
+//! Work that runs beside applying, on the threads of a [`JobQueueKind`].
 
 use std::fmt;
 use std::ops::Range;
@@ -18,7 +18,7 @@ use crate::vault::{GeneratedKey, KeyEncryptionKey, PartialKey};
 
 /// A pool of threads with its own bounded queue, so that no kind of work starves another.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub enum Lane {
+pub enum JobQueueKind {
     /// Reads of trees, which signing waits for.
     Tree,
     /// Certification, and the recomputing of disputed leaves.
@@ -69,7 +69,7 @@ pub struct Metrics {
 }
 
 pub struct Job {
-    pub lane: Lane,
+    pub queue_kind: JobQueueKind,
     run: Box<RunJob>,
 }
 
@@ -160,7 +160,7 @@ pub enum JobOutput {
     },
 }
 
-impl Lane {
+impl JobQueueKind {
     pub const ALL: [Self; 8] = [
         Self::Tree,
         Self::Hash,
@@ -195,14 +195,14 @@ impl Lane {
 
 impl Job {
     pub fn measure_free_space() -> Self {
-        Self::new(Lane::Describe, |context| {
+        Self::new(JobQueueKind::Describe, |context| {
             Ok(JobOutput::FreeSpace { free_bytes: context.file_system.get_free_bytes()? })
         })
     }
 
     pub fn run(self, context: &JobContext) -> Result<JobOutput, ReplicaError> {
         match (self.run)(context) {
-            Err(error) if error.is_damaged_record() && self.lane != Lane::Scrub => {
+            Err(error) if error.is_damaged_record() && self.queue_kind != JobQueueKind::Scrub => {
                 Ok(JobOutput::ReadFailed { waiter: None })
             }
             result => result,
@@ -210,16 +210,16 @@ impl Job {
     }
 
     pub(super) fn new(
-        lane: Lane,
+        queue_kind: JobQueueKind,
         run: impl FnOnce(&JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,
     ) -> Self {
-        Self { lane, run: Box::new(run) }
+        Self { queue_kind, run: Box::new(run) }
     }
 }
 
 impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Job").field("lane", &self.lane).finish_non_exhaustive()
+        formatter.debug_struct("Job").field("queue_kind", &self.queue_kind).finish_non_exhaustive()
     }
 }
 

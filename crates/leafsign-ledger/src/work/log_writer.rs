@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Completion;
-use super::jobs::{Job, JobOutput, Lane};
+use super::jobs::{Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::consensus::Entry;
 use crate::disk::{self, Damage, Metadata};
@@ -71,7 +71,7 @@ impl LogWriter {
                 LogTask::Reset { next_index } => self.files.reset(next_index)?,
                 LogTask::Purge { next_index } => {
                     let deletion = self.files.purge_before(next_index);
-                    jobs.push(Job::new(Lane::Checkpoint, |_| {
+                    jobs.push(Job::new(JobQueueKind::Checkpoint, |_| {
                         Ok(deletion.run().map(|()| JobOutput::None)?)
                     }));
                 }

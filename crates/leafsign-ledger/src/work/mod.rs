@@ -23,7 +23,9 @@ use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
 pub use self::describe::AdminQuery;
-pub use self::jobs::{Caller, Job, JobContext, JobOutput, Lane, Metrics, StatusRecipient, Waiter};
+pub use self::jobs::{
+    Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter,
+};
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::snapshot::{AppliedSummary, Snapshot};
 use crate::ReplicaError;
@@ -74,7 +76,7 @@ pub enum Completion {
     Blocked(bool),
     /// Ends a job, or a [`Read`].
     Job {
-        lane: Lane,
+        queue_kind: JobQueueKind,
         output: JobOutput,
     },
     Failed(ReplicaError),

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 
-use super::jobs::{Job, JobOutput, Lane};
+use super::jobs::{Job, JobOutput, JobQueueKind};
 use crate::storage::{ScrubCursor, StorageError};
 
 impl Job {
     /// Verifies about `byte_count` bytes at `cursor`, and examines the reads that have failed.
     pub fn scrub_archive(generation: u64, mut cursor: ScrubCursor, byte_count: usize) -> Self {
-        Self::new(Lane::Scrub, move |context| {
+        Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
             archive.scrub(&mut cursor, byte_count)?;
             Ok(JobOutput::Scrubbed { generation, cursor, damaged_offset: archive.find_damage()? })
@@ -22,7 +22,7 @@ impl Job {
         offset: u64,
         records: Bytes,
     ) -> Self {
-        Self::new(Lane::Scrub, move |context| {
+        Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
             // The state is not replaced while this lock is held, so the history is the peer's.
             let checkpoint_file = context.checkpoint_file.lock();

@@ -9,7 +9,7 @@ use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
 use leafsign_protocol::{ConnectionId, TreeId, is_mutant};
 
 use super::applier::Applier;
-use super::jobs::{Job, JobContext, JobOutput, Lane};
+use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::state::{KeyIdentity, SliceLayout, Tree};
 use crate::storage::StorageError;
@@ -25,7 +25,7 @@ struct StoredTree {
 impl Job {
     /// Takes the next step in building `key`, or the first one if there is none yet.
     pub fn build_key(operation_id: u128, params: KeyParams, key: Option<Box<PartialKey>>) -> Self {
-        Self::new(Lane::Build, move |context| {
+        Self::new(JobQueueKind::Build, move |context| {
             let mut key =
                 key.unwrap_or_else(|| PartialKey::new(params, &context.fill_random).into());
             if !key.build_leaves(context.is_parallel) {
@@ -45,7 +45,7 @@ impl Applier {
         tree_id: TreeId,
         claim: &TreeClaim,
     ) -> Result<Option<Job>, StorageError> {
-        let job = self.create_tree_job(Lane::Tree, tree_id, move |tree, context| {
+        let job = self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let message = Box::new(ReplicaMessage::Tree(tree.read_material(context)?));
             Ok(JobOutput::TreeData { to, message })
         });
@@ -59,7 +59,7 @@ impl Applier {
         tree_id: TreeId,
         subtrees: Range<u32>,
     ) -> Option<Job> {
-        self.create_tree_job(Lane::Tree, tree_id, move |tree, context| {
+        self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
             let leaf_hashes = tree.read_leaf_hashes(context, subtrees)?.into();
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
@@ -74,7 +74,7 @@ impl Applier {
         tree_id: TreeId,
         leaf_index: u32,
     ) -> Option<Job> {
-        self.create_tree_job(Lane::Hash, tree_id, move |tree, context| {
+        self.create_tree_job(JobQueueKind::Hash, tree_id, move |tree, context| {
             let params = tree.key.params.bottom();
             if u64::from(leaf_index) >= params.leaf_count() {
                 return Ok(JobOutput::None);
@@ -99,7 +99,7 @@ impl Applier {
         };
         let trees: Vec<_> =
             tree_ids.into_iter().map(|tree_id| (tree_id, find_tree(tree_id))).collect();
-        Job::new(Lane::Hash, move |context| {
+        Job::new(JobQueueKind::Hash, move |context| {
             let certify = |tree: StoredTree| {
                 let top_nodes = context.get_archive().read_blob(tree.key.top_summary_offset)?;
                 context.key_encryption_key.certify_tree(
@@ -121,16 +121,18 @@ impl Applier {
     /// Calls `run` only for a tree that can sign.
     fn create_tree_job(
         &self,
-        lane: Lane,
+        queue_kind: JobQueueKind,
         TreeId { key_id, tree_index }: TreeId,
         run: impl FnOnce(StoredTree, &JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,
     ) -> Option<Job> {
         let key_index = *self.state.key_ids.get(&key_id)?;
         let location = self.state.locate_certified_tree(key_index, tree_index)?;
         let key = self.state.get_key(key_index).identity.clone();
-        Some(Job::new(lane, move |context| match location.read_tree(&context.get_archive())? {
-            Some(tree) => run(StoredTree { tree_index, key, tree }, context),
-            None => Ok(JobOutput::None),
+        Some(Job::new(queue_kind, move |context| {
+            match location.read_tree(&context.get_archive())? {
+                Some(tree) => run(StoredTree { tree_index, key, tree }, context),
+                None => Ok(JobOutput::None),
+            }
         }))
     }
 

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use leafsign_ledger::state::LedgerState;
 use leafsign_ledger::storage::{Archive, FileSystem, RaftLog};
 use leafsign_ledger::work::{
-    Applier, ApplyOutput, ApplyTask, Completion, Job, Lane, LogTask, LogWriter, Task,
+    Applier, ApplyOutput, ApplyTask, Completion, Job, JobQueueKind, LogTask, LogWriter, Task,
 };
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::{Mark, MessageDigest, encode};
@@ -29,7 +29,7 @@ pub struct Workers {
     /// With the time at which each ends.
     apply_tasks: VecDeque<(u64, ApplyTask)>,
     jobs: Vec<(u64, Job)>,
-    /// That lane has one thread, so its jobs end in order.
+    /// That queue has one thread, so its jobs end in order.
     checkpoint_end_ms: u64,
     /// The records of an unfinished catch-up.
     copied_records: Vec<Bytes>,
@@ -128,7 +128,7 @@ impl Workers {
             }
             Task::Job(job) => {
                 let mut end_ms = now_ms + self.draw_delay_ms();
-                if job.lane == Lane::Checkpoint {
+                if job.queue_kind == JobQueueKind::Checkpoint {
                     end_ms = self.checkpoint_end_ms.max(end_ms + self.disk_delay_ms);
                     self.checkpoint_end_ms = end_ms;
                 }
@@ -175,9 +175,11 @@ impl Workers {
         }
         jobs.into_iter().for_each(|job| self.add_task(now_ms, Task::Job(job)));
         for (_, job) in self.jobs.extract_if(.., |(end_ms, _)| *end_ms <= due_ms) {
-            let lane = job.lane;
-            completions
-                .push(Completion::Job { lane, output: job.run(&self.applier.get_context())? });
+            let queue_kind = job.queue_kind;
+            completions.push(Completion::Job {
+                queue_kind,
+                output: job.run(&self.applier.get_context())?,
+            });
         }
         Ok(())
     }
