@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::violation::Findings;
+use crate::violation::ViolationSummary;
 
 /// A fault during a run. Times are Unix milliseconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub struct Report {
     /// Attempts without a signature, by HTTP status; 0 is a timeout or a connection error.
     pub failed_attempts: BTreeMap<u16, u64>,
     pub coverage: Coverage,
-    pub violations: Findings,
+    pub violations: ViolationSummary,
     /// The time series of each label.
     pub seconds: BTreeMap<String, Vec<Second>>,
 }

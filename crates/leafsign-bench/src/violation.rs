@@ -36,7 +36,7 @@ pub struct Violation {
 
 /// The number of violations of each kind, and the first few of each.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Findings {
+pub struct ViolationSummary {
     pub counts: BTreeMap<ViolationKind, u64>,
     pub examples: Vec<Violation>,
 }
@@ -47,7 +47,7 @@ impl ViolationKind {
     }
 }
 
-impl Findings {
+impl ViolationSummary {
     pub fn add(&mut self, violation: Violation) {
         let count = self.counts.entry(violation.kind).or_default();
         *count += 1;

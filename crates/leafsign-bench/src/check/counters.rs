@@ -1,6 +1,6 @@
 //! Checks one key's status samples against the requests that clients made (P3, P4).
 
-use super::{Findings, ViolationKind};
+use super::{ViolationKind, ViolationSummary};
 use crate::history::StatusSample;
 
 /// The samples of one key, with Unix times, and counts of the requests around each.
@@ -67,7 +67,7 @@ impl CounterCheck {
         name: &str,
         capacity: Option<u64>,
         has_all_traffic: bool,
-        findings: &mut Findings,
+        findings: &mut ViolationSummary,
     ) {
         let Some(baseline) = self.by_end.first() else { return };
         let mut report = |kind: ViolationKind, sample: &StatusSample, detail: String| {

@@ -33,7 +33,7 @@ use crate::history::{HistoryReader, StatusSample, derive_message, format_request
 pub use crate::report::Fault;
 use crate::report::Report;
 use crate::signature::Leaf;
-pub use crate::violation::{Findings, Violation, ViolationKind};
+pub use crate::violation::{Violation, ViolationKind, ViolationSummary};
 
 /// History bytes per partition, which is about 500,000 requests.
 const PARTITION_INPUT_LEN: u64 = 16 << 20;
@@ -59,7 +59,7 @@ pub struct Checker {
     trees: IndexSet<([u8; 16], u64)>,
     certificates: LeafChecker<String>,
     by_leaf: Partitions<(RequestKey, LeafUse)>,
-    by_request: Partitions<(RequestKey, Evidence)>,
+    by_request: Partitions<(RequestKey, RequestEvent)>,
     pending_leaves: PendingLeaves,
     audit_record_count: u64,
     latency: LatencyTables,
@@ -90,7 +90,7 @@ struct LeafUse {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Evidence {
+enum RequestEvent {
     Call { sent_us: i64, latency_us: u32, leaf_use: Option<LeafUse> },
     Binding { leaf_index: u64 },
 }
@@ -145,7 +145,7 @@ impl Checker {
         for record in records {
             if let Some((request, leaf_index)) = self.match_binding(record) {
                 self.pending_leaves.remove_leaf(request.key, leaf_index);
-                self.by_request.push(request, &(request, Evidence::Binding { leaf_index }))?;
+                self.by_request.push(request, &(request, RequestEvent::Binding { leaf_index }))?;
             }
         }
         self.audit_record_count += records.len() as u64;
@@ -226,7 +226,7 @@ impl Checker {
 /// Checks all calls and bindings of one request ID.
 fn check_request(
     request: NamedRequest,
-    group: &[(RequestKey, Evidence)],
+    group: &[(RequestKey, RequestEvent)],
     trees: &IndexSet<([u8; 16], u64)>,
     counter: &mut CounterCheck,
     report: &mut Report,
@@ -237,8 +237,8 @@ fn check_request(
     let mut bound_leaves = Vec::new();
     for (_, evidence) in group {
         match *evidence {
-            Evidence::Binding { leaf_index } => bound_leaves.push(leaf_index),
-            Evidence::Call { sent_us, latency_us, leaf_use } => {
+            RequestEvent::Binding { leaf_index } => bound_leaves.push(leaf_index),
+            RequestEvent::Call { sent_us, latency_us, leaf_use } => {
                 first_sent_us = first_sent_us.into_iter().chain([sent_us]).min();
                 let Some(leaf_use) = leaf_use else { continue };
                 let signed_us = sent_us + i64::from(latency_us);

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use purecrypto::lms::verify_lms;
 use rayon::prelude::*;
 
-use super::{Checker, Evidence, LeafUse, NamedRequest, RequestKey, ViolationKind};
+use super::{Checker, LeafUse, NamedRequest, RequestEvent, RequestKey, ViolationKind};
 use crate::history::{
     Event, Header, HistoryReader, Outcome, Request, SignedReply, StatusSample, derive_message,
     format_request_id,
@@ -141,7 +141,7 @@ impl<'a> Scan<'a> {
                 self.checker.latency.add_start_delay(attempt.delay_us);
             }
         }
-        let call = Evidence::Call { sent_us, latency_us, leaf_use };
+        let call = RequestEvent::Call { sent_us, latency_us, leaf_use };
         self.checker.by_request.push(request_key, &(request_key, call))
     }
 

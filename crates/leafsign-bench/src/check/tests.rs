@@ -304,7 +304,10 @@ impl AuditLog for GrowingLog {
 }
 
 /// Returns the violations, and the number of records read. `bindings` have sequences and leaves.
-async fn check_growing_log(clock_offset_ms: i64, bindings: &[(u64, u64)]) -> (Findings, u64) {
+async fn check_growing_log(
+    clock_offset_ms: i64,
+    bindings: &[(u64, u64)],
+) -> (ViolationSummary, u64) {
     let indexes = (GrowingLog::EARLIER_RECORD_COUNT + 11..).step_by(10);
     let log = GrowingLog {
         start_ms: (START_MS + clock_offset_ms) as u64,

@@ -110,7 +110,7 @@ impl Raft {
     ///
     /// That postpones the suspicion by only half a timeout, so that a leader that failed between two
     /// frames is still replaced soon.
-    pub(super) fn hear_leader_indirectly(&mut self, now: Duration) {
+    pub(super) fn record_indirect_leader_contact(&mut self, now: Duration) {
         let election = &mut self.election;
         let timeout = self.config.suspicion_timeout;
         if election.has_leader {

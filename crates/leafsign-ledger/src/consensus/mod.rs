@@ -276,7 +276,7 @@ impl Raft {
             }
             Message::RelayHeartbeat { ballot, sequence } => {
                 if ballot == self.vote && (ballot, sequence) > self.election.last_heartbeat {
-                    self.hear_leader_indirectly(now);
+                    self.record_indirect_leader_contact(now);
                 }
             }
             Message::Append { ballot, stream, previous, entries } => {
@@ -287,7 +287,7 @@ impl Raft {
                     mark.position.ballot() == self.vote
                         && mark.position.index >= self.log.get_next_index()
                 }) {
-                    self.hear_leader_indirectly(now);
+                    self.record_indirect_leader_contact(now);
                 }
                 self.record_progress(now, from, ballot, durable, true);
                 if ballot == self.vote && from != ballot.leader {

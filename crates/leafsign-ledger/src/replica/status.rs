@@ -10,10 +10,10 @@ use leafsign_protocol::{Appended, Slot};
 
 use super::leader::ClusterView;
 use super::messages::{AnsweredMark, DiskReport, HeadReport, ObservedMarks, PeerStatus};
-use super::migration::{Obstacle, is_record_current};
+use super::migration::{RecordConflict, is_record_current};
 use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
-use super::store_routing::find_obstacle;
+use super::store_routing::find_record_conflict;
 use super::{Action, Replica};
 use crate::state::{HEADS_VERSION, Seal};
 use crate::timing::HEAD_IDLE_TIMEOUT;
@@ -281,8 +281,8 @@ impl Replica {
         let has_heads = self.summary.header.has_heads();
         self.stores.list_statuses(|record| {
             let is_current = |mark| has_heads || is_record_current(&self.summary, mark, record);
-            match find_obstacle(has_heads, &mut marks, &self.raft, record) {
-                Some(Obstacle::OtherHistory(_)) => StoreState::Ahead,
+            match find_record_conflict(has_heads, &mut marks, &self.raft, record) {
+                Some(RecordConflict::OtherHistory(_)) => StoreState::Ahead,
                 None if self.summary.mark.is_some_and(is_current) => StoreState::Current,
                 _ => StoreState::Stale,
             }

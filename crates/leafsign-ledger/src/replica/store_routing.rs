@@ -3,7 +3,7 @@
 use leafsign_protocol::{Slot, is_mutant};
 
 use super::messages::HeadAccess;
-use super::migration::{self, Obstacle};
+use super::migration::{self, RecordConflict};
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
 use crate::consensus::Permissions;
@@ -60,16 +60,16 @@ impl Replica {
         if !self.is_replicating() || (has_heads && !self.raft.is_leader()) {
             return;
         }
-        let mut obstacle = None;
+        let mut conflict = None;
         for (_, record) in self.stores.list_valid_records() {
-            let found = find_obstacle(has_heads, &mut self.marks, &self.raft, record);
-            obstacle = found
-                .filter(|found| matches!(found, Obstacle::OtherHistory(_)))
-                .or(obstacle)
+            let found = find_record_conflict(has_heads, &mut self.marks, &self.raft, record);
+            conflict = found
+                .filter(|found| matches!(found, RecordConflict::OtherHistory(_)))
+                .or(conflict)
                 .or(found);
         }
-        match obstacle {
-            Some(Obstacle::OtherHistory(seal)) if let Some(leader) = self.get_leader() => {
+        match conflict {
+            Some(RecordConflict::OtherHistory(seal)) if let Some(leader) = self.get_leader() => {
                 leader.record_foreign_store(seal)
             }
             Some(_) => {}
@@ -79,7 +79,7 @@ impl Replica {
             }
         }
         if !has_heads {
-            self.confirm_history(obstacle.is_none());
+            self.confirm_history(conflict.is_none());
         }
     }
 
@@ -133,7 +133,7 @@ impl Replica {
     }
 
     /// Advances the reads that replies wait for until the switch to heads.
-    fn confirm_history(&mut self, is_unobstructed: bool) {
+    fn confirm_history(&mut self, is_conflict_free: bool) {
         let now = self.now.monotonic;
         if let Some((mark, read_sequence)) = self.record_check.get_round() {
             let confirming = self.stores.list_valid_records().filter(|(object, record)| {
@@ -141,7 +141,7 @@ impl Replica {
                     && migration::is_record_current(&self.summary, mark, record)
             });
             let confirming_count = confirming.count();
-            if is_unobstructed && self.stores.get_records().is_majority(confirming_count) {
+            if is_conflict_free && self.stores.get_records().is_majority(confirming_count) {
                 self.record_check.finish_round(now);
             } else {
                 // The stores may soon show the mark or the term that the round waits for.
@@ -158,15 +158,15 @@ impl Replica {
 }
 
 /// Returns why `record` forbids this history to go on, if it does.
-pub(super) fn find_obstacle(
+pub(super) fn find_record_conflict(
     has_heads: bool,
     marks: &mut super::marks::Marks,
     raft: &crate::consensus::Raft,
     record: &Record,
-) -> Option<Obstacle> {
+) -> Option<RecordConflict> {
     let is_claimed = record.owner > raft.get_log().get_last_ballot().term.epoch;
     if is_claimed && !is_mutant!(OverwritesClaimedRecord) {
-        return Some(Obstacle::OtherHistory(Seal::HigherOwner(record.owner)));
+        return Some(RecordConflict::OtherHistory(Seal::HigherOwner(record.owner)));
     }
-    if has_heads { None } else { migration::find_obstacle(marks, raft, record) }
+    if has_heads { None } else { migration::find_record_conflict(marks, raft, record) }
 }

@@ -49,14 +49,14 @@ impl SavedState {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Evidence {
+pub(super) struct ObservedMarks {
     pub saved: SavedState,
 }
 
 /// Proof that the signer's mark is at or past the entry of a reply; a `Binding` requires one.
 pub(super) struct MarkRaised(());
 
-impl Evidence {
+impl ObservedMarks {
     /// Raises the mark to `mark`, which a replica returned for a message that carried `sent_mark`.
     /// Returns `None` if the reply must be ignored.
     ///

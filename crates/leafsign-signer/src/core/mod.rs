@@ -39,7 +39,7 @@ pub use evidence::{SavedState, SavedStateError};
 
 use crate::jobs::{Job, JobOutput, SignJob, SignReceipt};
 use admission::Admission;
-use evidence::Evidence;
+use evidence::ObservedMarks;
 use replicas::Replicas;
 use session::Session;
 use signing::SigningQueue;
@@ -63,7 +63,7 @@ pub struct Core {
     /// When a home replica last existed, or the process or session began.
     last_home_at: Duration,
     replicas: Replicas,
-    evidence: Evidence,
+    evidence: ObservedMarks,
     session: Session,
     admission: Admission,
     submissions: Submissions,
@@ -250,7 +250,7 @@ impl Core {
             next_heartbeat_at: time.monotonic,
             last_home_at: time.monotonic,
             replicas: Replicas::new(config.replica_count, first_counter),
-            evidence: Evidence { saved },
+            evidence: ObservedMarks { saved },
             session: Session::new(session_id),
             admission: Admission::new(config.queue_capacity),
             submissions: Submissions::new(&config, first_counter),

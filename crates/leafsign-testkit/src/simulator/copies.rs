@@ -231,7 +231,7 @@ impl World {
         replica.disk = disk;
         replica.truth = ReplicaTruth {
             may_lack_vote: true,
-            is_survivor: false,
+            has_continuous_uptime: false,
             resumed_at_ms: None,
             lost_data_at_ms,
             ..truth

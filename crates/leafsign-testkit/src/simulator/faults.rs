@@ -139,7 +139,7 @@ impl World {
             (_, Stop::Terminate) => {
                 let replica = self.get_replica(node);
                 replica.receive_input(ReplicaInput::ShutDown);
-                (replica.truth.may_lack_vote, replica.truth.is_survivor) = (true, false);
+                (replica.truth.may_lack_vote, replica.truth.has_continuous_uptime) = (true, false);
             }
             _ => {
                 let (seed, replica) = (self.rng.u64(..), self.get_replica(node));

@@ -240,7 +240,7 @@ impl World {
     pub(super) fn record_restore(&mut self) {
         (self.operator.are_teams_suspended, self.operator.has_unfinished_restore) = (true, false);
         for replica in self.replicas.values_mut() {
-            (replica.truth.may_be_ineligible, replica.truth.is_survivor) = (true, false);
+            (replica.truth.may_be_ineligible, replica.truth.has_continuous_uptime) = (true, false);
         }
     }
 

@@ -185,7 +185,7 @@ impl World {
                 self.checker.history.get_outline(last).sessions.contains_key(&session_id)
             })
         };
-        let has_survivor = intact_truths.clone().any(|truth| truth.is_survivor)
+        let has_survivor = intact_truths.clone().any(|truth| truth.has_continuous_uptime)
             || self.signers.iter().filter_map(|signer| signer.get_lasting_session()).any(is_open);
         // Until the switch to heads, a replica that was never promoted has no vote.
         let has_heads = self.list_statuses().any(|status| status.cluster_version >= HEADS_VERSION);

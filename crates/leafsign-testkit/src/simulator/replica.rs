@@ -47,7 +47,7 @@ pub struct ReplicaTruth {
     /// The replica has restarted or seen a clock gap, and has not been ready since.
     pub may_lack_vote: bool,
     /// The process has been ready with a commit that followed its start, and has seen no clock gap (S7).
-    pub is_survivor: bool,
+    pub has_continuous_uptime: bool,
     pub started_at_ms: u64,
     /// The disk went back in time, and the replica has not been ready since.
     pub is_rolled_back: bool,
@@ -193,7 +193,7 @@ impl ReplicaMachine {
             is_disk_failing: false,
             resumed_at_ms: None,
             may_lack_vote: true,
-            is_survivor: false,
+            has_continuous_uptime: false,
             ..self.truth
         };
     }
@@ -240,7 +240,7 @@ impl ReplicaMachine {
             }
             assert!(poll_count < MAX_POLL_COUNT, "{} is in a busy loop", self.slot);
             if memory.record_clocks(now) {
-                (self.truth.may_lack_vote, self.truth.is_survivor) = (true, false);
+                (self.truth.may_lack_vote, self.truth.has_continuous_uptime) = (true, false);
             }
             for input in memory.inputs.drain(..).chain([Input::Poll]) {
                 memory.replica.handle_input(
@@ -288,7 +288,7 @@ impl ReplicaMachine {
             is_rolled_back: false,
             may_be_ineligible: false,
             resumed_at_ms: None,
-            is_survivor: commit_time_ms > Some(self.truth.started_at_ms),
+            has_continuous_uptime: commit_time_ms > Some(self.truth.started_at_ms),
             ..self.truth
         };
         std::mem::take(&mut self.truth.may_lack_vote)

@@ -9,7 +9,9 @@ mod record_check;
 
 use std::time::Duration;
 
-pub use self::record_check::{Obstacle, RecordCheck, find_obstacle, is_record_current};
+pub use self::record_check::{
+    RecordCheck, RecordConflict, find_record_conflict, is_record_current,
+};
 use crate::reservations::{Record, RecordedMark, RecordedTerm};
 use crate::state::AcceptedMark;
 use crate::work::AppliedSummary;

@@ -24,7 +24,7 @@ pub struct RecordCheck {
 
 /// Why a record forbids answers and writes.
 #[derive(Clone, Copy, Debug)]
-pub enum Obstacle {
+pub enum RecordConflict {
     /// The applier is looking its mark up.
     PendingLookup,
     /// Either this replica lags or is deposed, or its history was rolled back.
@@ -53,26 +53,30 @@ impl RecordCheck {
         self.round
     }
 
-    /// Call it once a majority of the round's reads has shown a current record, and none an obstacle.
+    /// Call it once a majority of the round's reads has shown a current record, and none a conflict.
     pub fn finish_round(&mut self, now: Duration) {
         self.confirmed = self.round.take().map(|(mark, _)| (mark, now));
     }
 }
 
-pub fn find_obstacle(marks: &mut Marks, raft: &Raft, record: &Record) -> Option<Obstacle> {
+pub fn find_record_conflict(
+    marks: &mut Marks,
+    raft: &Raft,
+    record: &Record,
+) -> Option<RecordConflict> {
     let epoch = raft.get_log().get_last_ballot().term.epoch;
     let mark = record.mark.map(|recorded| recorded.mark).filter(|mark| mark.epoch() == epoch)?;
     let higher_term = record.term.filter(|term| term.ballot > raft.get_vote());
     let seal = match (marks.classify(raft.get_log(), &mark), higher_term) {
         (Relation::Missing | Relation::Unknown, _) => Seal::MissingMark(mark),
         (_, Some(term)) => Seal::HigherBallot(term.ballot),
-        (Relation::Pending, None) => return Some(Obstacle::PendingLookup),
+        (Relation::Pending, None) => return Some(RecordConflict::PendingLookup),
         (Relation::Contained, None) => return None,
     };
-    Some(Obstacle::OtherHistory(seal))
+    Some(RecordConflict::OtherHistory(seal))
 }
 
-/// Returns whether the mark of a record without an obstacle is recent, and its term covers `applied`.
+/// Returns whether the mark of a record without a conflict is recent, and its term covers `applied`.
 pub fn is_record_current(summary: &AppliedSummary, applied: Mark, record: &Record) -> bool {
     let header = &summary.header;
     let is_recent = record.mark.is_some_and(|recorded| {
