@@ -10,7 +10,7 @@ use leafsign_protocol::admin::{
     KeyPage, KeyStatus, KeyUpdate, TeamSpec, TeamStatus, TeamUpdate, TokenRole, TokenStatus,
 };
 use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
-use leafsign_protocol::limits::MAX_PAGE_LEN;
+use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::{ErrorCode, Refusal, TokenHash, format_token};
 use serde::de::DeserializeOwned;
 
@@ -193,7 +193,7 @@ impl Client {
         mut after: Option<String>,
         split_page: fn(P) -> (Vec<T>, Option<String>),
     ) -> Result<Vec<T>, Error> {
-        let (mut items, limit) = (Vec::new(), Some(MAX_PAGE_LEN.to_string()));
+        let (mut items, limit) = (Vec::new(), Some(MAX_PAGE_ITEM_COUNT.to_string()));
         loop {
             let path = append_query(path, &[("after", &after), ("limit", &limit)]);
             let (page_items, next) = split_page(self.get_json(path, ADMIN_TIME).await?);

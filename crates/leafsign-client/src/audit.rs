@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::Method;
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
-use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
+use leafsign_protocol::limits::MAX_AUDIT_PAGE_ITEM_COUNT;
 use serde::Deserialize;
 
 use crate::admin::ADMIN_TIME;
@@ -31,7 +31,7 @@ impl Client {
 
     /// Returns every page of `query`. Without a `limit`, pages have the maximum length.
     pub fn list_audit_pages(&self, mut query: AuditQuery) -> AuditPages<'_> {
-        query.limit.get_or_insert(MAX_AUDIT_PAGE_LEN);
+        query.limit.get_or_insert(MAX_AUDIT_PAGE_ITEM_COUNT);
         AuditPages { client: self, next_query: Some(query) }
     }
 }

@@ -11,7 +11,7 @@ use leafsign_protocol::http::{
     ANNOTATIONS_HEADER, ANY_HSS_KEY, INCLUDE_PUBLIC_KEY_HEADER, PUBLIC_KEY_HEADER, SignBatchBody,
     SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody, format_public_key_header,
 };
-use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_LEN, check_request_id};
+use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_COUNT, check_request_id};
 use leafsign_protocol::{Attributes, Refusal};
 
 use crate::connection::Request;
@@ -245,9 +245,9 @@ fn create_batch_request(
     requests: &[BatchRequest],
     annotations: &[Attributes],
 ) -> Result<Request, Error> {
-    if requests.len() > MAX_BATCH_LEN {
+    if requests.len() > MAX_BATCH_COUNT {
         let detail =
-            format!("the batch has {} requests; the limit is {MAX_BATCH_LEN}", requests.len());
+            format!("the batch has {} requests; the limit is {MAX_BATCH_COUNT}", requests.len());
         return Err(Refusal::InvalidRequest(detail).into());
     }
     let items = requests.iter().enumerate().map(|(index, request)| SignBatchItem {

@@ -17,12 +17,12 @@ use std::time::Instant;
 
 use clap::Parser;
 use filter::{Filter, FilterBuffer};
-use report::{BATCH_LEN, COLUMNS, format_row};
+use report::{BATCH_ITEM_COUNT, COLUMNS, format_row};
 use terms::{HASH_BITS, REMAINDER_BITS};
 
 const BATCH_COUNT: u64 = 2000;
 /// As in `Archive::prefetch_bindings`.
-const PREFETCH_BATCH_LEN: usize = 64;
+const PREFETCH_BATCH_ITEM_COUNT: usize = 64;
 /// With UUIDs as request IDs.
 const BINDINGS_PER_CHUNK: u64 = (8 << 20) / 104;
 /// The chunks per run that merges produce, without the runs that the recent filter covers.
@@ -55,20 +55,20 @@ fn main() -> anyhow::Result<()> {
     let (mut latencies, mut false_positive_count) = (Vec::new(), 0);
     for _ in 0..BATCH_COUNT {
         let generate_request = |_| (generate_term(), fastrand::usize(..filters_by_key.len()));
-        let requests = Vec::from_iter((0..BATCH_LEN).map(generate_request));
+        let requests = Vec::from_iter((0..BATCH_ITEM_COUNT).map(generate_request));
         let start = Instant::now();
-        for batch in requests.chunks(PREFETCH_BATCH_LEN) {
+        for batch in requests.chunks(PREFETCH_BATCH_ITEM_COUNT) {
             let mut probes = Vec::new();
             for (index, &(term, key)) in batch.iter().enumerate() {
                 probes.extend(filters_by_key[key].iter().map(|filter| (filter, term, index)));
             }
-            let mut results = [false; PREFETCH_BATCH_LEN];
+            let mut results = [false; PREFETCH_BATCH_ITEM_COUNT];
             Filter::probe_batch(&probes, &mut results);
             false_positive_count += results.iter().filter(|&&is_match| is_match).count() as u64;
         }
         latencies.push(start.elapsed());
     }
-    let per_million = false_positive_count * 1_000_000 / (BATCH_COUNT * BATCH_LEN);
+    let per_million = false_positive_count * 1_000_000 / (BATCH_COUNT * BATCH_ITEM_COUNT);
     println!("{COLUMNS},runs,false_positives_per_million");
     println!("{},{},{per_million}", format_row(binding_count, latencies)?, filters_by_key[0].len());
     Ok(())

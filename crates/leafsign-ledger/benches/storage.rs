@@ -20,7 +20,7 @@ use leafsign_ledger::storage::{
     StorageOptions,
 };
 
-use report::{BATCH_LEN, COLUMNS, compute_percentiles_ms, format_row, read_rss_mb};
+use report::{BATCH_ITEM_COUNT, COLUMNS, compute_percentiles_ms, format_row, read_rss_mb};
 
 /// 256 MiB of archive.
 const BATCHES_PER_CHECKPOINT: u64 = 1750;
@@ -201,15 +201,15 @@ fn report_memory(name: &str, archive: &Archive) -> Result<()> {
 
 /// Returns the number of bindings appended.
 fn fill_archive(archive: &mut Archive, args: &Args, directory: &Path) -> Result<u64> {
-    let batches_per_row = (args.binding_count / BATCH_LEN / args.row_count).max(1);
+    let batches_per_row = (args.binding_count / BATCH_ITEM_COUNT / args.row_count).max(1);
     let fill_start = Instant::now();
     let mut checkpoints = Vec::new();
     println!("{COLUMNS},disk_mb");
     for row in 0..args.row_count {
         let mut latencies = Vec::new();
         for batch_index in row * batches_per_row..(row + 1) * batches_per_row {
-            let first_number = batch_index * BATCH_LEN;
-            let batch = create_bindings(first_number..first_number + BATCH_LEN);
+            let first_number = batch_index * BATCH_ITEM_COUNT;
+            let batch = create_bindings(first_number..first_number + BATCH_ITEM_COUNT);
             if let Some(rate) = args.rate {
                 let due = fill_start + Duration::from_secs_f64(first_number as f64 / rate);
                 thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -222,11 +222,11 @@ fn fill_archive(archive: &mut Archive, args: &Args, directory: &Path) -> Result<
             }
             latencies.push(start.elapsed());
         }
-        let columns = format_row((row + 1) * batches_per_row * BATCH_LEN, latencies)?;
+        let columns = format_row((row + 1) * batches_per_row * BATCH_ITEM_COUNT, latencies)?;
         println!("{columns},{}", sum_file_lens(directory)? / 1_000_000);
     }
     checkpoints.into_iter().try_for_each(|job| job.join().expect("a checkpoint panicked"))?;
-    Ok(args.row_count * batches_per_row * BATCH_LEN)
+    Ok(args.row_count * batches_per_row * BATCH_ITEM_COUNT)
 }
 
 fn apply_batch(archive: &mut Archive, batch: &[BindingRecord], prefetch_len: usize) -> Result<()> {

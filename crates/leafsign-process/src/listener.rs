@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
-const BACKLOG_LEN: u32 = 4096;
+const BACKLOG_COUNT: u32 = 4096;
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 
 /// Listens on the first address of `listen`; `[::]` accepts IPv4 too. An error names the address.
@@ -39,7 +39,7 @@ pub fn listen_on(
         socket2::SockRef::from(&socket).set_only_v6(false)?;
     }
     socket.set_reuseaddr(true)?;
-    socket.bind(address).and_then(|()| socket.listen(BACKLOG_LEN)).map_err(|error| {
+    socket.bind(address).and_then(|()| socket.listen(BACKLOG_COUNT)).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
     })
 }

@@ -9,7 +9,7 @@ pub const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 /// What each request of a `sign-batch` call adds to that.
 pub const BATCH_TIME_PER_REQUEST: Duration = Duration::from_millis(5);
 /// Most requests in one `sign-batch` call, and in one batch from a signer to the ledger.
-pub const MAX_BATCH_LEN: usize = 1000;
+pub const MAX_BATCH_COUNT: usize = 1000;
 /// Most characters in a request ID.
 pub const MAX_REQUEST_ID_LEN: usize = 255;
 /// Most characters in the name of a key or a team.
@@ -23,11 +23,11 @@ pub const MAX_ANNOTATION_VALUE_LEN: usize = 256;
 /// Highest `max_rate` of a key and highest rate limit of a team, in leaves per second.
 pub const MAX_RATE: u64 = 1_000_000_000;
 /// Most keys in one page.
-pub const MAX_PAGE_LEN: u32 = 1000;
+pub const MAX_PAGE_ITEM_COUNT: u32 = 1000;
 /// Audit records in a page that names no `limit`.
-pub const DEFAULT_AUDIT_PAGE_LEN: u32 = 1000;
+pub const DEFAULT_AUDIT_PAGE_ITEM_COUNT: u32 = 1000;
 /// Most audit records in one page.
-pub const MAX_AUDIT_PAGE_LEN: u32 = 20_000;
+pub const MAX_AUDIT_PAGE_ITEM_COUNT: u32 = 20_000;
 
 /// Checks the name of a key, a team or a login rule; `kind` says which.
 pub fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {

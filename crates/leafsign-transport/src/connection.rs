@@ -21,7 +21,7 @@ use crate::liveness::Liveness;
 use crate::queue::{SendQueue, get_max_frame_len};
 use crate::session::{Session, StreamKind, create_data_error};
 use crate::socket::{BBR_RESTART_INTERVAL, restart_bbr};
-use crate::stream::{BATCH_LEN, PairingToken, Stream};
+use crate::stream::{BATCH_BYTES, PairingToken, Stream};
 use crate::{Credentials, Role, versions};
 
 /// Time allowed for the TCP and TLS handshakes and the server's first record together.
@@ -228,7 +228,7 @@ impl Connection {
         self.datagrams.clear();
         self.datagram_lens.clear();
         let mut start = 0;
-        while start < BATCH_LEN
+        while start < BATCH_BYTES
             && self
                 .sealer
                 .seal_packet(&mut self.datagrams, |output| self.session.poll_packet(now, output))

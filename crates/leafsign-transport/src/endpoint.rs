@@ -19,7 +19,7 @@ use tokio::task::AbortHandle;
 use crate::cipher::{DatagramId, Opener};
 
 /// The most that one call sends or receives per buffer, with segmentation offload.
-const MAX_BATCH_LEN: usize = 65_000;
+const MAX_BATCH_BYTES: usize = 65_000;
 const RECEIVE_BUFFER_COUNT: usize = 8;
 /// Requested for each direction; the kernel grants up to its own limit.
 const SOCKET_BUFFER_LEN: usize = 4 << 20;
@@ -138,7 +138,7 @@ impl Port {
         while let Some(&segment_len) = lens.first() {
             // One call takes equally long datagrams, and a shorter last one.
             let max_count =
-                lens.len().min(state.max_gso_segments()).min(MAX_BATCH_LEN / segment_len);
+                lens.len().min(state.max_gso_segments()).min(MAX_BATCH_BYTES / segment_len);
             let mut count = lens[..max_count].iter().take_while(|len| **len == segment_len).count();
             count += usize::from(count < max_count && lens[count] < segment_len);
             let (batch_lens, contents);

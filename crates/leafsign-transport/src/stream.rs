@@ -12,7 +12,7 @@ use tokio_rustls::TlsStream;
 /// The plaintext of one full TLS record.
 const READ_LEN: usize = 16 << 10;
 /// Bytes to send on each path before the other work gets a turn.
-pub(crate) const BATCH_LEN: usize = 60 << 10;
+pub(crate) const BATCH_BYTES: usize = 60 << 10;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-leafsign-control-stream";
 
 /// The first bytes of a control stream, which name its connection. They are exported from the TLS
@@ -74,7 +74,7 @@ impl Stream {
         mut append_record: impl FnMut(&mut Vec<u8>) -> bool,
     ) -> Poll<io::Result<()>> {
         ready!(self.poll_flush(context))?;
-        while self.output.len() < BATCH_LEN && append_record(&mut self.output) {
+        while self.output.len() < BATCH_BYTES && append_record(&mut self.output) {
             *has_progress = true;
         }
         self.poll_flush(context)

@@ -11,7 +11,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use leafsign_client::Client;
 use leafsign_protocol::audit::{AuditPage, AuditQuery, AuditRecord};
-use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
+use leafsign_protocol::limits::MAX_AUDIT_PAGE_ITEM_COUNT;
 use tokio::task::JoinSet;
 
 use super::Checker;
@@ -163,7 +163,7 @@ impl PendingLeaves {
 }
 
 fn create_query(since_ms: Option<u64>, cursor: Option<u64>) -> AuditQuery {
-    AuditQuery { since_ms, cursor, limit: Some(MAX_AUDIT_PAGE_LEN), ..Default::default() }
+    AuditQuery { since_ms, cursor, limit: Some(MAX_AUDIT_PAGE_ITEM_COUNT), ..Default::default() }
 }
 
 fn get_time_ms(record: &AuditRecord) -> u64 {

@@ -13,7 +13,7 @@ use crate::history::{
 use crate::signature::parse_chain;
 
 /// Saved signatures that are verified together, on all cores.
-const VERIFICATION_BATCH_LEN: usize = 4096;
+const VERIFICATION_BATCH_ITEM_COUNT: usize = 4096;
 
 pub fn scan_history(checker: &mut Checker, mut reader: HistoryReader) -> Result<()> {
     let mut scan = Scan::new(checker, reader.header.clone())?;
@@ -26,7 +26,7 @@ pub fn scan_history(checker: &mut Checker, mut reader: HistoryReader) -> Result<
                 Event::End { duration_us } => scan.add_span(duration_us),
             }
         }
-        if scan.unverified.len() >= VERIFICATION_BATCH_LEN {
+        if scan.unverified.len() >= VERIFICATION_BATCH_ITEM_COUNT {
             scan.verify_signatures();
         }
         let signature_count = scan.checker.report.coverage.signatures;

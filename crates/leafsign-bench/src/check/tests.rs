@@ -267,7 +267,7 @@ struct GrowingLog {
 impl GrowingLog {
     const EARLIER_RECORD_COUNT: u64 = 100_000;
     const HEAD_RECORD_COUNT: u64 = 2 * Self::EARLIER_RECORD_COUNT;
-    const MAX_PAGE_LEN: u32 = 10;
+    const MAX_PAGE_ITEM_COUNT: u32 = 10;
     const MAX_SCAN_COUNT: u64 = 1000;
 
     fn create_record(&self, index: u64) -> AuditRecord {
@@ -288,7 +288,7 @@ impl AuditLog for GrowingLog {
         let mut cursor = query.cursor.unwrap_or(0);
         ensure!(cursor < 10 * Self::HEAD_RECORD_COUNT, "the search does not end");
         let (limit, scan_end) =
-            (query.limit.unwrap().min(Self::MAX_PAGE_LEN), cursor + Self::MAX_SCAN_COUNT);
+            (query.limit.unwrap().min(Self::MAX_PAGE_ITEM_COUNT), cursor + Self::MAX_SCAN_COUNT);
         let mut records = Vec::new();
         while cursor < scan_end && records.len() < limit as usize {
             let record = self.create_record(cursor);

@@ -16,7 +16,7 @@ use crate::history::{
 };
 
 /// A batch shares the verification of its certificates, and fills the hash lanes.
-const MAX_BATCH_LEN: usize = 256;
+const MAX_BATCH_COUNT: usize = 256;
 const BATCH_DELAY: Duration = Duration::from_millis(10);
 const VERIFIER_NICENESS: i32 = 10;
 
@@ -99,10 +99,10 @@ fn record_completions(
 fn receive_batch(receiver: &Mutex<Receiver<Completion>>) -> Option<Vec<Completion>> {
     let receiver = receiver.lock();
     let mut batch = vec![receiver.recv().ok()?];
-    batch.extend(receiver.try_iter().take(MAX_BATCH_LEN - 1));
-    if batch.len() < MAX_BATCH_LEN {
+    batch.extend(receiver.try_iter().take(MAX_BATCH_COUNT - 1));
+    if batch.len() < MAX_BATCH_COUNT {
         std::thread::sleep(BATCH_DELAY);
-        batch.extend(receiver.try_iter().take(MAX_BATCH_LEN - batch.len()));
+        batch.extend(receiver.try_iter().take(MAX_BATCH_COUNT - batch.len()));
     }
     Some(batch)
 }

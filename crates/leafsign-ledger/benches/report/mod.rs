@@ -5,14 +5,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 
 /// Bindings per timed batch.
-pub const BATCH_LEN: u64 = 2000;
+pub const BATCH_ITEM_COUNT: u64 = 2000;
 pub const COLUMNS: &str =
     "bindings,bindings_per_second,batch_p50_ms,batch_p99_ms,batch_max_ms,rss_mb";
 
 /// Formats [`COLUMNS`] for the batches with these `latencies`.
 pub fn format_row(binding_count: u64, latencies: Vec<Duration>) -> Result<String> {
     let busy_time: Duration = latencies.iter().sum();
-    let rate = (latencies.len() as u64 * BATCH_LEN) as f64 / busy_time.as_secs_f64();
+    let rate = (latencies.len() as u64 * BATCH_ITEM_COUNT) as f64 / busy_time.as_secs_f64();
     let [p50, p99, max] = compute_percentiles_ms(latencies);
     Ok(format!("{binding_count},{rate:.0},{p50:.2},{p99:.2},{max:.2},{}", read_rss_mb()?))
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const CHUNK_LEN: usize = 64;
+const CHUNK_ITEM_COUNT: usize = 64;
 
 /// A clone copies one pointer per chunk, and the first change of a shared chunk copies that chunk.
 #[derive(Clone, Debug)]
@@ -25,7 +25,7 @@ impl<T> Default for ChunkedVec<T> {
 
 impl<T> ChunkedVec<T> {
     pub fn len(&self) -> usize {
-        self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_LEN + last.len())
+        self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_ITEM_COUNT + last.len())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -33,7 +33,7 @@ impl<T> ChunkedVec<T> {
     }
 
     pub fn get(&self, index: usize) -> Option<&T> {
-        self.chunks.get(index / CHUNK_LEN)?.get(index % CHUNK_LEN)
+        self.chunks.get(index / CHUNK_ITEM_COUNT)?.get(index % CHUNK_ITEM_COUNT)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
@@ -43,7 +43,8 @@ impl<T> ChunkedVec<T> {
 
 impl<T: Clone> ChunkedVec<T> {
     pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
-        Arc::make_mut(self.chunks.get_mut(index / CHUNK_LEN)?).get_mut(index % CHUNK_LEN)
+        Arc::make_mut(self.chunks.get_mut(index / CHUNK_ITEM_COUNT)?)
+            .get_mut(index % CHUNK_ITEM_COUNT)
     }
 
     /// Copies every shared chunk.
@@ -53,7 +54,7 @@ impl<T: Clone> ChunkedVec<T> {
 
     pub fn push(&mut self, value: T) {
         match self.chunks.last_mut() {
-            Some(last) if last.len() < CHUNK_LEN => Arc::make_mut(last).push(value),
+            Some(last) if last.len() < CHUNK_ITEM_COUNT => Arc::make_mut(last).push(value),
             _ => self.chunks.push(Arc::new(vec![value])),
         }
     }
@@ -72,13 +73,13 @@ impl<T> Index<usize> for ChunkedVec<T> {
     type Output = T;
 
     fn index(&self, index: usize) -> &T {
-        &self.chunks[index / CHUNK_LEN][index % CHUNK_LEN]
+        &self.chunks[index / CHUNK_ITEM_COUNT][index % CHUNK_ITEM_COUNT]
     }
 }
 
 impl<T: Clone> IndexMut<usize> for ChunkedVec<T> {
     fn index_mut(&mut self, index: usize) -> &mut T {
-        &mut Arc::make_mut(&mut self.chunks[index / CHUNK_LEN])[index % CHUNK_LEN]
+        &mut Arc::make_mut(&mut self.chunks[index / CHUNK_ITEM_COUNT])[index % CHUNK_ITEM_COUNT]
     }
 }
 
@@ -107,7 +108,7 @@ mod tests {
     #[test]
     fn matches_a_vec_and_leaves_its_clones_unchanged() {
         let (mut values, mut expected) = (ChunkedVec::default(), Vec::new());
-        for index in 0..3 * CHUNK_LEN {
+        for index in 0..3 * CHUNK_ITEM_COUNT {
             let (clone, clone_bytes) = (values.clone(), encode(&expected));
             values.push(index);
             expected.push(index);

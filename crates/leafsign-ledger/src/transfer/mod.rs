@@ -16,7 +16,7 @@ use crate::ReplicaError;
 use crate::storage::{StorageError, get_whole_records_len};
 
 /// Most chunks in one append. They must fit the range that [`Source::verify_archive`] reads.
-const MAX_BATCH_LEN: usize = 16;
+const MAX_BATCH_COUNT: usize = 16;
 
 /// The replica that a transfer reads. An error is the description of a refusal or a timeout.
 pub trait Source: Sync {
@@ -83,13 +83,13 @@ pub async fn copy_archive<F: Future<Output = Result<(), ReplicaError>>>(
     mut append_records: impl FnMut(Bytes) -> F,
 ) -> Result<(), TransferError> {
     let (mark, end) = (checkpoint.mark, checkpoint.archive_len);
-    let (sender, receiver) = mpsc::channel::<Bytes>(MAX_BATCH_LEN);
+    let (sender, receiver) = mpsc::channel::<Bytes>(MAX_BATCH_COUNT);
     let download = download_range(source, mark, Part::Archive, offset..end, sender);
     let append_chunks = async {
         // Dropping the receiver ends the download.
         let mut receiver = receiver;
         let (mut chunks, mut buffer) = (Vec::new(), BytesMut::new());
-        while receiver.recv_many(&mut chunks, MAX_BATCH_LEN).await > 0 {
+        while receiver.recv_many(&mut chunks, MAX_BATCH_COUNT).await > 0 {
             chunks.drain(..).for_each(|chunk| buffer.extend_from_slice(&chunk));
             let len = get_whole_records_len(&buffer);
             match append_records(buffer.split_to(len).freeze()).await {

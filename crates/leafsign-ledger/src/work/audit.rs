@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::audit::{AuditPage, AuditQuery, AuditRecord, CredentialId};
-use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_LEN, MAX_AUDIT_PAGE_LEN};
+use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_ITEM_COUNT, MAX_AUDIT_PAGE_ITEM_COUNT};
 use leafsign_protocol::{KeyId, Refusal, TeamId, TokenHash, decode};
 
 use super::snapshot::Snapshot;
@@ -35,7 +35,10 @@ impl Snapshot {
         };
         let head = (team_id == ADMIN_TEAM_ID).then_some(self.state.audit_head);
         let mut page = AuditPage { records: Vec::new(), next_cursor: None, head };
-        let limit = query.limit.unwrap_or(DEFAULT_AUDIT_PAGE_LEN).clamp(1, MAX_AUDIT_PAGE_LEN);
+        let limit = query
+            .limit
+            .unwrap_or(DEFAULT_AUDIT_PAGE_ITEM_COUNT)
+            .clamp(1, MAX_AUDIT_PAGE_ITEM_COUNT);
         let mut byte_count = 0;
         let mut add_record = |record: Record<'_>| {
             let Some(record) = self.convert_record(record) else {

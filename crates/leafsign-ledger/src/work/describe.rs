@@ -12,7 +12,7 @@ use leafsign_protocol::admin::{
     TokenStatus,
 };
 use leafsign_protocol::audit::CredentialId;
-use leafsign_protocol::limits::MAX_PAGE_LEN;
+use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::login::Login;
 use leafsign_protocol::operator::{OperatorReply, ReplicaStatus, SignerStatus};
 use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage};
@@ -247,7 +247,7 @@ impl Snapshot {
         let indexes = self.state.key_names.list_values_from(start).copied();
         let mut indexes =
             indexes.filter(|key_index| self.state.teams.is_granted(team_id, *key_index));
-        let page = indexes.by_ref().take(limit.clamp(1, MAX_PAGE_LEN) as usize);
+        let page = indexes.by_ref().take(limit.clamp(1, MAX_PAGE_ITEM_COUNT) as usize);
         let keys: Vec<_> = page.map(|key_index| self.describe_key(key_index)).collect();
         let next = indexes.next().and(keys.last()).map(|status| status.name.clone());
         AdminReply::Keys(KeyPage { keys, next })
@@ -301,7 +301,9 @@ impl Snapshot {
 }
 
 fn split_page_request(page: Option<PageRequest>) -> (Option<String>, Option<usize>) {
-    page.map_or((None, None), |page| (page.after, Some(page.limit.clamp(1, MAX_PAGE_LEN) as usize)))
+    page.map_or((None, None), |page| {
+        (page.after, Some(page.limit.clamp(1, MAX_PAGE_ITEM_COUNT) as usize))
+    })
 }
 
 /// Without a `limit`, returns all `items` or a refusal, since such a caller reads no further page.

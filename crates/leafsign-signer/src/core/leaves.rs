@@ -14,7 +14,7 @@ use super::{Context, LEDGER_TIMEOUT};
 use crate::jobs::{SubtreeId, Tree};
 
 /// A fetch stays within an aligned run of this many subtrees, and so within one stored slice.
-const MAX_RUN_LEN: u32 = 16;
+const MAX_RUN_LEAF_COUNT: u32 = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct LeafFetches {
@@ -41,8 +41,8 @@ impl LeafFetches {
         replicas: &Replicas,
         context: &mut Context<'_>,
     ) -> u32 {
-        let subtrees =
-            subtrees.start..subtrees.end.min((subtrees.start + 1).next_multiple_of(MAX_RUN_LEN));
+        let subtrees = subtrees.start
+            ..subtrees.end.min((subtrees.start + 1).next_multiple_of(MAX_RUN_LEAF_COUNT));
         let mut retry = Retry::default();
         let message = SignerMessage::FetchLeaves { tree_id: tree.id, subtrees: subtrees.clone() };
         retry.send_if_due(message, replicas, context);

@@ -19,7 +19,7 @@ const HOME_SWITCH_MARGIN: Duration = Duration::from_millis(3);
 /// A home with a longer round trip is in another region.
 const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Replies to heartbeats older than this many are ignored.
-const HEARTBEAT_HISTORY_LEN: usize = 32;
+const HEARTBEAT_HISTORY_COUNT: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(super) struct Replicas {
@@ -183,7 +183,7 @@ impl Replicas {
     pub fn record_heartbeat(&mut self, sent_at: Duration, mark: Option<Mark>) -> u64 {
         let counter = self.next_counter;
         self.next_counter += 1;
-        if self.heartbeats.len() == HEARTBEAT_HISTORY_LEN {
+        if self.heartbeats.len() == HEARTBEAT_HISTORY_COUNT {
             self.heartbeats.pop_front();
         }
         self.heartbeats.push_back(SentHeartbeat { counter, sent_at, mark });

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics, TokenBucket};
-use leafsign_protocol::limits::MAX_BATCH_LEN;
+use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignRequest};
 use leafsign_protocol::{FencingToken, TokenHash};
 
@@ -218,7 +218,7 @@ impl Core {
         let (max_byte_count, queue) =
             (submissions.get_max_batch_bytes(), &mut submissions.stage.queue);
         let (mut batch, mut byte_count) = (Vec::new(), 0);
-        while byte_count < max_byte_count && batch.len() < MAX_BATCH_LEN {
+        while byte_count < max_byte_count && batch.len() < MAX_BATCH_COUNT {
             let has_capacity = unqueued_count - queue.len() < capacity;
             let is_eligible = |client| {
                 (has_capacity || admission.get_request_count(client) <= share.max(1))

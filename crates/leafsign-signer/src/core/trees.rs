@@ -22,7 +22,7 @@ const FORECAST_LIFETIME: Duration = Duration::from_secs(5);
 /// Subtrees are prefetched for the demand of about twice this period.
 const DEMAND_HALF_LIFE: Duration = Duration::from_millis(100);
 /// Leaves prefetched for a key however low its demand.
-const MIN_PREFETCH_LEN: u32 = 32;
+const MIN_PREFETCH_COUNT: u32 = 32;
 /// Most leaves prefetched for a key, per thread. Their checkpoints take 9 MB at W8.
 const MAX_PREFETCH_LEN_PER_THREAD: u32 = 512;
 
@@ -301,7 +301,7 @@ impl Trees {
         context: &mut Context<'_>,
     ) -> Option<(Arc<Tree>, SubtreeId)> {
         let forecast = self.forecasts.get(&key_id)?;
-        let mut remaining_len = (forecast.recent_request_count.saturating_add(MIN_PREFETCH_LEN))
+        let mut remaining_len = (forecast.recent_request_count.saturating_add(MIN_PREFETCH_COUNT))
             .min(MAX_PREFETCH_LEN_PER_THREAD * self.thread_count as u32);
         for LeaseHint { tree_id, leaves } in forecast.hints.clone() {
             let leaf_count = (leaves.len() as u32).min(remaining_len);

@@ -13,7 +13,7 @@ use leafsign_protocol::admin::{AdminRequest, KeyPage, KeySpec, KeyState, KeyStat
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
 use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::http::CreateKeyBody;
-use leafsign_protocol::limits::{MAX_AUDIT_PAGE_LEN, MAX_PAGE_LEN, check_name};
+use leafsign_protocol::limits::{MAX_AUDIT_PAGE_ITEM_COUNT, MAX_PAGE_ITEM_COUNT, check_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -86,7 +86,7 @@ async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Js
     responses((status = OK, description = "One page, in name order", body = KeyPage), ApiError)
 )]
 async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Response> {
-    let limit = check_page_len(query.limit, MAX_PAGE_LEN)?;
+    let limit = check_page_len(query.limit, MAX_PAGE_ITEM_COUNT)?;
     let page = call_ledger!(caller, AdminRequest::ListKeys { after: query.after, limit }, Keys);
     Ok(encode_page(&caller, page).await)
 }
@@ -164,7 +164,7 @@ async fn unfreeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Jso
     responses((status = OK, description = "One page, in ledger order", body = AuditPage), ApiError)
 )]
 async fn search_audit(caller: Caller, Query(query): Query<AuditQuery>) -> ApiResult<Response> {
-    check_page_len(query.limit, MAX_AUDIT_PAGE_LEN)?;
+    check_page_len(query.limit, MAX_AUDIT_PAGE_ITEM_COUNT)?;
     let page = call_ledger!(caller, AdminRequest::SearchAudit(query), Audit);
     Ok(encode_page(&caller, page).await)
 }

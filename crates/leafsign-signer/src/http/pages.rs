@@ -3,7 +3,7 @@
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use leafsign_protocol::admin::PageRequest;
-use leafsign_protocol::limits::MAX_PAGE_LEN;
+use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
@@ -25,7 +25,7 @@ impl PageQuery {
     pub fn into_request(self) -> ApiResult<Option<PageRequest>> {
         let (is_paged, limit) = (
             self.after.is_some() || self.limit.is_some(),
-            check_page_len(self.limit, MAX_PAGE_LEN)?,
+            check_page_len(self.limit, MAX_PAGE_ITEM_COUNT)?,
         );
         Ok(is_paged.then_some(PageRequest { after: self.after, limit }))
     }

@@ -15,7 +15,7 @@ use leafsign_protocol::http::{
     INCLUDE_PUBLIC_KEY_HEADER, Problem, SignBatchBody, SignBatchItem, SignBatchReply,
     SignBatchResult, SignatureBody,
 };
-use leafsign_protocol::limits::{MAX_BATCH_LEN, check_name};
+use leafsign_protocol::limits::{MAX_BATCH_COUNT, check_name};
 use leafsign_protocol::request_id::unquote_request_id;
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{ErrorCode, MessageDigest};
@@ -189,7 +189,7 @@ async fn sign_batch(
     let (bytes, mut reservation) =
         receive_bytes(&mut caller, Some(&key_name), body, MAX_BATCH_BODY_BYTES).await?;
     // The memory is reserved before parsing, which would make a refusal far more costly.
-    let max_item_count = (bytes.len() / MIN_ITEM_BYTES).min(MAX_BATCH_LEN);
+    let max_item_count = (bytes.len() / MIN_ITEM_BYTES).min(MAX_BATCH_COUNT);
     let body_bytes = bytes.len() as u64;
     let reserved_bytes = body_bytes + BATCH_RESULT_BYTES * max_item_count as u64;
     reserve_memory(&mut caller, Some(&key_name), &mut reservation, reserved_bytes, false).await?;
@@ -241,10 +241,10 @@ fn parse_batch(
     max_message_len: u64,
 ) -> ApiResult<Vec<ApiResult<(SignRequest, Message)>>> {
     let SignBatchBody { requests } = parse_json(bytes)?;
-    if requests.len() > MAX_BATCH_LEN {
+    if requests.len() > MAX_BATCH_COUNT {
         let count = requests.len();
         return Err(create_invalid_request_error(format_args!(
-            "`requests` has {count} items; the limit is {MAX_BATCH_LEN}"
+            "`requests` has {count} items; the limit is {MAX_BATCH_COUNT}"
         )));
     }
     let parse_item = |SignBatchItem { request_id, message, annotations }| {

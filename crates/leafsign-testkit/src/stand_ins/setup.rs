@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use compact_str::{CompactString, format_compact};
 use futures_util::future::try_join_all;
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeySpec, KeyStatus, TeamSpec};
-use leafsign_protocol::limits::MAX_PAGE_LEN;
+use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::signer::{Outcome, SignerCommand};
 use leafsign_protocol::{Refusal, TokenHash};
 
@@ -82,7 +82,7 @@ pub async fn count_spent_leaves(
 async fn list_keys(connection: &mut Connection, config: &StandInConfig) -> Result<Vec<KeyStatus>> {
     let (mut keys, mut after) = (Vec::new(), None);
     loop {
-        let request = AdminRequest::ListKeys { after, limit: MAX_PAGE_LEN };
+        let request = AdminRequest::ListKeys { after, limit: MAX_PAGE_ITEM_COUNT };
         let AdminReply::Keys(page) = send_request(connection, config, request).await?? else {
             bail!("the reply to ListKeys is not a page of keys");
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use compact_str::format_compact;
-use leafsign_protocol::limits::MAX_BATCH_LEN;
+use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
 use leafsign_protocol::{FencingToken, MessageDigest, Refusal};
 use rand::rngs::SmallRng;
@@ -122,7 +122,7 @@ impl StandIn {
             requests.push(Request { number: self.rng.random(), key, scheduled_at });
             self.outstanding_count += 1;
         }
-        for requests in requests.chunks(MAX_BATCH_LEN) {
+        for requests in requests.chunks(MAX_BATCH_COUNT) {
             let command = SignerCommand::Sign {
                 session_id: self.connection.evidence.session_id,
                 fencing_token: self.fencing_token,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressFinish};
 use leafsign_client::Client;
 use leafsign_protocol::audit::{AuditHead, AuditQuery, AuditRecord};
-use leafsign_protocol::limits::MAX_AUDIT_PAGE_LEN;
+use leafsign_protocol::limits::MAX_AUDIT_PAGE_ITEM_COUNT;
 use rayon::prelude::*;
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -161,7 +161,7 @@ async fn create_queries(client: &Client, args: SearchArgs) -> anyhow::Result<Vec
         leaf_index: args.leaf,
         since_ms: args.since,
         until_ms: args.until,
-        limit: args.limit.map(|limit| limit.min(MAX_AUDIT_PAGE_LEN.into()) as u32),
+        limit: args.limit.map(|limit| limit.min(MAX_AUDIT_PAGE_ITEM_COUNT.into()) as u32),
         ..AuditQuery::default()
     };
     if let Some(path) = &args.signature {

@@ -17,7 +17,7 @@ const WINDOW_COST: usize = 128;
 /// Of a call whose reply may be a whole page. Any other call costs 2.
 const PAGE_COST: usize = 16;
 /// A page of at most this many keys or records is as cheap as any other reply.
-const MAX_SHORT_PAGE_LEN: u32 = 16;
+const MAX_SHORT_PAGE_ITEM_COUNT: u32 = 16;
 
 /// Each payload is `Payload::Admin`, with the time at which it expires.
 #[derive(Clone, Debug, Default)]
@@ -70,8 +70,10 @@ fn get_admin_cost(payload: &Payload) -> Option<(Client, usize)> {
     let Payload::Admin { call, request, .. } = payload else { return None };
     let is_page = match &**request {
         AdminRequest::CreateKey(_) => return None,
-        AdminRequest::ListKeys { limit, .. } => *limit > MAX_SHORT_PAGE_LEN,
-        AdminRequest::SearchAudit(query) => query.limit.is_none_or(|len| len > MAX_SHORT_PAGE_LEN),
+        AdminRequest::ListKeys { limit, .. } => *limit > MAX_SHORT_PAGE_ITEM_COUNT,
+        AdminRequest::SearchAudit(query) => {
+            query.limit.is_none_or(|len| len > MAX_SHORT_PAGE_ITEM_COUNT)
+        }
         request => matches!(
             request,
             AdminRequest::ListTeams { .. }

@@ -27,7 +27,7 @@ use self::issuer::Issuer;
 const QUIET_INTERVAL: Duration = Duration::from_millis(5);
 const FLOOD_CONNECTION_COUNT: usize = 200;
 const SETUP_CONCURRENCY: usize = 32;
-const BATCH_LEN: usize = 1000;
+const BATCH_ITEM_COUNT: usize = 1000;
 
 /// Three replicas and one signer with two hashing threads, on loopback. The quiet team signs 200
 /// times a second, in an open loop.
@@ -246,7 +246,10 @@ async fn send_flood_call(client: &Client, flood: Flood) -> Result<usize, Error> 
             _ = client.search_audit(&AuditQuery { since_ms, ..Default::default() }).await?
         }
         Flood::Refusals => {
-            return Ok(client.sign_batch("key-00000", &create_batch(BATCH_LEN)).await?.len());
+            return Ok(client
+                .sign_batch("key-00000", &create_batch(BATCH_ITEM_COUNT))
+                .await?
+                .len());
         }
     }
     Ok(1)

@@ -13,7 +13,7 @@ use leafsign_bench::check::{CheckOptions, Checker};
 use leafsign_bench::history::MANIFEST_MARKER;
 use leafsign_bench::load::{ClientKind, LoadOptions, run_load};
 use leafsign_bench::workload::Workload;
-use leafsign_protocol::limits::MAX_BATCH_LEN;
+use leafsign_protocol::limits::MAX_BATCH_COUNT;
 
 use super::setup::WorkloadArgs;
 use crate::output::{StandardOutput, check_outputs, is_standard_output, reserve_standard_output};
@@ -66,7 +66,7 @@ pub struct Args {
     #[arg(long, value_name = "SHARE", default_value_t = 0.02, value_parser = parse_number(0.0..=1.0))]
     retry_share: f64,
     /// Messages per call; above 1, calls use sign-batch
-    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_LEN as i64))]
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_COUNT as i64))]
     batch: u16,
     /// What makes the calls; all but the library are plain HTTP clients without a retry budget
     #[arg(long, value_enum, default_value = "library", conflicts_with = "batch")]

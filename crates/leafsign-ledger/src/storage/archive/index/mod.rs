@@ -49,9 +49,9 @@ const SCAN_READ_LEN: usize = 256 << 10;
 /// Holds a binding with a typical request ID.
 const BINDING_READ_LEN: usize = 256;
 /// The cache misses of this many requests fit the TLB.
-const PREFETCH_BATCH_LEN: usize = 64;
+const PREFETCH_BATCH_ITEM_COUNT: usize = 64;
 const MAX_SPARE_COUNT: usize = 4;
-const ABSENT_CACHE_LEN: usize = 8192;
+const ABSENT_CACHE_COUNT: usize = 8192;
 /// A retired key with this many lookups between two calls of `retire_key` has its filters in memory.
 const MIN_FILTERED_LOOKUP_COUNT: u32 = 256;
 
@@ -163,12 +163,12 @@ impl RequestIndex {
 
     pub fn prefetch_requests<'a>(&mut self, requests: impl IntoIterator<Item = Request<'a>>) {
         self.update_view();
-        self.absent_requests.resize(ABSENT_CACHE_LEN, (END_TERM, 0));
+        self.absent_requests.resize(ABSENT_CACHE_COUNT, (END_TERM, 0));
         let compute_term = |(team_id, key_id, request_id): Request| {
             (self.hasher.compute_request_term(team_id, request_id), key_id)
         };
         let requests = Vec::from_iter(requests.into_iter().map(compute_term));
-        requests.chunks(PREFETCH_BATCH_LEN).for_each(|batch| self.prefetch_batch(batch));
+        requests.chunks(PREFETCH_BATCH_ITEM_COUNT).for_each(|batch| self.prefetch_batch(batch));
     }
 
     /// Indexes the record that was appended at `range`.
@@ -305,7 +305,7 @@ impl RequestIndex {
         }
         let term = self.hasher.compute_request_term(team_id, request_id);
         let hash = mix_bits(term, key_id);
-        if self.absent_requests.get(hash as usize % ABSENT_CACHE_LEN) == Some(&(term, key_id))
+        if self.absent_requests.get(hash as usize % ABSENT_CACHE_COUNT) == Some(&(term, key_id))
             && self.open_memtable.find_offsets(hash).next().is_none()
         {
             return Ok(None);
@@ -405,7 +405,7 @@ impl RequestIndex {
         let search_ends =
             Vec::from_iter(hashes.iter().map(|&hash| self.recent_filter.get_search_end(hash)));
         black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.open_memtable.get_home_slot(hash)));
-        let mut may_be_present = [false; PREFETCH_BATCH_LEN];
+        let mut may_be_present = [false; PREFETCH_BATCH_ITEM_COUNT];
         let mut probes = Vec::with_capacity(requests.len() * self.runs.len());
         for (index, &(term, key_id)) in requests.iter().enumerate() {
             let (hash, search_end) = (hashes[index], search_ends[index]);
@@ -423,7 +423,7 @@ impl RequestIndex {
         }
         Filter::probe_batch(&probes, &mut may_be_present);
         for index in (0..requests.len()).filter(|&index| !may_be_present[index]) {
-            self.absent_requests[hashes[index] as usize % ABSENT_CACHE_LEN] = requests[index];
+            self.absent_requests[hashes[index] as usize % ABSENT_CACHE_COUNT] = requests[index];
         }
     }
 }
