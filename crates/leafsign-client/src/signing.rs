@@ -12,7 +12,7 @@ use leafsign_protocol::http::{
     SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody, format_public_key_header,
 };
 use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_COUNT, check_request_id};
-use leafsign_protocol::{Attributes, Refusal};
+use leafsign_protocol::{Attributes, KeyLeafIndex, Refusal};
 
 use crate::connection::Request;
 use crate::encoding::{create_json_header, create_json_request, format_path, parse_reply};
@@ -30,7 +30,7 @@ const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub struct Signature {
     pub bytes: Bytes,
     /// Index of the leaf within the whole key.
-    pub leaf_index: u64,
+    pub leaf_index: KeyLeafIndex,
     /// Whether an earlier request, or an earlier attempt of this one, spent the leaf.
     pub replayed: bool,
 }

@@ -33,6 +33,11 @@ pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, Refusal};
 
+/// The index of a leaf within its tree (`q` in RFC 8554).
+pub type TreeLeafIndex = u32;
+/// The index of a bottom leaf within the whole key.
+pub type KeyLeafIndex = u64;
+
 /// Highest version of the node-to-node messages. A link uses the highest that both ends support.
 ///
 /// Version 4 only appends enum variants, which a peer of version 3 cannot decode: send those only

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
     Appended, Attributes, Epoch, FencingToken, KeyFingerprint, Mark, MessageDigest, Priority,
-    Refusal, SessionId, Slot, TeamId, TokenHash, TreeId,
+    Refusal, SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
 };
 
 /// A commit that takes longer has waited in a queue. It is half of a caller's timeout.
@@ -52,7 +52,7 @@ pub enum SignerMessage {
     SubmitJob { job_id: TreeJobId, nodes: Bytes },
     /// The leaf's subtree differs from the summary, or its signature failed verification; answered
     /// with `SubtreeVerdict`.
-    ReportLeaf { tree_id: TreeId, leaf_index: u32 },
+    ReportLeaf { tree_id: TreeId, leaf_index: TreeLeafIndex },
     /// A batch to sign, sent to both replicas of `shortcut`. Its follower answers as for `Submit`.
     SubmitByShortcut { sequence: u64, timeout_ms: u32, submission: Submission, shortcut: Shortcut },
 }
@@ -276,7 +276,7 @@ pub struct BoundLeaf {
     pub team_id: TeamId,
     pub tree_id: TreeId,
     /// Index of the leaf within the tree (`q` in RFC 8554).
-    pub leaf_index: u32,
+    pub leaf_index: TreeLeafIndex,
     pub is_replayed: bool,
 }
 

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use leafsign_client::Client;
+use leafsign_protocol::KeyLeafIndex;
 use leafsign_protocol::audit::{AuditPage, AuditQuery, AuditRecord};
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_ITEM_COUNT;
 use tokio::task::JoinSet;
@@ -141,7 +142,7 @@ impl PendingLeaves {
     }
 
     /// Adds a leaf that was returned by a call during `time_range_us`, in Unix microseconds.
-    pub fn insert_leaf(&mut self, key: u32, leaf_index: u64, time_range_us: Range<i64>) {
+    pub fn insert_leaf(&mut self, key: u32, leaf_index: KeyLeafIndex, time_range_us: Range<i64>) {
         let bitmap = self.bitmaps.entry((key, leaf_index / 64)).or_default();
         self.leaf_count += !*bitmap >> (leaf_index % 64) & 1;
         *bitmap |= 1 << (leaf_index % 64);
@@ -151,7 +152,7 @@ impl PendingLeaves {
         *range = range.start.min(start)..range.end.max(end);
     }
 
-    pub fn remove_leaf(&mut self, key: u32, leaf_index: u64) {
+    pub fn remove_leaf(&mut self, key: u32, leaf_index: KeyLeafIndex) {
         if let Entry::Occupied(mut bitmap) = self.bitmaps.entry((key, leaf_index / 64)) {
             self.leaf_count -= *bitmap.get() >> (leaf_index % 64) & 1;
             *bitmap.get_mut() &= !(1 << (leaf_index % 64));

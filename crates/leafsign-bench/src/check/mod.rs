@@ -19,8 +19,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use indexmap::IndexSet;
-use leafsign_protocol::MessageDigest;
 use leafsign_protocol::audit::AuditRecord;
+use leafsign_protocol::{KeyLeafIndex, MessageDigest};
 use serde::{Deserialize, Serialize};
 
 use self::audit::PendingLeaves;
@@ -92,7 +92,7 @@ struct LeafUse {
 #[derive(Serialize, Deserialize)]
 enum RequestEvent {
     Call { sent_us: i64, latency_us: u32, leaf_use: Option<LeafUse> },
-    Binding { leaf_index: u64 },
+    Binding { leaf_index: KeyLeafIndex },
 }
 
 /// A request, which violations show by its names.

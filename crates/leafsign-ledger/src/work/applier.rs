@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leafsign_protocol::operator::{Checkpoint, ReplicaStatus};
 use leafsign_protocol::signer::TreeClaim;
-use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId};
+use leafsign_protocol::{ConnectionId, Mark, Slot, TreeId, TreeLeafIndex};
 use parking_lot::Mutex;
 
 use super::Completion;
@@ -53,7 +53,7 @@ pub enum ApplyTask {
 pub enum Read {
     Tree { to: ConnectionId, tree_id: TreeId, claim: TreeClaim },
     Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32> },
-    CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: u32 },
+    CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: TreeLeafIndex },
     Certify(Vec<TreeId>),
     Export { caller: Caller, base: Option<Mark> },
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },

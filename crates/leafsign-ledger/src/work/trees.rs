@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leafsign_lms::{Checkpoints, KeyParams, Subtree, TreeSecret};
 use leafsign_protocol::request_id::quote_request_id;
 use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
-use leafsign_protocol::{ConnectionId, TreeId, is_mutant};
+use leafsign_protocol::{ConnectionId, TreeId, TreeLeafIndex, is_mutant};
 
 use super::applier::Applier;
 use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
@@ -72,7 +72,7 @@ impl Applier {
         &self,
         to: ConnectionId,
         tree_id: TreeId,
-        leaf_index: u32,
+        leaf_index: TreeLeafIndex,
     ) -> Option<Job> {
         self.create_tree_job(JobQueueKind::Hash, tree_id, move |tree, context| {
             let params = tree.key.params.bottom();
@@ -199,7 +199,7 @@ impl StoredTree {
     fn find_faulty_leaves(
         &self,
         context: &JobContext,
-        leaf_index: u32,
+        leaf_index: TreeLeafIndex,
     ) -> Result<Option<Range<u32>>, ReplicaError> {
         let material = self.read_material(context)?;
         let secret = TreeSecret::from(&material.seed);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use leafsign_lms::Subtree;
 use leafsign_protocol::signer::{LeaseHint, SignerMessage, TreeClaim, TreeMaterial};
-use leafsign_protocol::{KeyId, SessionId, TreeId};
+use leafsign_protocol::{KeyId, SessionId, TreeId, TreeLeafIndex};
 
 use super::cache::Cache;
 use super::leaves::LeafFetches;
@@ -223,7 +223,7 @@ impl Trees {
     pub fn dispute_leaf(
         &mut self,
         id: SubtreeId,
-        leaf_index: u32,
+        leaf_index: TreeLeafIndex,
         replicas: &Replicas,
         context: &mut Context<'_>,
     ) {

@@ -9,6 +9,7 @@ use leafsign_lms::{
     HssPublicKey, HssSignature, MessageDigest, MessageHasher, VerifyError, VerifyJob,
     verify_hss_batch,
 };
+use leafsign_protocol::KeyLeafIndex;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -62,7 +63,7 @@ struct FileReport {
 struct Verdict {
     valid: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
-    leaf_index: Option<u64>,
+    leaf_index: Option<KeyLeafIndex>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -70,7 +71,7 @@ struct Verdict {
 /// A well-formed HSS signature, and the digest of the message for the signature's leaf.
 struct HashedFile {
     signature: Vec<u8>,
-    leaf_index: Option<u64>,
+    leaf_index: Option<KeyLeafIndex>,
     digest: MessageDigest,
     /// The other values of `--prehash` are tried on this, if the signature is invalid. `None` for a
     /// file that can be opened again, so that a batch holds no descriptors, and for a long stream.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io::{BufRead, Read, Write};
 
 use anyhow::{Context, bail, ensure};
+use leafsign_protocol::KeyLeafIndex;
 use leafsign_protocol::audit::{AuditHead, AuditRecord};
 use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
@@ -250,7 +251,7 @@ fn check_head(actual: &AuditHead, expected: &AuditHead) -> anyhow::Result<()> {
 }
 
 impl SpentLeaves {
-    fn insert_leaf(&mut self, key: &str, leaf_index: u64) -> anyhow::Result<()> {
+    fn insert_leaf(&mut self, key: &str, leaf_index: KeyLeafIndex) -> anyhow::Result<()> {
         ensure!(leaf_index < 1 << 50, "leaf_index {leaf_index} is beyond the capacity of any key");
         let ranges = match self.ranges_by_key.get_mut(key) {
             Some(ranges) => ranges,

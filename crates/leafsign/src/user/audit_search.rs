@@ -7,9 +7,9 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use leafsign_client::{Client, Error, Message};
 use leafsign_lms::{HssPublicKey, HssSignature, verify_lms};
-use leafsign_protocol::MessageDigest;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
+use leafsign_protocol::{KeyLeafIndex, MessageDigest};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -27,7 +27,7 @@ pub struct SearchedFile {
 /// The leaf that a signature names.
 pub struct SignedLeaf {
     pub key: String,
-    pub leaf_index: u64,
+    pub leaf_index: KeyLeafIndex,
 }
 
 /// The records of several queries, oldest first.

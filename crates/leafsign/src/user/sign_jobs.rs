@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use leafsign_client::{BatchRequest, Client, Error, Message, MessageFile, Signature};
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::formats::convert_signature_to_lms;
-use leafsign_protocol::{Attributes, ErrorCode};
+use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
 use tokio::task::spawn_blocking;
 
 use super::formats::{Prehash, SignatureFormat, open_message_file};
@@ -51,7 +51,7 @@ pub struct SignOptions {
 }
 
 pub struct SignedFile {
-    pub leaf_index: u64,
+    pub leaf_index: KeyLeafIndex,
     pub replayed: bool,
     /// Whether the leaf is in the second half of the key.
     pub is_in_second_half: bool,

@@ -9,7 +9,7 @@ use leafsign_flow::Permit;
 use leafsign_lms::{
     Message, MessageHasher, SignError, Subtree, VerifyJob, sign_batch, verify_batch,
 };
-use leafsign_protocol::MessageDigest;
+use leafsign_protocol::{KeyLeafIndex, MessageDigest, TreeLeafIndex};
 use sha2::{Digest, Sha256};
 
 use super::{SubtreeId, Tree, estimate_leaf_cost};
@@ -80,7 +80,7 @@ pub struct Signature {
     /// The RFC 8554 HSS signature.
     pub bytes: Vec<u8>,
     /// Index of the leaf within the whole key.
-    pub leaf_index: u64,
+    pub leaf_index: KeyLeafIndex,
     pub is_replayed: bool,
     pub hss_public_key: Bytes,
 }
@@ -101,7 +101,7 @@ pub enum SignJobError {
 pub struct SignReceipt {
     pub(crate) call: Call,
     pub(crate) subtree_id: SubtreeId,
-    pub(crate) leaf_index: u32,
+    pub(crate) leaf_index: TreeLeafIndex,
     pub(crate) permit: Option<Permit>,
     pub(crate) error: Option<SignJobError>,
 }

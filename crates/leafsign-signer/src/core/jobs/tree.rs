@@ -5,8 +5,8 @@ use leafsign_lms::{
     HssPublicKey, LmsSignature, TreeError, TreeSecret, TreeSummary, VerifyError, encode_hss_prefix,
     verify_lms,
 };
-use leafsign_protocol::TreeId;
 use leafsign_protocol::signer::{TreeMaterial, has_stored_leaves};
+use leafsign_protocol::{TreeId, TreeLeafIndex};
 
 use super::SubtreeId;
 
@@ -63,7 +63,7 @@ impl Tree {
         Ok(Self { id: material.tree_id, secret, summary, public_key, hss_prefix, hss_public_key })
     }
 
-    pub fn locate_leaf(&self, leaf_index: u32) -> SubtreeId {
+    pub fn locate_leaf(&self, leaf_index: TreeLeafIndex) -> SubtreeId {
         let subtree_index = leaf_index >> self.secret.params().subtree_height();
         SubtreeId { tree_id: self.id, subtree_index }
     }
