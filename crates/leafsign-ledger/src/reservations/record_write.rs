@@ -25,6 +25,7 @@ pub struct RecordWrite {
     set: RecordSet,
     value: Record,
     creation_rule: CreationRule,
+    min_sequence: u64,
     /// By store: the revision of its object that was last compared, and the result.
     comparisons: Vec<(u64, Comparison)>,
     /// With [`CreationRule::Always`]: from which sequence on every store is read again.
@@ -41,10 +42,16 @@ enum Comparison {
 }
 
 impl RecordWrite {
-    pub fn new(set: RecordSet, value: Record, creation_rule: CreationRule) -> Self {
+    /// Observations before `min_sequence` do not count: another leader may have refilled a store since.
+    pub fn new(
+        set: RecordSet,
+        value: Record,
+        creation_rule: CreationRule,
+        min_sequence: u64,
+    ) -> Self {
         let value = Record { store_ids: set.get_store_ids().clone(), ..value };
         let comparisons = vec![(0, Comparison::Refused); set.get_store_count()];
-        Self { set, value, creation_rule, comparisons, confirmation_sequence: None }
+        Self { set, value, creation_rule, min_sequence, comparisons, confirmation_sequence: None }
     }
 
     pub fn get_value(&self) -> &Record {
@@ -65,8 +72,8 @@ impl RecordWrite {
     pub fn advance_write(&mut self, now: Duration, objects: &mut Objects) {
         let min_sequence = match self.creation_rule {
             CreationRule::AfterOtherStores(sequence) => sequence,
-            CreationRule::Always => self.confirmation_sequence.unwrap_or(0),
-            CreationRule::Never => 0,
+            CreationRule::Always => self.confirmation_sequence.unwrap_or(self.min_sequence),
+            CreationRule::Never => self.min_sequence,
         };
         let mut are_all_observed = true;
         for (index, (store_id, address)) in self.set.list_stores().enumerate() {

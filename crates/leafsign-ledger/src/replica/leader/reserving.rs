@@ -30,6 +30,8 @@ pub(super) struct Reserving {
     /// The latest write. It goes on for the slower stores after its acceptance.
     write: Option<Write>,
     is_write_due: bool,
+    /// The stores' next sequence at this leader's first write.
+    first_sequence: Option<u64>,
     /// The keys and ceilings of the latest write.
     record: Record,
     /// By key index; the record lacks the later keys.
@@ -76,6 +78,7 @@ impl Reserving {
             reserved_seconds,
             write: None,
             is_write_due: true,
+            first_sequence: None,
             record: Record { keys, ..Record::default() },
             ceiling_ids: Vec::new(),
             active_keys: BTreeSet::new(),
@@ -273,8 +276,14 @@ impl Reserving {
             Some(MoveStep::Filling) => CreationRule::Always,
             _ => refill_rule,
         };
-        let record_write =
-            RecordWrite::new(context.stores.get_records().clone(), record, creation_rule);
+        let next_sequence = context.stores.get_objects().get_next_sequence();
+        let min_sequence = *self.first_sequence.get_or_insert(next_sequence);
+        let record_write = RecordWrite::new(
+            context.stores.get_records().clone(),
+            record,
+            creation_rule,
+            min_sequence,
+        );
         self.is_write_due = false;
         self.write = Some(Write {
             record_write,

@@ -164,7 +164,12 @@ pub fn plan_recovery(
     let missing_keys = absent_keys
         .iter()
         .filter(|key| restore.is_some() && !state.absent_ceilings.contains_key(&key.id));
-    let mut missing_keys = Vec::from_iter(missing_keys.map(RecordedKey::format_name));
+    // Accepting the loss of one key must not accept that of another with its name.
+    let format_name = |key: &RecordedKey| match state.find_key(&key.name) {
+        Ok(_) => format!("{}@{}", key.name, hex::encode(key.id.0)),
+        Err(_) => key.format_name(),
+    };
+    let mut missing_keys = Vec::from_iter(missing_keys.map(format_name));
     missing_keys.sort_unstable();
     let description = RecoveryPlan {
         epoch,
@@ -404,7 +409,12 @@ fn compute_bounds(
     let bounds = state.list_keys().map(|(_, key)| {
         let stored_ceiling =
             record.find_ceiling(CeilingId::from_public_key(&key.identity.public_key));
-        let time_bound = time_skip.as_ref().map(|time_skip| time_skip.compute_bound(key));
+        // Release 0.1.0 certified the trees up to a burst above its frontier (S10).
+        let is_certified_ahead =
+            state.header.is_provisional() && key.identity.params.lower().is_some();
+        let margin = if is_certified_ahead { key.leaves.pacing.burst } else { 0 };
+        let time_bound =
+            time_skip.as_ref().map(|time_skip| time_skip.compute_bound(key).saturating_add(margin));
         let bound = [stored_ceiling, time_bound, Some(key.leaves.ceiling)].into_iter().flatten();
         let bound = bound.fold(key.leaves.frontier, u64::max).min(key.leaves.capacity);
         if restore.is_some() { key.round_restore_bound(bound) } else { bound }

@@ -206,6 +206,17 @@ fn skips_to_the_stored_ceiling_and_rounds_only_an_uncertified_tree() {
 }
 
 #[test]
+fn tells_a_missing_key_from_a_live_one_of_its_name() {
+    let log = add_heads(Fixture::new("h10w8", 1));
+    let mut report = report_loss(&log);
+    let missing = RecordedKey { id: CeilingId([1; 7]), ceiling: 9, name: "firmware".into() };
+    Arc::make_mut(&mut report.stores.records[0]).merge_keys([missing]);
+    let request = create_request(&report, StoresAssertion::Unstated, None);
+    let plan = plan_start(&report, &log, Recovery::Restore { request, is_dry_run: true }).unwrap();
+    assert_eq!(plan.description.missing_keys.0, ["firmware@01010101010101"]);
+}
+
+#[test]
 fn names_a_key_that_the_backup_lacks_and_keeps_its_ceiling() {
     let mut lost = add_heads(Fixture::new("h10w8", 1));
     let backup = Fixture::replay(&lost.entries[..1]);
@@ -505,4 +516,6 @@ fn never_certifies_a_tree_again_that_release_0_1_0_certified_ahead() {
 
     let bound = get_start(&plan_with_stores(&report_loss(&upgraded), &early_backup)).bounds[0];
     assert!(bound >= upgraded.get_key().get_certified_end(), "bound {bound}");
+    // The lost history may also have leased a burst, and certified another above that.
+    assert!(bound >= 2 * BURST, "bound {bound}");
 }

@@ -56,7 +56,7 @@ impl Fixture {
     }
 
     fn start_write(&self, value: Record, creation_rule: CreationRule) -> RecordWrite {
-        RecordWrite::new(self.set.clone(), value, creation_rule)
+        RecordWrite::new(self.set.clone(), value, creation_rule, 0)
     }
 
     /// Advances `write` until it can do no more, while only the stores `indexes` answer.
@@ -176,6 +176,18 @@ fn fill_ends_only_once_a_second_read_of_every_store_shows_no_claim() {
         fixture.run_write(&mut write, &ALL);
         assert_eq!(write.is_accepted(), !is_claimed);
     }
+}
+
+#[test]
+fn counts_no_observation_from_before_its_leader() {
+    let mut fixture = Fixture::new([(); 3].map(|()| Some(create_record(10))));
+    fixture.write_record(create_record(10), CreationRule::Never);
+    let (set, sequence) = (fixture.set.clone(), fixture.objects.get_next_sequence());
+    let mut write = RecordWrite::new(set, create_record(10), CreationRule::Never, sequence);
+    fixture.run_write(&mut write, &[0]);
+    assert!(!write.is_accepted());
+    fixture.run_write(&mut write, &ALL);
+    assert!(write.is_accepted());
 }
 
 #[test]
