@@ -84,3 +84,24 @@ Storage alone, with 10^8 bindings of 1,000 keys and 8-byte request IDs, over thr
 | a retry: warm; cold; cold on an exhausted key | 15 to 19 µs; 0.3 ms; 1.4 ms | warm, 4 µs |
 | cold search by digest, request ID, leaf, credential or time | at most 5 ms | a scan |
 | cold first page of a key; of a team | median 36 to 43 ms; median 71 to 88 ms, maximum 109 ms | a scan |
+
+## Growth
+
+Figures are single runs, unless stated, on a 32-vCPU AMD EPYC (Zen 5) VM with ext4. *Cold* means evicted from the VM's page cache.
+[`archive-run`](../docs/testing.md#measuring-one-part), with 10^8 bindings of one key and 36-byte request IDs:
+
+| measurement | result |
+|---|---|
+| cold search by digest, request ID, leaf or time | median 11 to 13 ms, maximum 19 ms |
+| a killed replica, cold, until it votes | 0.16 s |
+| a first backup; `verify-backup` | 43 s; 32 s |
+
+`cargo bench -p leafsign-ledger --bench request_filter -- --binding-count N`, for one key that spans all runs:
+
+| bindings of keys in use | 10^8 | 10^9 | 10^10 |
+|---|---|---|---|
+| memory | 0.2 GB | 2.3 GB | 23 GB |
+| new requests probed per second on one thread | 14 million | 3.2 million | 0.17 million |
+| disk (computed) | 13 GB | 134 GB | 1.3 TB |
+| an empty replica (extrapolated from 10^8) | 71 s | 12 min | 2 h |
+| loading all filters while serving (extrapolated) | 1 s | 9 s | 90 s |

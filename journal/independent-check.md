@@ -136,7 +136,7 @@ Seeds 101, 102 and 103 agree. Twice, a few attempts also failed in a phase witho
 At 300 kB/s (one run, 3 replicas, without the safety checks) a quiet call took at most 2.3 s, and goodput was 140 to 475 a second, of about 1,060 that the links carry.
 
 The logs show a change of leader within about a second of the limit, and more after it. With 3 replicas, one leader then stayed for 26 s and bound 11 requests.
-The following causes came from reading that commit's code, and this round confirmed none:
+The following causes came from reading that commit's code, and these runs confirmed none:
 
 - Heartbeats and votes queue behind appends and forwarded proposals. A batch of 100 takes 290 ms on such a link, about the election timeout.
 - Each change of vote forwards all pending proposals again, to a candidate too.

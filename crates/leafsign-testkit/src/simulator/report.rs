@@ -38,7 +38,7 @@ pub enum Property {
     Fencing,
     /// S1, S3: the stores reserve each returned leaf, and no write lowers their records.
     Reservation,
-    /// T8: a cold start that trusts the stores skips few unused leaves.
+    /// A cold start that trusts the stores skips few unused leaves.
     LeafLoss,
     /// A revoked token signs nothing.
     Revocation,

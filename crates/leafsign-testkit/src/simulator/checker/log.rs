@@ -11,7 +11,7 @@ use super::{Checker, KeyRecord};
 use crate::simulator::report::{Limit, Property, Violation, ensure};
 use crate::simulator::workers::AppliedState;
 
-/// A cold start may cost a key this fraction of its capacity, beside the end of a lower tree (T8).
+/// A cold start may cost a key this fraction of its capacity, beside the end of a lower tree.
 const MAX_LOSS_DIVISOR: u64 = 256;
 
 impl Checker {
@@ -206,7 +206,7 @@ impl Checker {
         self.check_signatures_survive(mark)
     }
 
-    /// Checks that a cold start skips every leaf that any history has leased, and few others (P4, T8).
+    /// Checks that a cold start skips every leaf that any history has leased, and few others (P4).
     fn check_skip(
         &mut self,
         public_key: &Bytes,
