@@ -1,0 +1,83 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time;
+[the manual](../README.md#documentation) describes the present release. **Replaced** marks an entry whose design or figures a later one supersedes, wholly or in part.
+
+## Never reusing a leaf
+
+- [Bindings against a plain lease with a timeout](lease-and-timeout.md): the price of one round trip per request.
+- [The log holds the leader's decisions](decisions.md), which every replica checks.
+- [Heads](heads.md): Raft's durable state in the stores.
+- [Confirmed checkpoints](confirmed-checkpoints.md): no copy of altered memory.
+- [Reservations outside the cluster](reservations.md). **Replaced** by [heads](heads.md), except the ceilings.
+- [Cold start on an unmodified Raft library](cold-start.md). **Replaced** by [an own core](consensus.md) and [heads](heads.md).
+- [Operating a ledger with reservation stores](recovery-operations.md). Its move and its `--nothing-lost` are **replaced** by [heads](heads.md).
+- [Upgrades](upgrades.md): wire and cluster versions.
+
+## Consensus and the ledger
+
+- [An own Raft core](consensus.md), which the simulator can clone.
+- [Follower commit counting](follower-commit.md) saves a round trip.
+- [The pause when the leader changes](failover.md).
+- [A region without its replica](shortcut.md).
+- [Overload of the ledger](ledger-congestion.md).
+- [The ledger's apply task](ledger-apply.md).
+- [Bounds at ten times the size](bounds.md).
+
+## Storage, stores and backups
+
+- [The Raft log's files](raft-log.md).
+- [Segments, and indexes on disk](archive-segments.md). Its figures for retries and first pages are **replaced** by [bounds](bounds.md#retries-and-searches).
+- [The request ID index](request-index.md) of 0.1.0. **Replaced** by [segments](archive-segments.md).
+- [Reservation store backends](store-backends.md).
+- [PostgreSQL as a store](postgres-store.md).
+- [Faults between a replica and its stores](store-faults.md).
+- [Backups that can be trusted](backups.md).
+
+## Links
+
+- [Paths and congestion of links](link-paths.md).
+- [Links between nodes](links.md): UDP with erasure coding. Its rules for paths and queues are **replaced** by [paths](link-paths.md).
+- [Catch-up and backups over long links](transfer.md). Its window is **replaced** by [paths](link-paths.md).
+- [Tail latency and failover across regions](wan-latency.md) in 0.1.0. Its TCP settings are **replaced** by [links](links.md).
+
+## Signers
+
+- [The hash kernel](hash-kernel.md).
+- [Work per signature](work-per-signature.md).
+- [Signer throughput](signer-throughput.md).
+- [Admission at every entrance of a signer](signer-admission.md).
+- [The signer's CPU time](signer-cpu.md). Its scheduler is **replaced** by [admission](signer-admission.md).
+- [The signer under overload](signer-overload.md). Its rule for refusal is **replaced** by [admission](signer-admission.md).
+- [The tail of a local cluster](local-latency.md).
+- [Latency on one machine](loopback-latency.md). Its scheduler is **replaced** by [CPU time](signer-cpu.md).
+
+## Clients and operators
+
+- [The client's retries and failover](client-retries.md).
+- [The client: networks, start-up and wide inputs](client-stack.md).
+- [Interfaces](interfaces.md): each way of calling the service, against its floor.
+- [Who signed, and who may sign](access.md).
+- [Devices](devices.md): runs with real verifiers.
+- [Running nodes](node-operations.md): replacement, revocation and the allocator.
+- [Revocations that survive a restored authority](revocations.md).
+
+## Checks and reviews
+
+- [Model checking heads](heads-model.md).
+- [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
+- [Simulating the production code](simulator.md).
+- [Fault runs and the history checker](fault-runs.md).
+- [The history checker's audit search](checker.md).
+- [Independent check of the promises](independent-check.md).
+- [Review of the heads' implementation](heads-review.md).
+- [Review of the code's design](code-review.md).
+- [Assumptions about libraries and the file system](library-assumptions.md).
+
+## Measurements and releases
+
+- [Capacity](capacity.md): the limits of 60 signers, one by one.
+- [Measuring the ledger alone](ledger-throughput.md).
+- [Figures of release 0.2.0](release-0.2.0.md). **Replaced** by [Performance](../docs/performance.md).
+- [Figures of release 0.1.0](release-0.1.0.md). **Replaced** by those of [0.2.0](release-0.2.0.md).
+- [The baseline](baseline.md), and what changed until 0.1.0.
