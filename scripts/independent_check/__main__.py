@@ -37,7 +37,7 @@ from short import run_short_scenario
 from snapshots import PARTIAL_REVERTS, run_snapshots
 from store_faults import StoreFaults
 from store_moves import run_store_moves
-from upgrade import run_upgrade
+from upgrade import run_interrupted_upgrade, run_upgrade
 from wrong_answers import run_take_over, run_wrong_answers
 
 FULL_SET = (
@@ -46,7 +46,8 @@ FULL_SET = (
     "overload-3", "overload-5", "interface", "control",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
-SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, "short", "upgrade")
+UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2")
+SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *UPGRADE_SET, "short")
 MUTANT_CHECKS = {"dev-a": check_mutants, "restores": check_restore_mutants, "overload-3": check_overload_mutants}
 SCENARIO_TIMEOUT_S = 600
 
@@ -61,14 +62,16 @@ def main() -> int:
         choices=SCENARIOS,
         help="default: all but `short`, `criu` and `qemu*`, in parallel",
     )
-    parser.add_argument("--previous-binary", type=Path, help="the previous release, which adds the scenario `upgrade`")
+    parser.add_argument(
+        "--previous-binary", type=Path, help="the previous release, which adds the scenarios `upgrade*`"
+    )
     parser.add_argument("--step", default="", metavar="TEXT", help="run only the steps whose names contain TEXT")
     parser.add_argument("--postgres", action="store_true", help="use PostgreSQL stores in place of mock buckets")
     parser.add_argument("--keep-output", action="store_true", help="keep logs and histories of a run that passes too")
     arguments = parser.parse_args()
-    names = arguments.scenario or (*FULL_SET, *(["upgrade"] if arguments.previous_binary else []))
-    if "upgrade" in names and not arguments.previous_binary:
-        parser.error("the scenario `upgrade` needs --previous-binary")
+    names = arguments.scenario or (*FULL_SET, *(UPGRADE_SET if arguments.previous_binary else ()))
+    if set(UPGRADE_SET) & set(names) and not arguments.previous_binary:
+        parser.error("the scenarios `upgrade*` need --previous-binary")
     output_directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
     with ProcessPoolExecutor(len(names)) as pool:
         runs = [pool.submit(check_scenario, name, arguments, output_directory / name) for name in names]
@@ -92,7 +95,7 @@ def check_scenario(name: str, arguments: argparse.Namespace, directory: Path) ->
     history = History()
     binary = arguments.binary.resolve(strict=True)
     cluster = Cluster(
-        arguments.previous_binary.resolve(strict=True) if name == "upgrade" else binary, directory, history
+        arguments.previous_binary.resolve(strict=True) if name in UPGRADE_SET else binary, directory, history
     )
     cluster.step_filter = arguments.step
     signal.signal(signal.SIGALRM, signal.default_int_handler)
@@ -165,6 +168,8 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
             run_short_scenario(cluster, seed)
         case "upgrade":
             run_upgrade(cluster, seed, binary)
+        case "upgrade-crash-1" | "upgrade-crash-2":
+            run_interrupted_upgrade(cluster, seed, binary, int(name[-1]))
         case _:
             run_faults(cluster, seed, Faults, "ab".index(name[-1]), 2)
 

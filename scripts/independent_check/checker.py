@@ -284,7 +284,8 @@ class Checker:
         """Only a restore skips leaves, and with intact stores no more than its documented cost."""
         history = self.history
         restores = [r for r in history.restores if earlier.start < r.time < later.end]
-        if not restores:
+        cold_start_count = sum(start < later.end and earlier.start < end for start, end in history.cold_starts)
+        if not restores and not cold_start_count:
             if later.skipped > earlier.skipped and later.skipped - earlier.skipped > self._count_voided(earlier, later):
                 yield Finding("P4-skipped", f"{earlier}, then {later} without a restore")
         elif not any(restore.skips_by_time for restore in restores):
@@ -293,7 +294,7 @@ class Checker:
             # Each of these attempts can have spent one leaf, or added one to the reserve while it waited.
             attempt_count = len(self._list_attempts(earlier, later))
             reserve = later.capacity // RESERVE_DIVISOR
-            limit = attempt_count + len(restores) * (reserve + tree_size)
+            limit = attempt_count + cold_start_count * reserve + len(restores) * (reserve + tree_size)
             if later.spent + later.skipped - earlier.spent - earlier.skipped > limit:
                 yield Finding("P4-skip-cost", f"{earlier}, then {later}: more than {limit} leaves are gone")
 

@@ -143,6 +143,8 @@ class History:
     liveness_intervals: list[LivenessInterval] = field(default_factory=list)
     # Only for data of 0.2.0, whose restore voids the bindings of its "last second or two".
     voided_interval_s: float = 0
+    # Only before the upgrade is complete: the start and the end of each restart that may skip a key's reserve.
+    cold_starts: list[tuple[float, float]] = field(default_factory=list)
     steps: list[tuple[str, float, float]] = field(default_factory=list)
     load_phases: list[LoadPhase] = field(default_factory=list)
     # Both are read after every request has been settled.

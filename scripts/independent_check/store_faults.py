@@ -31,8 +31,13 @@ class StoreFaults(Faults):
                 )
             },
             "three stores: NEVER_ANSWERS": partial(self.fail_majority, *[StoreFault.NEVER_ANSWERS] * 3),
-            "three stores: DELAYS_WRITES": partial(self.fail_all_stores, StoreFault.DELAYS_WRITES),
-            "three stores: LOSES_WRITE_RESPONSES": partial(self.fail_all_stores, StoreFault.LOSES_WRITE_RESPONSES),
+            "three stores: DELAYS_WRITES": partial(self.impair_majority, *[StoreFault.DELAYS_WRITES] * 3),
+            "three stores: LOSES_WRITE_RESPONSES": partial(
+                self.impair_majority, *[StoreFault.LOSES_WRITE_RESPONSES] * 3
+            ),
+            "two stores: STALE_READS and NEVER_ANSWERS": partial(
+                self.impair_majority, StoreFault.STALE_READS, StoreFault.NEVER_ANSWERS
+            ),
             "two stores are emptied, and refilled": self.empty_majority,
             "the leader's store never answers; the leader is killed": self.kill_leader_without_store,
             "one store is stale; all replicas are killed": self.kill_replicas_with_stale_store,
@@ -69,9 +74,9 @@ class StoreFaults(Faults):
         with self.inject_faults(*faults):
             self.expect_no_signing()
 
-    def fail_all_stores(self, fault: StoreFault) -> None:
-        """Writes still take effect, so signing may go on."""
-        with self.inject_faults(fault, fault, fault):
+    def impair_majority(self, *faults: StoreFault) -> None:
+        """A majority's writes still take effect, so signing may go on."""
+        with self.inject_faults(*faults):
             time.sleep(FAULT_DURATION_S)
 
     def empty_one_store(self) -> None:

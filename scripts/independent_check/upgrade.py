@@ -65,3 +65,38 @@ def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
     with record_step(cluster.history, "the new build on the previous release's backup"):
         restores.restore_backup(backup)
     workload.settle_requests()
+
+
+def run_interrupted_upgrade(cluster: Cluster, seed: int, binary: Path, upgraded_count: int) -> None:
+    """All replicas crash once `upgraded_count` of them run `binary`. If signing stops, the operator finishes the upgrade."""
+    workload = Workload(cluster, seed)
+    nodes = random.Random(seed).sample(cluster.ledgers, len(cluster.ledgers)) + cluster.signers
+    workload.start_traffic()
+    workload.start_admin_changes()
+    time.sleep(3)
+    cluster.binary = binary
+
+    def upgrade_nodes(selected: list[Node]) -> None:
+        for node in selected:
+            if node.command[0] != str(binary):
+                cluster.kill_nodes([node], signal.SIGTERM)
+                node.command[0] = str(binary)
+                cluster.start_nodes([node])
+
+    def restart_replicas() -> None:
+        start = time.monotonic()
+        cluster.kill_nodes(cluster.ledgers)
+        cluster.start_nodes(cluster.ledgers)
+        if not cluster.is_ready(8):
+            upgrade_nodes(cluster.ledgers)
+            if not cluster.is_ready(4):
+                cluster.run_operator_command(0, "recover", "--nothing-lost")
+        cluster.wait_until_ready()
+        cluster.history.cold_starts.append((start, time.monotonic()))
+
+    for index, node in enumerate(nodes):
+        if index == upgraded_count:
+            run_step(workload, "mixed builds: kill all replicas", restart_replicas)
+        run_step(workload, f"{node.name} restarts on the new build", partial(upgrade_nodes, [node]))
+        time.sleep(2)
+    workload.settle_requests()
