@@ -9,7 +9,6 @@ mod links;
 mod receipt;
 mod restore;
 pub mod status;
-mod status_text;
 mod stores;
 mod verify_backup;
 

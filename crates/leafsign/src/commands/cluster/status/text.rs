@@ -6,7 +6,7 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{KeyBuildStatus, NodeVersion, ReplicaStatus, Role, StoreStatus};
 use leafsign_protocol::signer::Readiness;
 
-use super::status::{ClusterStatus, State};
+use super::{ClusterStatus, State};
 use crate::output::format_table;
 use crate::time::format_time;
 

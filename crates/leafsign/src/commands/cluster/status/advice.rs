@@ -1,0 +1,123 @@
+//! The cluster's state, and what the operator should do unless it is `ready`.
+
+use std::cmp::Reverse;
+
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::{ReplicaStatus, SignerStatus, StoreState, StoreStatus};
+use leafsign_protocol::signer::Readiness;
+
+use super::{ReplicaRow, State};
+
+pub fn assess_cluster(
+    replicas: &[ReplicaRow],
+    statuses: &[&ReplicaStatus],
+    signers: &[SignerStatus],
+    stores: &[StoreStatus],
+) -> (State, Option<String>) {
+    let is_voting = |slot: &Slot| {
+        let mut ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+        ready.clone().any(|status| status.id.slot == *slot)
+            && ready.all(|status| status.voting_replicas.contains(slot))
+    };
+    let slots = (0..replicas.len() as u8).map(Slot);
+    let idle: Vec<_> = slots.filter(|slot| !is_voting(slot)).map(|slot| slot.to_string()).collect();
+    if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
+        if let Some(advice) = describe_store_fault(stores).or(describe_head_fault(statuses)) {
+            return (State::Degraded, Some(advice));
+        }
+        if !idle.is_empty() {
+            let advice = format!(
+                "not voting: {}. A replica that is started rejoins by itself; for a lost machine, \
+                 run `leafsign cluster replace`.",
+                idle.join(", ")
+            );
+            return (State::Degraded, Some(advice));
+        }
+        if let Some(advice) = describe_full_disks(statuses).or(describe_move(statuses)) {
+            return (State::Degraded, Some(advice));
+        }
+        if !signers.iter().any(|signer| signer.is_connected && signer.has_session) {
+            return (State::Degraded, Some("no signer has a session; start a signer.".into()));
+        }
+        return (State::Ready, None);
+    }
+    // The replica with the highest log would found the next epoch, so it knows the most.
+    let seals = statuses.iter().filter_map(|status| match &status.readiness {
+        Readiness::Sealed(cause) => Some((status.last_log, Reverse(status.id), cause)),
+        _ => None,
+    });
+    if let Some((_, _, cause)) = seals.max() {
+        return (State::Sealed, Some(cause.clone()));
+    }
+    let fault = describe_store_fault(stores).or(describe_head_fault(statuses));
+    let has_history = statuses.iter().any(|status| status.last_log.is_some());
+    let advice = match fault.filter(|_| has_history && 2 * statuses.len() > replicas.len()) {
+        Some(advice) => format!("signing needs a majority of the reservation stores; {advice}"),
+        None if 2 * statuses.len() > replicas.len() => {
+            "the replicas are starting, electing a leader, or cannot reach each other; check again.".into()
+        }
+        None if replicas.iter().any(ReplicaRow::has_version_mismatch) => {
+            "replicas have another wire version than this command; use the `leafsign` of their release.".into()
+        }
+        None => "no majority of the replicas answers; start the missing ones, or repair the network.".into(),
+    };
+    (State::Unavailable, Some(advice))
+}
+
+fn describe_head_fault(statuses: &[&ReplicaStatus]) -> Option<String> {
+    statuses.iter().find_map(|status| {
+        let head = status.head.0.as_ref()?;
+        // The error can quote the store's response.
+        let error = head.error.as_ref()?.replace(char::is_control, " ");
+        Some(format!("{} cannot vote with its head in {}: {error}.", status.id.slot, head.url))
+    })
+}
+
+fn describe_move(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let urls = statuses.first()?.head.0.as_ref()?.destination_urls.as_ref()?;
+    Some(format!("the ledger is moving to the stores {}; it needs every replica.", urls.join(", ")))
+}
+
+/// Returns what to do about the store with the most severe fault.
+fn describe_store_fault(stores: &[StoreStatus]) -> Option<String> {
+    let empty_count = stores.iter().filter(|store| store.state == StoreState::Empty).count();
+    if 2 * empty_count > stores.len() {
+        let empty = stores.iter().filter(|store| store.state == StoreState::Empty);
+        return Some(format!(
+            "these stores have no record: {}. Do not restart any node. If they were emptied, and no \
+             other copy of this ledger has run since, run `leafsign cluster refill-stores \
+             --operator-config operator.toml --stores-lost`, which skips no leaf.",
+            Vec::from_iter(empty.map(|store| store.url.as_str())).join(", ")
+        ));
+    }
+    // A record gets old when the others fail, so it is named last.
+    let (stale, others): (Vec<_>, Vec<_>) =
+        stores.iter().partition(|store| store.state == StoreState::Stale);
+    others.into_iter().chain(stale).find_map(|store| {
+        let fault = match store.state {
+            StoreState::Current => return None,
+            StoreState::Stale => "holds an old record; check that it accepts writes",
+            StoreState::Ahead => "shows a history that this ledger lacks, so the ledger will seal itself",
+            StoreState::Empty => "has no record; run `leafsign cluster refill-stores --operator-config operator.toml`",
+            StoreState::Moved => "is retired by a move; unless that is in progress, correct `reservation_stores`",
+            StoreState::Unavailable => "is unavailable; repair it",
+        };
+        Some(format!("store {} {fault}.", store.url))
+    })
+}
+
+fn describe_full_disks(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let describe_disk = |status: &&ReplicaStatus| {
+        let space = status.disk_space.filter(|space| space.free_bytes < space.min_free_bytes)?;
+        Some(format!("{} ({} MiB free)", status.id.slot, space.free_bytes >> 20))
+    };
+    let mut disks: Vec<_> = statuses.iter().filter_map(describe_disk).collect();
+    disks.sort_unstable();
+    (!disks.is_empty()).then(|| {
+        format!(
+            "below `min_free_bytes`: {}. Enlarge these disks; new requests are refused unless a \
+             majority of the replicas has room.",
+            disks.join(", ")
+        )
+    })
+}

@@ -1,0 +1,282 @@
+//! `leafsign cluster status`.
+
+mod advice;
+mod text;
+mod warnings;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::{ReplicaStatus, SignerStatus, StoreState, StoreStatus};
+use leafsign_transport::VERSION_MISMATCH;
+use serde::Serialize;
+
+use self::advice::assess_cluster;
+use self::warnings::list_warnings;
+use crate::GlobalOptions;
+use crate::operator::{Operator, OperatorOptions};
+use crate::output::print_result;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Wait until every replica is ready and votes, every store is current, and a signer has a session
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+/// All replicas' views, combined.
+#[derive(Serialize)]
+pub struct ClusterStatus {
+    pub state: State,
+    /// Why the state is not `ready`, and what to do.
+    pub advice: Option<String>,
+    /// Replicas that do not answer, and signers that have a session but no connection.
+    pub missing_nodes: Vec<String>,
+    pub replicas: Vec<ReplicaRow>,
+    pub signers: Vec<SignerStatus>,
+    /// The reservation stores, each as the replica with the worst view of it reports it.
+    pub stores: Vec<StoreStatus>,
+    /// Keys of which two histories may have used a leaf.
+    pub suspect_keys: Vec<String>,
+    /// Findings that need attention, whatever the state is.
+    pub warnings: Vec<String>,
+    /// `None` until a replica holds a history.
+    pub cluster_version: Option<u32>,
+    pub last_backup_time_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Ready,
+    /// The ledger serves, but a replica or a store is missing, a disk is full, or no signer has a session.
+    Degraded,
+    Sealed,
+    Unavailable,
+}
+
+#[derive(Serialize)]
+pub struct ReplicaRow {
+    pub name: String,
+    pub address: String,
+    pub status: Option<ReplicaStatus>,
+    pub error: Option<String>,
+}
+
+pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    let operator = args.operator.connect().await?;
+    let is_expected = |status: &ClusterStatus| !args.wait || status.state == State::Ready;
+    let mut status = ClusterStatus::wait_until(&operator, operator.timeout, is_expected).await;
+    let slots = status.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.id.slot));
+    status.warnings.extend(super::links::list_link_warnings(&operator, slots).await);
+    if !is_expected(&status) {
+        bail!("the cluster is not ready after {:?}\n{status}", operator.timeout);
+    }
+    print_result(options, &status, |_| status.to_string())?;
+    if status.replicas.iter().all(|row| row.status.is_none()) {
+        eprintln!("error: no replica answers");
+        return Ok(ExitCode::FAILURE);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl ReplicaRow {
+    fn has_version_mismatch(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| error.contains(VERSION_MISMATCH))
+    }
+}
+
+impl ClusterStatus {
+    /// Returns the first status that `is_expected`, or the last one after `timeout`.
+    pub async fn wait_until(
+        operator: &Operator,
+        timeout: Duration,
+        is_expected: impl Fn(&Self) -> bool,
+    ) -> Self {
+        let start_time = Instant::now();
+        loop {
+            let status = Self::collect(operator).await;
+            if is_expected(&status) || start_time.elapsed() >= timeout {
+                return status;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn collect(operator: &Operator) -> Self {
+        let results = (0..).map(Slot).zip(&operator.addresses).zip(operator.get_statuses().await);
+        let replicas: Vec<_> = results
+            .map(|((slot, address), result)| ReplicaRow {
+                name: slot.to_string(),
+                address: address.clone(),
+                error: result.as_ref().err().map(ToString::to_string),
+                status: result.ok(),
+            })
+            .collect();
+        let mut status = Self::combine(replicas);
+        status.advice = status.advice.map(|advice| operator.insert_config_path(&advice));
+        status
+    }
+
+    fn combine(replicas: Vec<ReplicaRow>) -> Self {
+        let mut statuses: Vec<_> = replicas.iter().filter_map(|row| row.status.as_ref()).collect();
+        // The most advanced replica comes first.
+        statuses
+            .sort_by_key(|status| Reverse((status.leader == Some(status.id.slot), status.applied)));
+        let (signers, stores) = (merge_signers(&statuses), merge_stores(&statuses));
+        let silent_replicas = replicas.iter().filter(|row| row.status.is_none());
+        let absent_signers = signers.iter().filter(|signer| !signer.is_connected);
+        let missing_nodes = silent_replicas
+            .map(|row| row.name.clone())
+            .chain(absent_signers.map(|signer| signer.name.clone()))
+            .collect();
+        let (state, advice) = assess_cluster(&replicas, &statuses, &signers, &stores);
+        let suspect_keys: BTreeSet<_> =
+            statuses.iter().flat_map(|status| &status.suspect_keys).collect();
+        let suspect_keys: Vec<_> = suspect_keys.into_iter().cloned().collect();
+        Self {
+            state,
+            advice,
+            missing_nodes,
+            warnings: list_warnings(&replicas, &statuses, &signers, &suspect_keys),
+            cluster_version: statuses
+                .iter()
+                .map(|status| status.cluster_version)
+                .max()
+                .filter(|version| *version > 0),
+            last_backup_time_ms: statuses
+                .iter()
+                .filter_map(|status| status.last_backup_time_ms)
+                .max(),
+            suspect_keys,
+            stores,
+            signers,
+            replicas,
+        }
+    }
+}
+
+/// Takes each store's state from the first replica, since one that lags misjudges the record. A
+/// replica that cannot use the store overrides that.
+fn merge_stores(statuses: &[&ReplicaStatus]) -> Vec<StoreStatus> {
+    let merge_store = |store: &StoreStatus| {
+        let failures = statuses.iter().filter_map(|status| {
+            let view = status.stores.iter().find(|view| view.url == store.url)?;
+            Some((status.id.slot.to_string(), view.error.as_ref()?))
+        });
+        let (mut names, errors): (Vec<_>, Vec<_>) = failures.unzip();
+        names.sort_unstable();
+        match errors.first() {
+            Some(error) => StoreStatus {
+                state: StoreState::Unavailable,
+                error: Some(format!("from {}: {error}", names.join(", "))),
+                ..store.clone()
+            },
+            None => store.clone(),
+        }
+    };
+    statuses.iter().take(1).flat_map(|status| &status.stores).map(merge_store).collect()
+}
+
+/// Takes each signer's figures from the most advanced replica that hears it, or else that lists it.
+fn merge_signers(statuses: &[&ReplicaStatus]) -> Vec<SignerStatus> {
+    let mut signers = BTreeMap::<&str, SignerStatus>::new();
+    // A restarted signer is listed twice until its old session expires; the running process counts.
+    let mut entries: Vec<_> = statuses.iter().flat_map(|status| &status.signers).collect();
+    entries.sort_by_key(|signer| !signer.is_connected);
+    for signer in entries {
+        signers.entry(&signer.name).or_insert_with(|| signer.clone());
+    }
+    signers.into_values().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::ReplicaId;
+    use leafsign_protocol::operator::{NodeVersion, Role};
+    use leafsign_protocol::signer::Readiness;
+
+    use super::*;
+
+    fn create_row(slot: u8, edit: impl FnOnce(&mut ReplicaStatus)) -> ReplicaRow {
+        let mut status = ReplicaStatus {
+            id: ReplicaId { slot: Slot(slot), nonce: 0 },
+            role: Role::Follower,
+            readiness: Readiness::Ready,
+            is_voter: true,
+            wall_time_ms: 0,
+            leader: Some(Slot(0)),
+            last_log: None,
+            applied: None,
+            accepted: Default::default(),
+            missing_replicas: Vec::new(),
+            voting_replicas: vec![Slot(0), Slot(1), Slot(2)],
+            signers: Vec::new(),
+            last_restore: None,
+            last_backup_time_ms: None,
+            audit_head: None,
+            archive_len: 0,
+            damaged_archive_offset: None,
+            disk_space: None,
+            key_builds: Vec::new(),
+            version: NodeVersion { release: "1".into(), max_cluster_version: 2 },
+            cluster_version: 2,
+            clock_offsets_ms: Vec::new(),
+            stores: Vec::new(),
+            is_diverged: false,
+            last_refused_index: None,
+            suspect_keys: Vec::new(),
+            head: Default::default(),
+        };
+        edit(&mut status);
+        ReplicaRow {
+            name: Slot(slot).to_string(),
+            address: String::new(),
+            status: Some(status),
+            error: None,
+        }
+    }
+
+    #[test]
+    fn warns_of_each_finding_of_one_replica() {
+        type Edit = fn(&mut ReplicaStatus);
+        let cases: [(Edit, &str); 4] = [
+            (|status| status.is_diverged = true, "the state of ledger-2 differs"),
+            (|status| status.last_refused_index = Some(7), "log entry 7"),
+            (|status| status.version.release = "2".into(), "release mismatch"),
+            (
+                |status| {
+                    status
+                        .signers
+                        .push(SignerStatus { release: Some("2".into()), ..SignerStatus::default() })
+                },
+                "release mismatch",
+            ),
+        ];
+        for (edit, expected) in cases {
+            let rows = vec![create_row(0, |_| {}), create_row(1, |_| {}), create_row(2, edit)];
+            let warnings = ClusterStatus::combine(rows).warnings;
+            assert!(warnings.len() == 1 && warnings[0].contains(expected), "{warnings:?}");
+        }
+    }
+
+    #[test]
+    fn names_a_wire_version_mismatch_from_link_errors() {
+        let error = Some(format!("{VERSION_MISMATCH}: this process supports [3] and the peer [2]"));
+        let rows = (0..3).map(|slot| ReplicaRow {
+            status: None,
+            error: error.clone(),
+            ..create_row(slot, |_| {})
+        });
+        let text = ClusterStatus::combine(rows.collect()).to_string();
+        assert!(text.starts_with("unavailable: replicas have another wire version"), "{text}");
+    }
+}

@@ -1,0 +1,116 @@
+//! Conditions that need attention, whatever the cluster's state is.
+
+use std::collections::BTreeSet;
+
+use leafsign_protocol::operator::{DiskSpace, ReplicaStatus, SignerStatus};
+use leafsign_transport::VERSION_MISMATCH;
+
+use super::ReplicaRow;
+
+/// The status warns of a disk that will be full within this time.
+const FORECAST_SECONDS: u64 = 12 * 3600;
+
+/// Returns the seconds until the disk is full, if that is soon.
+fn forecast_full_disk(space: DiskSpace) -> Option<u64> {
+    let seconds =
+        space.free_bytes.checked_sub(space.min_free_bytes)?.checked_div(space.growth_rate)?;
+    (seconds < FORECAST_SECONDS).then_some(seconds)
+}
+
+pub fn list_warnings(
+    replicas: &[ReplicaRow],
+    statuses: &[&ReplicaStatus],
+    signers: &[SignerStatus],
+    suspect_keys: &[String],
+) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if !suspect_keys.is_empty() {
+        warnings.push(format!(
+            "two histories of the ledger may have used one leaf of these keys, so it froze them: {}. \
+             See \"A key is suspect\" in docs/recovery.md.",
+            suspect_keys.join(", ")
+        ));
+    }
+    for status in statuses {
+        let slot = status.id.slot;
+        if let Some(offset) = status.damaged_archive_offset {
+            warnings.push(format!(
+                "the archive of {slot} is damaged at offset {offset}, and no peer has supplied that record yet."
+            ));
+        }
+        if let Some(seconds) = status.disk_space.and_then(forecast_full_disk) {
+            warnings.push(format!(
+                "at the last minute's rate, the disk of {slot} is full in {} minutes; enlarge it.",
+                seconds / 60
+            ));
+        }
+        if status.head.0.as_ref().is_some_and(|head| head.has_other_configuration) {
+            warnings.push(format!(
+                "the configuration of {slot} names other stores than the ledger uses, which a restore would \
+                 rely on. Run `leafsign cluster move-stores`, or restart it with the current config.toml."
+            ));
+        }
+        if status.is_diverged {
+            warnings.push(format!(
+                "the state of {slot} differs from another replica's, so it does not answer."
+            ));
+        }
+    }
+    if let Some(index) = statuses.iter().filter_map(|status| status.last_refused_index).max() {
+        warnings.push(format!("a decision in log entry {index} failed its checks and was refused; see the replicas' logs."));
+    }
+    warnings.extend(list_clock_warnings(statuses));
+    for row in replicas.iter().filter(|row| row.has_version_mismatch()) {
+        warnings.push(format!("{VERSION_MISMATCH} between this command and {}.", row.name));
+    }
+    let releases = statuses.iter().map(|status| &status.version.release);
+    let releases: BTreeSet<_> =
+        releases.chain(signers.iter().flat_map(|signer| &signer.release)).collect();
+    if releases.len() > 1 {
+        warnings.push(format!("release mismatch: the nodes run {releases:?}; finish the upgrade."));
+    }
+    let list_urls = |status: &&ReplicaStatus| {
+        status.stores.iter().map(|store| store.url.clone()).collect::<BTreeSet<_>>()
+    };
+    if statuses.iter().map(list_urls).collect::<BTreeSet<_>>().len() > 1 {
+        warnings.push("the replicas differ in `reservation_stores`.".into());
+    }
+    warnings
+}
+
+/// Both ends of a link report an offset, so only the report of the replica with the median clock is used.
+fn list_clock_warnings(statuses: &[&ReplicaStatus]) -> Vec<String> {
+    let mut statuses = statuses.to_vec();
+    statuses.sort_by_key(|status| status.wall_time_ms);
+    let Some(reference) = statuses.get(statuses.len() / 2) else { return Vec::new() };
+    let replicas =
+        reference.clock_offsets_ms.iter().map(|(slot, offset_ms)| (slot.to_string(), *offset_ms));
+    let signers = reference.signers.iter().filter_map(|signer| {
+        Some((signer.name.escape_debug().to_string(), signer.clock_offset_ms?))
+    });
+    let describe_offset = |(name, offset_ms): (String, i64)| {
+        let (seconds, direction) = (
+            offset_ms.unsigned_abs() as f64 / 1000.0,
+            if offset_ms > 0 { "ahead of" } else { "behind" },
+        );
+        format!(
+            "the clock of {name} is {seconds:.1} s {direction} that of {}; correct it.",
+            reference.id.slot
+        )
+    };
+    replicas.chain(signers).map(describe_offset).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forecasts_only_a_disk_that_fills_soon() {
+        let forecast = |free_bytes, growth_rate| {
+            forecast_full_disk(DiskSpace { free_bytes, min_free_bytes: 1000, growth_rate })
+        };
+        assert_eq!(forecast(7000, 100), Some(60));
+        assert_eq!([forecast(7000, 0), forecast(1 << 40, 100), forecast(999, 100)], [None; 3]);
+    }
+}
