@@ -4,7 +4,7 @@ use leafsign_protocol::Slot;
 
 use super::network::{Cut, NodeId, Noise};
 use super::settings::Build;
-use super::store::StoreTrouble;
+use super::store::StoreDegradation;
 
 /// An index into the snapshots, which are numbered in the order in which they were taken.
 pub type SnapshotIndex = usize;
@@ -66,9 +66,9 @@ pub enum Fault {
     DamageFile(Slot, Damage),
     /// Restarts the nodes on empty disks, and empties the stores among them.
     EraseDisks(Vec<NodeId>),
-    TroubleStores {
+    DegradeStores {
         store_indexes: Vec<usize>,
-        trouble: StoreTrouble,
+        degradation: StoreDegradation,
     },
     /// Gives every machine a configuration with this set of stores, and runs `move-stores` until it
     /// has finished.

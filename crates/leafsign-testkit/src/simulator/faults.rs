@@ -10,7 +10,7 @@ use leafsign_signer::core::Input;
 
 use super::fault_kinds::{AlteredState, Damage, Fault, Stop};
 use super::network::{BandwidthLimit, Cut, NodeId};
-use super::store::StoreTrouble;
+use super::store::StoreDegradation;
 use super::world::World;
 
 /// Time for heartbeats to resume after a link is usable again.
@@ -65,9 +65,9 @@ impl World {
                 .damage_file(slot, damage)
                 .expect("a disk without an injected failure can be changed"),
             Fault::EraseDisks(nodes) => nodes.into_iter().for_each(|node| self.erase_disk(node)),
-            Fault::TroubleStores { store_indexes, trouble } => {
-                store_indexes.into_iter().for_each(|index| self.stores[index].trouble = trouble)
-            }
+            Fault::DegradeStores { store_indexes, degradation } => store_indexes
+                .into_iter()
+                .for_each(|index| self.stores[index].degradation = degradation),
             Fault::MoveStores(store_set) => self.start_move(store_set),
             Fault::TakeSnapshot => self.take_snapshot(),
             Fault::RestoreDisks { nodes, snapshot } => {
@@ -118,7 +118,7 @@ impl World {
             self.set_wall_clock(node, 0, 0);
         }
         self.replicas.values_mut().for_each(|replica| replica.suspended_until_ms = 0);
-        self.stores.iter_mut().for_each(|store| store.trouble = StoreTrouble::default());
+        self.stores.iter_mut().for_each(|store| store.degradation = StoreDegradation::default());
         for signer in &mut self.signers {
             signer.suspended_until_ms = 0;
             signer.process.take_if(|_| signer.is_clone);

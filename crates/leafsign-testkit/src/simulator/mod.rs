@@ -55,7 +55,7 @@ pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, SimulationSummary, Violation};
 use self::schedule::Schedule;
 pub use self::settings::{Build, Settings};
-pub use self::store::StoreTrouble;
+pub use self::store::StoreDegradation;
 pub use self::trace::start_log;
 pub use self::workload::{MAIN_KEY, TEAM, create_key_request};
 pub use self::world::World;

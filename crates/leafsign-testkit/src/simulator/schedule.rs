@@ -12,7 +12,7 @@ use leafsign_protocol::operator::Role;
 use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, choose};
-use super::store::{STORE_SETS, StoreTrouble};
+use super::store::{STORE_SETS, StoreDegradation};
 use super::world::{FaultSource, World};
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
@@ -61,7 +61,7 @@ const BENIGN_KINDS: &[Kind] = &[
     (20, |schedule, world| {
         schedule.generate_clock_jump(world, world.settings.get_max_clock_offset_ms())
     }),
-    (35, Schedule::generate_store_trouble),
+    (35, Schedule::generate_store_degradation),
     (25, Schedule::generate_disk_failure),
     (30, Schedule::generate_upgrade),
     (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..STORE_SETS.len())))),
@@ -230,8 +230,8 @@ impl Schedule {
         Some(Fault::SetClocks { nodes, offset_ms, duration_ms: self.rng.u64(..6000) })
     }
 
-    fn generate_store_trouble(&mut self, world: &World) -> Option<Fault> {
-        let trouble = StoreTrouble {
+    fn generate_store_degradation(&mut self, world: &World) -> Option<Fault> {
+        let degradation = StoreDegradation {
             delay_ms: choose(&mut self.rng, &[0, 0, 100, 1500]),
             refuses_writes: self.rng.bool(),
             lost_reply_percent: choose(&mut self.rng, &[0, 0, 30, 100]),
@@ -240,9 +240,9 @@ impl Schedule {
         let count = choose(&mut self.rng, &[1, 1, 2, 3]);
         let indexes = (0..world.stores.len())
             .filter(|index| world.list_stores().contains(&NodeId::Store(*index)));
-        Some(Fault::TroubleStores {
+        Some(Fault::DegradeStores {
             store_indexes: self.rng.choose_multiple(indexes, count),
-            trouble,
+            degradation,
         })
     }
 

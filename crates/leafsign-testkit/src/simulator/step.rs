@@ -143,19 +143,19 @@ impl World {
         let StoreRequest { address, sequence, operation, .. } = request;
         let store_index = parse_store_index(&address.url);
         let (store, now_ms) = (&mut self.stores[store_index], self.now_ms);
-        let (mut result, trouble) =
-            (store.run_operation(now_ms, address.name, operation), store.get_trouble(now_ms));
+        let (mut result, degradation) =
+            (store.run_operation(now_ms, address.name, operation), store.get_degradation(now_ms));
         if let Ok(StoreResult::Written { .. }) = result {
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
             tracing::debug!(?caller, "write {}", address.name);
             self.checker.check_store_write(store_index, store.read_object(address.name))?;
         }
-        if self.rng.u8(..100) < trouble.lost_reply_percent {
+        if self.rng.u8(..100) < degradation.lost_reply_percent {
             result = Err("the connection was closed before the reply".into());
         }
         let payload =
             Payload::StoreResponse { process_id, response: StoreResponse { sequence, result } };
-        let sent_ms = now_ms + self.settings.step_ms + trouble.delay_ms;
+        let sent_ms = now_ms + self.settings.step_ms + degradation.delay_ms;
         self.network
             .send_packet(sent_ms, Packet { from: NodeId::Store(store_index), to: caller, payload });
         Ok(())

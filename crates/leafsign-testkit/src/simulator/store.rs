@@ -21,12 +21,12 @@ pub type StoredObjects = BTreeMap<ObjectName, Bytes>;
 #[derive(Clone, Default)]
 pub struct Store {
     pub objects: StoredObjects,
-    pub trouble: StoreTrouble,
+    pub degradation: StoreDegradation,
 }
 
 /// How a store that is reachable misbehaves. Its content stays intact.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct StoreTrouble {
+pub struct StoreDegradation {
     pub delay_ms: u64,
     pub refuses_writes: bool,
     /// The percentage of operations that take effect, and then report an error.
@@ -35,8 +35,12 @@ pub struct StoreTrouble {
 }
 
 impl Store {
-    pub fn get_trouble(&self, now_ms: u64) -> StoreTrouble {
-        if now_ms < self.trouble.until_ms { self.trouble } else { StoreTrouble::default() }
+    pub fn get_degradation(&self, now_ms: u64) -> StoreDegradation {
+        if now_ms < self.degradation.until_ms {
+            self.degradation
+        } else {
+            StoreDegradation::default()
+        }
     }
 
     pub fn run_operation(
@@ -49,7 +53,7 @@ impl Store {
         let version = object.as_deref().map(compute_version);
         Ok(match operation {
             StoreOperation::Read => StoreResult::Read(object.zip(version)),
-            StoreOperation::Write { .. } if self.get_trouble(now_ms).refuses_writes => {
+            StoreOperation::Write { .. } if self.get_degradation(now_ms).refuses_writes => {
                 return Err("the store refuses writes".into());
             }
             StoreOperation::Write { bytes, expected_version } if expected_version == version => {

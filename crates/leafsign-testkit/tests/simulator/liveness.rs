@@ -3,7 +3,7 @@
 
 use fastrand::Rng;
 use leafsign_testkit::simulator::{
-    Cut, Fault, MAIN_KEY, NodeId, Settings, Stop, StoreTrouble, World, run_scenario,
+    Cut, Fault, MAIN_KEY, NodeId, Settings, Stop, StoreDegradation, World, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -56,13 +56,13 @@ fn generate_fault(world: &World, node: NodeId, rng: &mut Rng) -> Fault {
     };
     match (rng.u8(..6), node) {
         (0 | 1, NodeId::Store(index)) => {
-            let trouble = StoreTrouble {
+            let degradation = StoreDegradation {
                 delay_ms: [0, 400, 3000][rng.usize(..3)],
                 refuses_writes: rng.bool(),
                 lost_reply_percent: [0, 50, 100][rng.usize(..3)],
                 until_ms: world.now_ms + duration_ms,
             };
-            Fault::TroubleStores { store_indexes: vec![index], trouble }
+            Fault::DegradeStores { store_indexes: vec![index], degradation }
         }
         (0, _) => Fault::Stop { nodes, how: Stop::PowerLoss, downtime_ms: duration_ms },
         (1, _) => Fault::Freeze { nodes, duration_ms },

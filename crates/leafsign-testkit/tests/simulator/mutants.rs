@@ -8,7 +8,7 @@ use leafsign_protocol::operator::RestoreRequest;
 use leafsign_protocol::{Ballot, Term};
 use leafsign_testkit::simulator::{
     AlteredState, Answer, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings,
-    StoreTrouble, World, create_key_request,
+    StoreDegradation, World, create_key_request,
 };
 
 use crate::builds::{restart_altered_replica, sign_across_alteration};
@@ -277,9 +277,9 @@ fn catches_a_cold_start_that_waits_although_a_process_survived() {
 fn catches_an_acknowledgement_before_the_head_write() {
     let mutant = Mutant::AcknowledgesBeforeHeadWrite;
     assert_caught(mutant, Property::Consensus, create_settings(), |world| {
-        let trouble =
-            StoreTrouble { delay_ms: 50, until_ms: world.now_ms + 1000, ..Default::default() };
-        world.inject_fault(Fault::TroubleStores { store_indexes: vec![0, 1, 2], trouble });
+        let degradation =
+            StoreDegradation { delay_ms: 50, until_ms: world.now_ms + 1000, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
         sign(world, MAIN_KEY)
     });
 }

@@ -10,7 +10,7 @@ use leafsign_protocol::operator::{OperatorError, RecoveryPlan};
 use leafsign_protocol::{Ballot, ReplicaId, Slot, Term};
 use leafsign_testkit::simulator::{
     Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Property, Report, Request, Settings,
-    Stop, StoreTrouble, Violation, World, create_key_request, run_scenario, start_log,
+    Stop, StoreDegradation, Violation, World, create_key_request, run_scenario, start_log,
 };
 
 /// A scenario that depends on timing succeeds on only some of its seeds.
@@ -221,12 +221,12 @@ pub fn choose_home(world: &mut World, rank: usize) -> Outcome {
 }
 
 pub fn refuse_writes(world: &mut World, store_indexes: Vec<usize>, duration_ms: u64) {
-    let trouble = StoreTrouble {
+    let degradation = StoreDegradation {
         refuses_writes: true,
         until_ms: world.now_ms + duration_ms,
-        ..StoreTrouble::default()
+        ..StoreDegradation::default()
     };
-    world.inject_fault(Fault::TroubleStores { store_indexes, trouble });
+    world.inject_fault(Fault::DegradeStores { store_indexes, degradation });
 }
 
 /// Returns the cause of the seal.
