@@ -36,14 +36,13 @@ pub const KEY_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A better replica takes the lead once it has been better for this long.
 pub const HANDOVER_DELAY: Duration = Duration::from_secs(3);
 /// Time for signers to hear that a replica shuts down, and to choose another.
-pub const DRAIN_NOTICE: Duration = Duration::from_millis(300);
+pub const DRAIN_NOTICE: Duration = STATUS_INTERVAL.saturating_mul(3);
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 const _: () = {
     // The read that sees a write waits for at most one interval.
     assert!(HEAD_READ_INTERVAL.as_millis() < NODE_TIMEOUT.as_millis());
     assert!(STORE_TIMEOUT.as_millis() < STEP_TIMEOUT.as_millis());
-    assert!(2 * STATUS_INTERVAL.as_millis() < DRAIN_NOTICE.as_millis());
 };
 
 /// Timeouts in milliseconds; all replicas of a cluster must use the same values.

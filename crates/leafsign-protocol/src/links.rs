@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::ATTEMPT_TIMEOUT;
+
 /// Above this share of lost datagrams, retransmissions reach the slowest 1% of the requests.
 const MAX_HEALTHY_LOSS: f64 = 0.02;
-/// Half of the 500 ms after which a client retries.
-const MAX_HEALTHY_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// Half of the time after which a client retries.
+const MAX_HEALTHY_ROUND_TRIP: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Path {

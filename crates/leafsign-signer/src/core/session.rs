@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use leafsign_protocol::{FencingToken, SessionId};
 
+use super::HEARTBEAT_INTERVAL;
+
 /// How long the home must deny the session before it is reopened; the home may merely lag.
-const DENIAL_TIMEOUT: Duration = Duration::from_millis(500);
+const DENIAL_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct Session {
