@@ -2,7 +2,21 @@
 //!
 //! A link carries frames of three priorities. Those of one priority arrive in order and reliably
 //! until the link resets, and frames are dropped while it is down. The peer's role comes from its
-//! certificate. docs/architecture.md describes the protocol.
+//! certificate. docs/architecture.md gives an overview of the protocol.
+//!
+//! | channel | recovery packets | slows down for |
+//! |---|---|---|
+//! | Control | yes | its own queue of 400 ms |
+//! | Log | yes | its own queue of 40 ms |
+//! | Bulk | no | any queue of 10 ms, or an overflow |
+//!
+//! - **Loss.** The packets of each 8 ms get 2 to 6 Reed-Solomon packets; further losses are
+//!   retransmitted.
+//! - **Path.** The peer acknowledges data on both UDP and TCP. When one path stalls, loses 20% or is
+//!   policed, its data moves to the other, in shorter packets if long ones are dropped. A failed path
+//!   is retried after 5 to 320 s.
+//! - **Failure.** After 0.6 s without progress in either direction, the link dials a replacement. It
+//!   closes after 2 s if only small messages pass, and after 10 s if nothing does.
 
 #![forbid(unsafe_code)]
 

@@ -2,6 +2,17 @@
 //!
 //! Each model has bounds that make it finite, and mutants that each remove one rule.
 //! docs/safety.md has the rules (D1, H1 and so on), and journal/heads-model.md the results.
+//!
+//! - [`heads`]: Any number of snapshots and clones reuses no leaf, across elections, restores,
+//!   checkpoints and new heads.
+//! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
+//! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
+//!   leaves.
+//! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
+//! - [`switch`]: No copy from before the upgrade to heads signs after it.
+//! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
+//! - [`restore`]: Every answer to `recover`, and the skip by time.
+//! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
 pub mod head_writes;
 pub mod heads;
