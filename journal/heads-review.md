@@ -21,12 +21,14 @@ Each of 1 to 6 failed on the first seed of a scenario in `tests/simulator/review
 | 4 | One region's store and disk go back while a second replica is down and the third lags. | Committed entries are lost, with two stores intact. | A limit. No log campaigns any more that lacks the mark of a connected node, and `cluster init` warns if one store holds most heads. |
 | 5 | A leader resumes from a snapshot, and refills a store with its old ceilings. A restore reads that store and one that missed a raise. | The restore resumed at leaf 64, with 68 leased. | Fixed: a refill merges the other stores' ceilings. |
 | 6 | Every replica has the same backup, and the store of slot 0 is down. Slot 0 coordinates, and cannot claim its head. | No restore. | Fixed: a working store breaks the tie. Otherwise the error says to stop that replica. |
-| 7 | All replicas restart while one runs this release and two run 0.2.0. Neither release's recovery has a majority. | Sealed for the 45 s observed, with the advice to restore. | A limit. The status now says to finish the upgrade. |
+| 7 | All replicas restart while one runs this release and two run 0.2.0. Neither release's recovery has a majority. | Sealed for the 45 s observed, with the advice to restore. | A limit. The status now says to finish the upgrade, after which `recover --nothing-lost` resumes. |
 
-## Open, by argument only
-- A leader counts a store's last observation however old it is. If another leader has refilled that store since, a raise can rest on one store. The earlier write must have had all of the same ceilings.
-- The record takes its keys from the speculative state. After a creation that never commits, a restore asks for `--accept-key-loss` with a name that a live key may have, and that also accepts the live key's exhaustion.
-- Release 0.1.0 certified trees up to `burst` leaves above its frontier, which a skip by time need not reach. A top leaf then signs twice only if a slice was also built wrongly.
+## Found by argument only
+None was reproduced. 6b66ccd fixed them.
+
+- A new leader counted a store's last observation however old it was. If another leader had refilled that store since, a raise could rest on one store.
+- The record takes its keys from the speculative state. After a creation that never committed, a restore asked for `--accept-key-loss` with the name of a live key, which also accepted that key's exhaustion.
+- Release 0.1.0 certified trees up to `burst` leaves above its frontier, which a skip by time did not always reach.
 
 ## The replaced checks
 The oracle is stronger for P1. Release 0.2.0 exempted a reuse between two histories without a stored mark, and judged a repeated signature only at its first appearance (9d01530). Both are gone:
@@ -37,11 +39,11 @@ every signature is compared with the first one of its leaf. Two limits for alter
 | One emptied store excused a restore, a seal and suspect keys for the rest of a run. | Tightened: that needs a second damaged store, the only one, or a rollback. |
 | No check required a record's mark to continue, although it guards the upgrade. | Restored. |
 | The careless operator never asserted a refill falsely. | Added; 118 times in 1,200 seeds. |
-| The independent check of the upgrade no longer killed all replicas of a mixed cluster. | Running that step found 7. |
+| The independent check of the upgrade no longer killed all replicas of a mixed cluster. | Running that step found 7. Restored, as was a step with one stale and one silent store. |
 | A retired set of stores counts as reserving a leaf, and any emptied store turns that check off. | Open. A later restore's bound is still checked. |
 | Any rolled-back store excuses every fork until the run ends. | Open; see 4. |
 | The simulator's previous release is this build at cluster version 2, so every voter has a head. | Open. Only real processes test a mixed cluster. |
 | No random fault copies a store, rolls back a single one, or varies `head_stores`. No seed commits a seal. | Open. Scripted scenarios do each. |
-| The test that an operator hears at once of a lost epoch was deleted, as was the independent check's step with one stale and one silent store. | Open. |
+| The test that an operator hears at once of a lost epoch was deleted. | Open. |
 
 With the fixes and the tighter oracle, seeds 0 to 1,599 show no violation.
