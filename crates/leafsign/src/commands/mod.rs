@@ -49,7 +49,7 @@ pub enum Command {
     Dev(dev::Args),
     /// Set up, inspect, back up and repair a cluster
     Cluster(cluster::Args),
-    /// Unseal the ledger after most replicas stopped together, or were restored
+    /// Unseal the ledger after every node stopped together, or most replicas were restored
     Recover(recover::Args),
     /// Run a ledger replica
     Ledger(ledger::Args),

@@ -150,7 +150,8 @@ fn check_ledger_moves(spec: &Spec, previous: &[String], changes: &Changes) -> an
         if address != previous && !changes.may_move_ledgers && changes.replaced_node != Some(name) {
             bail!(
                 "the spec moves {name} from {previous} to {address}; keep the ledgers in their \
-                 order, or run `leafsign cluster replace --node {name}` for a new machine"
+                 order, or run `leafsign cluster replace --node {name}` for a new machine, or pass \
+                 --move-ledgers for a restore onto new machines"
             );
         }
     }

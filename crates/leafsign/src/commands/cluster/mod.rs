@@ -43,9 +43,9 @@ enum Command {
     Replace(init::ReplaceArgs),
     /// Save the receipt of the latest restore from the ledger's own copy
     Receipt(receipt::Args),
-    /// Write the ledger's record to the reservation stores that have none
+    /// Write the ledger's record and heads to the reservation stores that are empty
     RefillStores(stores::RefillArgs),
-    /// Move the ledger's record to the reservation stores of an edited spec
+    /// Move the ledger's record and heads to the reservation stores of an edited spec
     MoveStores(stores::MoveArgs),
 }
 

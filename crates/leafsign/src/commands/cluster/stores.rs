@@ -25,7 +25,7 @@ pub struct RefillArgs {
 
 #[derive(clap::Args)]
 pub struct MoveArgs {
-    /// The spec with the new `reservation_stores`
+    /// The spec with the new `reservation_stores` or `head_stores`
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
     /// Most of the current stores are gone permanently, so they cannot be retired; assert that no
