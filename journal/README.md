@@ -72,6 +72,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Independent check of the promises](independent-check.md).
 - [Review of the heads' implementation](heads-review.md).
 - [Review of the code's design](code-review.md).
+- [Review of the structure](structure-review.md): cycles, components and names.
 - [Assumptions about libraries and the file system](library-assumptions.md).
 
 ## Measurements and releases
