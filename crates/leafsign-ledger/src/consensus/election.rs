@@ -303,8 +303,10 @@ impl Raft {
         if let Some(head) = head
             && let Some(recipients) = self.election.unsent_vote.take()
         {
-            let message =
-                Message::Vote { ballot, last: self.get_vote_floor(), mark: Appended(head.mark) };
+            // A candidate offers its log, and a voter states what it requires.
+            let last =
+                if ballot.leader == self.id { self.log.get_last() } else { self.get_vote_floor() };
+            let message = Message::Vote { ballot, last, mark: Appended(head.mark) };
             match recipients {
                 VoteRecipients::Peers(priority) => self.broadcast(priority, &message),
                 VoteRecipients::Candidate if ballot.leader.slot == self.id.slot => {}

@@ -44,7 +44,7 @@ impl Replica {
         let margin_ms = self.config.timing.get_answer_margin_ms();
         let is_outlived = self.peers.list_statuses(self.now.monotonic).any(|status| {
             status.is_committing
-                && status.vote.term.epoch == header.epoch
+                && (header.epoch..epoch).contains(&status.vote.term.epoch)
                 && status.entry_time_ms > epoch.number + margin_ms
         });
         if is_outlived && head.is_claimed() && epoch > header.epoch {

@@ -115,7 +115,9 @@ impl ClaimedStores {
             Content::Missing => Some(None),
             _ => None,
         });
-        StoresReport { heads: heads.collect(), ..StoresReport::new(&self.records, origin, records) }
+        let report = StoresReport::new(&self.records, origin, records);
+        let generation = claim.map(|claim| claim.record.generation).or(report.generation);
+        StoresReport { heads: heads.collect(), generation, ..report }
     }
 
     /// Returns the ballot under which `slot` leads `epoch`, or `None` if its head cannot be read.

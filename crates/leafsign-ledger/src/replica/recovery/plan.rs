@@ -202,8 +202,8 @@ pub fn plan_recovery(
         actor: "operator".into(),
         description: format!("{action} (epoch {epoch})"),
     };
-    let generation = match stores.records.first() {
-        Some(record) => record.generation,
+    let generation = match stores.generation {
+        Some(generation) => generation,
         None => state.extension.placement.as_ref().map_or(0, |placement| placement.generation + 1),
     };
     let mut decisions = vec![Decision::StartEpoch(Box::new(start))];

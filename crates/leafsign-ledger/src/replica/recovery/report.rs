@@ -48,6 +48,8 @@ pub struct StoresReport {
     pub store_count: usize,
     /// Of this cluster, or of any cluster if the log has no history. All have one generation.
     pub records: Vec<Arc<Record>>,
+    /// That of `records`, or of the claim that has replaced them.
+    pub generation: Option<u64>,
     pub empty_count: usize,
     pub moved_records: Vec<Arc<Record>>,
     /// For each slot whose store answers, its head unless that is missing.
@@ -77,10 +79,10 @@ impl StoresReport {
             RecordState::Valid(record) => Some(record.generation),
             _ => None,
         });
-        let generation = generations.max().unwrap_or(0);
-        let mut report = Self { store_count: set.get_store_count(), ..Self::default() };
+        let generation = generations.max();
+        let mut report = Self { store_count: set.get_store_count(), generation, ..Self::default() };
         for content in contents {
-            match classify(content, generation) {
+            match classify(content, generation.unwrap_or(0)) {
                 RecordState::Valid(record) => report.records.push(record.clone()),
                 RecordState::Moved(record) => report.moved_records.push(record.clone()),
                 RecordState::Empty => report.empty_count += 1,
