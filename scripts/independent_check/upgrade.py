@@ -8,7 +8,7 @@ from pathlib import Path
 
 from cluster import Cluster, Node, empty_directory
 from faults import Faults, expect_liveness, record_step, run_step
-from restores import Restores, restore_disks, take_copy
+from restores import Restores, recover_accepting_key_loss, restore_disks, take_copy
 from workload import Workload
 
 # A restore of 0.2.0's data voids the bindings of its "last second or two".
@@ -90,7 +90,9 @@ def run_interrupted_upgrade(cluster: Cluster, seed: int, binary: Path, upgraded_
         if not cluster.is_ready(8):
             upgrade_nodes(cluster.ledgers)
             if not cluster.is_ready(4):
-                cluster.run_operator_command(0, "recover", "--nothing-lost")
+                # Its skip can exhaust a small key that is nearly spent.
+                result = recover_accepting_key_loss(cluster, "--nothing-lost")
+                cluster.history.expect_equal(f"exit status of {result.args} ({result.stderr})", result.returncode, 0)
         cluster.wait_until_ready()
         cluster.history.cold_starts.append((start, time.monotonic()))
 
