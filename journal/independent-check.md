@@ -3,7 +3,7 @@
 This check and its conclusions are model-made, by a model that wrote none of the service. The program is
 [scripts/independent_check](../scripts/independent_check). It was written from the interface and the manual, has its own
 HTTPS client and checker, and verifies every signature with pyhsslms.
-The sections are in order of time; [The ledger with reservation stores](#the-ledger-with-reservation-stores) amends the rules of the first ones.
+The sections are in order of time; [The ledger with reservation stores](#the-ledger-with-reservation-stores) and then [Heads](#heads) amend the rules of the first ones.
 
 ## Promises, and the rule that checks each
 
@@ -323,3 +323,68 @@ other clusters shared the machine. On 42c4f3d, `interface`, `short`, `control` a
 
 Not covered: real buckets, memory snapshots, clock jumps, lost unsynced writes, a full disk, `move-stores`, backups in buckets, the upgrade from 0.1.0,
 roles and logins under faults, and overload over UDP (the proxy of `overload-*` passes only TCP).
+
+## Heads
+A model-made round, by a model that wrote none of the ledger. It moved a few functions to break two import cycles, and changed no behaviour.
+Other work shared the machine's 32 cores, with a load average of 25 to 320, so a time here is an upper bound.
+
+### The rules
+| promise | before | now |
+|---|---|---|
+| A crash skips no leaf | Any step that could cause a cold start was exempt | No exemption, except for one crash of a half-upgraded cluster |
+| A restore keeps what its data holds | Retries of the last 2 s were exempt, and so was a second audit record (the widening recorded under the run on 367c63b) | Only for 0.2.0's data. A backup has no margin. |
+| A restore from disks drops the entries that it does not know to be committed | Every binding up to the copy had to stay recorded | Those answered 0.25 s before the start of the last request that the copy holds. **This is weaker for P2**, as the promise is, and stricter for P3. |
+| A restore skips at most the reserve and one lower tree | Plus one leaf per attempt | Refused attempts no longer count |
+| Stores that refuse writes stop signing | Within 5 s | At once |
+| A connected majority with working stores signs | No rule | `pause`: no 3 s without a signature while the fault lasts. CI's subset leaves it out. |
+
+Three steps changed, because a replica now fails with its store. A model that wrote none of them compared them with the old ones, and found two more that had been dropped; those are back.
+
+- Killing the leader while a store is down now fails the leader's own store. Any other one leaves no majority.
+- With one store stale and one silent, signing may go on, since the stale one still takes conditional writes.
+- With one store rolled back and one down, the ledger is `unavailable`, not `sealed`. The step gives every answer before and after the repair, and accepts a restore at either time.
+
+### The new scenarios fail on 0.2.0
+Seed 1, on the release build of 0879095, once each unless two figures are given.
+
+| scenario | on 0.2.0 |
+|---|---|
+| `criu`: 16 clones and reverts of the whole cluster, at about 1,000 signatures a second | 2,356 reused leaves |
+| `qemu`: 7 of those with all clocks, up to 30 s old | 677 reused leaves |
+| `moves-a`: two old stores refuse writes during two commands; then the old disks run with the old configuration | The move reported success, and 12 replies had a reused leaf. After a crash during a move, three reruns failed. |
+| `key-losses`: disks and stores go back 3 s, and the signers keep their state | `--stores-intact` was accepted; 286 replies had a reused leaf |
+| The same: 1,000 requests against a quota of 5, then a restart | 24 of 1,024 leaves were left |
+| The same: a key is missing from the restored disks | It was dropped without a word |
+| The same: two stores are emptied | The status blamed the healthy store; after a restart only a skip by time remained |
+| `liveness-3`: only the leader loses its stores | Pauses of 5.2 to 6.1 s, until the fault ended |
+| The same: the highest log loses its stores or cannot receive, after a restart | No signature while the fault lasted |
+| The same: the signers are cut off, and the replicas restart | Sealed until an operator came |
+
+A reuse is reported when the second signature appears, which can be a trial later than its clone. So only a scenario's total means something.
+
+Wrong guesses on the way:
+
+- A fault of the leader's stores for 6 s showed nothing, since 0.2.0 answers for 5 s on an old mark. It lasts 10 s now.
+- One failed `move-stores` with a repair before the rerun was harmless. The fault must last through the rerun.
+- A rollback of 20 s was refused, because this check's clusters have a clock margin of 6 s. The hole needs a rollback within the margin.
+- A move to copied stores passed as long as the signers kept their marks. The step now empties their disks.
+
+**CRIU and QEMU share one launcher.** Each copy runs in its own network, mount and PID namespaces, at the original's addresses and paths, and TCP forwarders connect it to the clients and the stores.
+So clients reach both copies at once, and the whole checker applies. That replaced `scripts/memory_snapshots.py`, which had its own launcher, checked only P1, and could not clone.
+
+### Findings
+| finding | evidence | outcome |
+|---|---|---|
+| **`--nothing-lost` was accepted although every log knew commits above all three heads.** 0.2.0 had refused that. | `stores-lost`: 84 reused leaves on d0bdb05, 75 on fb36e97 | Fixed by 944a7eb |
+| **A copy of a head was a second voter,** after a move to copied stores. A review predicted it. | `moves-a`: 62 reused leaves on 34e46eb, with intact stores | Fixed: a head names its store |
+| A crash of all replicas with one of three upgraded stops signing | `upgrade-crash-1` | A limit. The operator upgrades the rest and runs `recover --nothing-lost`, which skips the reserves. With two upgraded it resumed in 1.5 s. |
+| Pauses of 3.4 to 5.2 s in `liveness-5`, and links that left UDP | The check's relay polled in two threads per stalled connection. At 700 threads it forwarded 52 packets a second, on all links. | The check's own defect. One thread polls now. |
+| `overload-5` missed its limits before any fault (1.4 and 1.5 s against 1 s), and `overload-3` once (3.3 s against 3 s) | At load averages of 100 to 150; `overload-5` passed at 60 | Unexplained, as in the rounds above |
+| `qemu` could not create its keys twice, and once ran out of time | At load averages above 100 the guest's replicas held an election every 1 to 3 s. It passed at 25 to 60. | Not traced further |
+| A pause of 3.4 s after the signers' links returned | `liveness-3` on 367f9f1, at a load average of 300 and with the defective relay | It did not recur |
+
+Two steps written for a review's findings passed before their fixes, so they are not shown to fail: the false refill with another `head_stores`, and the restored region.
+
+`scripts/cold_paths.py` (d0bdb05, development build, load average 100, 7 rounds each) found no skipped leaf and no changed retry after any crash. Signing resumed 0.4 to 0.5 s (median to slowest) after a majority's restart,
+0.6 to 1.3 s after that of all replicas, and 3.7 to 3.9 s after that of every process, which needs `recover --nothing-lost`.
+

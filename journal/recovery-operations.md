@@ -30,7 +30,7 @@ A store's ID was first the hash of its whole URL. Another `credentials_file` on 
 
 ## Memory snapshots in QEMU
 
-Signatures in the lost history, from `scripts/memory_snapshots.py` on a machine with a load average of 60 to 400:
+Signatures in the lost history, from `scripts/memory_snapshots.py` (at 0879095) on a machine with a load average of 60 to 400:
 
 | scenario | 5 s lost, two runs | 15 s lost | reused leaves |
 |---|---|---|---|
