@@ -338,7 +338,7 @@ Other work shared the machine's 32 cores, with a load average of 25 to 320, so a
 | Stores that refuse writes stop signing | Within 5 s | At once |
 | A connected majority with working stores signs | No rule | `pause`: no 3 s without a signature while the fault lasts. CI's subset leaves it out. |
 
-Three steps changed, because a replica now fails with its store. A model that wrote none of them compared them with the old ones, and found two more that had been dropped; those are back.
+Three steps changed, because a replica now fails with its store. A second model read the changes, and reported two steps that had been dropped; both are back.
 
 - Killing the leader while a store is down now fails the leader's own store. Any other one leaves no majority.
 - With one store stale and one silent, signing may go on, since the stale one still takes conditional writes.

@@ -55,7 +55,7 @@ def restore_disks(nodes: list[Node], copy: Copy) -> None:
 def recover_accepting_key_loss(cluster: Cluster, *options: object) -> subprocess.CompletedProcess[str]:
     """Runs `recover`, and again with the keys that it asks the operator to give up."""
     result = cluster.run_operator_command(None, "recover", *options)
-    if result.returncode and (names := re.search(r"--accept-key-loss ([\w,-]+)", result.stderr)):
+    if result.returncode and (names := re.search(r"--accept-key-loss ([\w,@-]+)", result.stderr)):
         return cluster.run_operator_command(None, "recover", *options, "--accept-key-loss", names[1])
     return result
 
