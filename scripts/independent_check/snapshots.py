@@ -86,8 +86,9 @@ def run_snapshots(cluster: Cluster, seed: int, name: str) -> None:
         with record_step(cluster.history, f"revert of {guest_names} after 5 s"):
             snapshots.revert_some_nodes(guest, *paused_names)
     for trial in random.Random(seed).sample(trials, len(trials)):
-        with record_step(cluster.history, str(trial)):
-            snapshots.run_trial(trial)
+        if cluster.step_filter in str(trial):
+            with record_step(cluster.history, str(trial)):
+                snapshots.run_trial(trial)
     snapshots.restores.workload.settle_requests()
 
 
