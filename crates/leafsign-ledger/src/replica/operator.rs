@@ -16,7 +16,7 @@ use super::recovery::Recovery;
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::reservations::StoreLayout;
-use crate::timing::OPERATOR_TIMEOUT;
+use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
 use crate::work::{Caller, Read, StatusRecipient};
 
 /// An operator's request that is answered once its epoch serves.
@@ -203,7 +203,7 @@ impl Replica {
             )),
             Readiness::Ready if applied_epoch == epoch => None,
             Readiness::Sealed(cause)
-                if self.now.monotonic > deadline - OPERATOR_TIMEOUT / 4 * 3 =>
+                if self.now.monotonic + OPERATOR_TIMEOUT > deadline + 2 * NODE_TIMEOUT =>
             {
                 Some(format!("the ledger is sealed again before epoch {epoch} served: {cause}"))
             }

@@ -121,7 +121,7 @@ impl World {
     }
 
     /// Returns the set that the latest retired record names, or else the latest one with a record.
-    /// Stores of it with an earlier record are replaced by empty ones.
+    /// Stores of it with an earlier record, or one of another set, are replaced by empty ones.
     fn prepare_successor_set(&mut self) -> usize {
         let records = self.stores.iter().filter_map(|store| store.read_record());
         let latest =
@@ -136,7 +136,9 @@ impl World {
             (0..STORE_SETS.len()).find(has_ids).unwrap_or(self.get_configured_store_set());
         for index in STORE_SETS[store_set] {
             let record = self.stores[*index].read_record();
-            if record.is_some_and(|record| Some(record.generation) < generation) {
+            if record.is_some_and(|record| {
+                Some(record.generation) < generation || Some(&record.store_ids) != ids.as_ref()
+            }) {
                 self.erase_disk(NodeId::Store(*index));
             }
         }

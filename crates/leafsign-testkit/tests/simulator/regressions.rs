@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use leafsign_ledger::consensus::{Entry, Message};
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::{Ballot, Term, TokenHash};
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest};
+use leafsign_protocol::{Ballot, Slot, Term, TokenHash};
 use leafsign_testkit::simulator::{
     AlteredState, Answer, Copies, CopySource, Cut, Fault, MAIN_KEY, NodeId, Noise, Request,
     Settings, Stop, TEAM, World, run_scenario,
 };
 
+use crate::rollbacks::start_drill;
 use crate::script::*;
 use crate::seals::create_tolerant_settings;
 
@@ -355,4 +357,47 @@ fn commits_after_acknowledgements_of_a_longer_log_with_a_higher_ballot() {
         }
         assert_eq!(raft.get_commit_count(), expected_commit_count);
     }
+}
+
+#[test]
+fn refuses_a_recovery_as_soon_as_its_epoch_is_lost() {
+    assert_passes(&create_settings(), |world| {
+        kill(world, vec![NodeId::Replica(Slot(2))], 30_000);
+        world.inject_fault(Fault::RestoreBackup { slots: vec![Slot(0), Slot(1)], backup: 0 });
+        wait_for_seal(world)?;
+        let (slot, plan) =
+            world.prepare_restore(world.create_restore_request())?.expect("the restore is allowed");
+        // The heads of the epoch's voters are lost before its first entry commits.
+        world.inject_fault(Fault::EraseDisks(world.list_stores()));
+        let started_at_ms = world.now_ms;
+        let reply =
+            world.call_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch })?;
+        assert!(world.now_ms - started_at_ms < 5000, "the operator waited for {reply:?}");
+        assert_refused(reply, "sealed again");
+        Ok(())
+    });
+}
+
+#[test]
+fn replaces_a_stranded_head_beside_an_empty_disk() {
+    assert_passes(&create_settings(), |world| {
+        // A restore on copies claims only slot 2's head, while the other two replicas go on.
+        let nodes = list_replicas(world);
+        kill(world, vec![nodes[2]], 60_000);
+        start_drill(world, CopySource::Backup(0));
+        wait_for_seal(world)?;
+        world.run_for(1000)?;
+        let request = RestoreRequest { take_over: true, ..world.create_restore_request() };
+        let copies = Vec::from_iter(world.list_slots().into_iter().map(NodeId::ReplicaCopy));
+        for copy in &copies {
+            world.set_latency(*copy, NodeId::Store(0), 100);
+            world.set_latency(*copy, NodeId::Store(1), 100);
+        }
+        let (senders, receivers) = (copies, world.list_stores()[..2].to_vec());
+        let cut = Fault::CutLinks { senders, receivers, cut: Cut::Drop, duration_ms: 60_000 };
+        world.inject_fault_after(20, cut);
+        world.prepare_restore(request)?.expect_err("most stores do not answer");
+        world.inject_fault(Fault::EraseDisks(vec![nodes[2]]));
+        Ok(())
+    });
 }

@@ -118,15 +118,22 @@ pub fn diagnose_group(
     } else if let Some(seal) = own.disk.seal {
         describe_loss(seal.into())
     } else if members.has_quorum(can_vote) && may_campaign {
+        let voters = statuses
+            .iter()
+            .filter(|status| members.is_voter(status.disk.id) && can_vote(status.disk.id));
+        let marks =
+            voters.clone().filter_map(|status| Some(status.find_owned_head()?.mark?.position));
+        let required_position = marks.max().max(nodes.highest_commit);
+        let has_other_candidate = voters.clone().any(|status| {
+            status.disk.last >= required_position
+                && status.disk.last.is_some_and(|last| last.term.epoch == epoch)
+        });
         match own.head.0.map(|report| report.access) {
             _ if is_candidate => return Diagnosis::Electable,
-            // Only a lower log can be elected, and its replica would report that.
-            Some(HeadAccess::Missing | HeadAccess::Owned(_)) => too_few_disks(
-                statuses
-                    .iter()
-                    .filter(|status| can_vote(status.disk.id) && status.disk.last >= own.disk.last)
-                    .count(),
-            ),
+            // The highest log has no vote, and no other can be elected.
+            Some(HeadAccess::Missing | HeadAccess::Owned(_)) if !has_other_candidate => {
+                too_few_disks(0)
+            }
             _ => return Diagnosis::Unavailable,
         }
     } else if members.has_quorum(can_vote) {
