@@ -62,8 +62,9 @@ use crate::timing::{BATCH_INTERVAL, IDLE_ENTRY_INTERVAL};
 use crate::work::{AppliedSummary, ApplyTask, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
-/// Under full load, the applier looks one round up while this thread decides another.
-const MAX_ROUND_COUNT: usize = 3;
+/// Under full load, the applier looks rounds up while this thread decides others. These are about
+/// 50 ms of work, so that a pause of either thread does not leave the other idle.
+const MAX_ROUND_COUNT: usize = 16;
 /// Over 140 ms at 100 MB a second.
 const MAX_UNAPPLIED_BYTES: usize = 16 << 20;
 
@@ -203,7 +204,9 @@ impl Leader {
     pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Duration> {
         let now = self.entry.get_now().monotonic;
         context.proposal_queue.remove_expired(now);
-        while self.rounds.len() < MAX_ROUND_COUNT && self.window.get_available() > 0 {
+        while self.rounds.len() < MAX_ROUND_COUNT
+            && self.window.get_available() > self.rounds.iter().map(|(_, bytes)| bytes).sum()
+        {
             let is_full = context.proposal_queue.get_byte_count() >= MAX_ENTRY_BYTES;
             let is_sealing = self.is_sealing();
             // A change must not be logged before the requests that were authorized without it.
