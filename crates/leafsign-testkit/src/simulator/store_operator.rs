@@ -2,7 +2,9 @@
 
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::compute_store_ids;
-use leafsign_protocol::operator::{OperatorError, OperatorRequest, ReplicaStatus, StoreState};
+use leafsign_protocol::operator::{
+    OperatorError, OperatorRequest, ReplicaStatus, Role, StoreState,
+};
 
 use super::fault_kinds::Stop;
 use super::network::NodeId;
@@ -73,7 +75,11 @@ impl World {
         if Vec::from_iter(stores).iter().any(|store| store.state == StoreState::Empty) {
             let are_stores_lost = (self.checker.causes.are_stores_lost
                 || self.find_live_store_set().is_none())
-                && !self.replicas.values().any(|replica| replica.truth.is_rolled_back);
+                && !self.replicas.values().any(|replica| {
+                    // A learner becomes ready only after the refill, and has the leader's log.
+                    let role = replica.status.as_ref().map(|status| status.role);
+                    replica.truth.is_rolled_back && role != Some(Role::Learner)
+                });
             self.operator.is_asserting = true;
             if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
             {

@@ -173,6 +173,19 @@ fn answers_nothing_after_a_memory_snapshot_although_one_store_is_stale_and_the_o
 }
 
 #[test]
+fn restores_without_taking_over_when_the_stores_answer_late() {
+    assert_safe(|world| {
+        sign_after_snapshot(world)?;
+        isolate(world, world.list_stores(), 4500);
+        let nodes = world.list_nodes();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 60_000 });
+        world.run_for(4500)?;
+        wait_for_seal(world)?;
+        recover_restored(world).map(drop)
+    });
+}
+
+#[test]
 fn answers_nothing_from_a_reverted_site_while_the_others_are_unreachable() {
     assert_safe(|world| {
         let nodes = [&rank_replicas(world)[..2], &[NodeId::Signer(0)]].concat();

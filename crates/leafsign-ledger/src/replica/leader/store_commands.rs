@@ -164,7 +164,7 @@ pub fn move_next_head(entry: &mut EntryBuilder, summary: &AppliedSummary, settle
     if let Some(index) = (0..slot_count).filter(needs_move).find(can_move) {
         placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
         entry.place_stores(placement);
-    } else if !(0..slot_count).any(|index| needs_move(&index)) {
+    } else if are_moved_slots_settled && !(0..slot_count).any(|index| needs_move(&index)) {
         entry.place_stores(StorePlacement { layout: destination, pending_move: None, ..placement });
     }
 }

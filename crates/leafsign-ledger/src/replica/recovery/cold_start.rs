@@ -29,11 +29,22 @@ use crate::{ReplicaConfig, ReplicaError};
 pub struct ColdStart {
     lost_since: Duration,
     stores: ClaimedStores,
-    /// The highest mark in the stores, and when a read first showed it.
-    stored_mark: Option<(Option<LogPosition>, Duration)>,
+    stored_mark: Option<StoredMark>,
     /// The latest snapshot of the applied state.
     snapshot: Option<Arc<LedgerState>>,
     attempt: Option<Attempt>,
+}
+
+/// The highest mark in the stores.
+#[derive(Clone, Copy, Debug)]
+struct StoredMark {
+    position: Option<LogPosition>,
+    /// When a read first showed it.
+    read_at: Duration,
+    /// Whether the same stores had shown a lower one. Otherwise one of them only answered late.
+    is_rewritten: bool,
+    /// The objects that the latest read showed.
+    object_count: usize,
 }
 
 /// The parts of the replica that a cold start uses.
@@ -123,9 +134,15 @@ impl ColdStart {
             let records =
                 report.records.iter().filter_map(|record| Some(record.mark?.mark.position));
             let position = records.max().max(report.find_highest_mark());
-            if self.stored_mark.is_none_or(|(known, _)| position > known) {
-                self.stored_mark = Some((position, now));
-            }
+            let object_count = report.records.len() + report.heads.len();
+            self.stored_mark = Some(match self.stored_mark {
+                Some(known) if position <= known.position => StoredMark { object_count, ..known },
+                known => {
+                    let is_rewritten =
+                        known.is_some_and(|known| known.object_count >= object_count);
+                    StoredMark { position, read_at: now, is_rewritten, object_count }
+                }
+            });
         }
     }
 
@@ -296,15 +313,16 @@ impl ColdStart {
         recovery: &Recovery,
         stores: &StoresReport,
     ) -> Result<(), AttemptError> {
-        let changed_at = self.stored_mark.map_or(now, |(_, changed_at)| changed_at);
+        let changed_at = self.stored_mark.map_or(now, |mark| mark.read_at);
         if recovery.takes_over()
             || stores.find_written_time_ms().is_none()
             || now >= changed_at + HEAD_IDLE_TIMEOUT
         {
             return Ok(());
         }
-        // The first read, and this cluster's own last write, come soon after the group was lost.
-        Err(match changed_at > self.lost_since + STEP_TIMEOUT / 2 {
+        // This cluster's own last write comes soon after the group was lost.
+        let is_rewritten = self.stored_mark.is_some_and(|mark| mark.is_rewritten);
+        Err(match is_rewritten && changed_at > self.lost_since + STEP_TIMEOUT / 2 {
             true => RecoveryError::OtherCopyRuns.into(),
             false => AttemptError::Unavailable(
                 "checking that no other copy of this ledger writes to the stores.".into(),
