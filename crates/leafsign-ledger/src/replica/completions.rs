@@ -67,7 +67,9 @@ impl Replica {
             .take_while(|position| position.index <= mark.position.index);
         let mut leader_slots: BTreeSet<_> =
             positions.map(|position| position.leader.slot).collect();
-        let has_own_entry = leader_slots.remove(&self.config.slot);
+        let own_index = leader_slots.remove(&self.config.slot).then_some(mark.position.index);
+        let is_unchecked =
+            self.replies.update_unchecked(own_index, self.raft.get_log(), header.refusal_hash);
         if header.epoch != self.summary.header.epoch {
             self.decline_all(actions);
         }
@@ -80,7 +82,7 @@ impl Replica {
             self.checkpoints.record_peer_digest(slot, digest);
         }
         for (_, counter, reply) in effects.replies {
-            self.complete_proposal(counter, reply, snapshot.as_ref(), has_own_entry, actions);
+            self.complete_proposal(counter, reply, snapshot.as_ref(), is_unchecked, actions);
         }
         for leader_slot in leader_slots {
             let message = PeerMessage::Checked { mark, refusal_hash: header.refusal_hash };

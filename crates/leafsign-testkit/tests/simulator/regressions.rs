@@ -401,3 +401,27 @@ fn replaces_a_stranded_head_beside_an_empty_disk() {
         Ok(())
     });
 }
+
+#[test]
+fn replays_no_binding_of_a_deposed_leader_that_its_peers_refused() {
+    for seed in 0..24 {
+        let settings = Settings { max_job_delay_ms: 20, ..create_settings() };
+        let report = run_scenario(seed, settings, |world| {
+            choose_home(world, 0)?;
+            keep_signing(world, 1000)?;
+            let (slot, nodes) = (rank_slots(world)[0], rank_replicas(world));
+            world.inject_fault(Fault::AlterState { slot, state: AlteredState::Both });
+            // The leader binds a spent leaf, and is replaced before it hears of its peers' refusal.
+            let request = world.create_sign_request(MAIN_KEY);
+            world.send_request(0, request.clone());
+            world.run_for(15)?;
+            cut_links(world, nodes[1..].to_vec(), vec![nodes[0]], Cut::Hold, 150 + 10 * seed);
+            for _ in 0..80 {
+                world.send_request(0, request.clone());
+                world.run_for(10)?;
+            }
+            Ok(())
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}

@@ -18,6 +18,8 @@ pub struct ReplyQueue {
     unaccepted: Vec<WaitingReply>,
     /// Each peer's last applied entry, and the hash of the decisions that it has refused.
     peer_checks: BTreeMap<Slot, (Mark, u64)>,
+    /// Up to here the applied entries include decisions of this replica that no peer has checked.
+    unchecked_index: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +76,23 @@ impl ReplyQueue {
             .values()
             .filter(|(mark, hash)| *hash == refusal_hash && log.contains(mark) == Some(true));
         agreeing.map(|(mark, _)| mark.position.index).max()
+    }
+
+    /// Returns whether the state holds an own decision that no peer has checked. Any reply may then
+    /// repeat it, since a retry is answered from the state. `own_index` adds newly applied ones.
+    pub fn update_unchecked(
+        &mut self,
+        own_index: Option<u64>,
+        log: &Log,
+        refusal_hash: u64,
+    ) -> bool {
+        self.unchecked_index = self.unchecked_index.max(own_index);
+        if self.unchecked_index.is_some()
+            && self.unchecked_index <= self.find_checked_index(log, refusal_hash)
+        {
+            self.unchecked_index = None;
+        }
+        self.unchecked_index.is_some()
     }
 
     /// Removes the oldest reply if `limits` allow it.
