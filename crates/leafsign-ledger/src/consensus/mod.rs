@@ -343,9 +343,10 @@ impl Raft {
         self.election = Election::new(head.id, now);
     }
 
-    /// Stops leading, voting and acknowledging. The log still follows a leader.
+    /// Stops leading, voting and acknowledging. The log still follows a leader, as after a restart.
     pub fn release_head(&mut self, now: Duration) {
         self.raise_vote(self.vote);
+        self.vote = self.log.get_last_ballot();
         (self.head, self.election) = (None, Election::new(self.id, now));
     }
 

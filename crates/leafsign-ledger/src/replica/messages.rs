@@ -176,7 +176,7 @@ pub struct HeadReport {
     pub can_write_records: bool,
     /// Whether the heads that it hears of could elect it.
     pub is_electable: bool,
-    /// Whether an operator has told it that the stores were not restored (S7).
+    /// Whether an operator, or a surviving node, has shown it that the stores were not restored (S7).
     pub is_confirmed: bool,
 }
 

@@ -61,7 +61,8 @@ impl Replica {
             return;
         }
         let mut conflict = None;
-        for (_, record) in self.stores.list_valid_records() {
+        let records = self.stores.list_valid_records().map(|(_, record)| record);
+        for record in records.chain(self.stores.list_overtaken_records()) {
             let found = find_record_conflict(has_heads, &mut self.marks, &self.raft, record);
             conflict = found
                 .filter(|found| matches!(found, RecordConflict::OtherHistory(_)))

@@ -196,6 +196,16 @@ impl Stores {
         })
     }
 
+    /// Returns the records that an epoch after the log's has claimed, and then retired.
+    pub fn list_overtaken_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
+            match self.classify_record(store_id, object) {
+                RecordState::Moved(record) if record.owner > self.log_epoch => Some(&**record),
+                _ => None,
+            }
+        })
+    }
+
     /// `assess_record` returns the state of a valid record.
     pub fn list_statuses(
         &self,

@@ -3,7 +3,7 @@
 use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::operator::ReplicaStatus;
+use leafsign_protocol::operator::{ReplicaStatus, Role};
 
 use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
@@ -74,6 +74,8 @@ impl World {
     /// unreachable. A partition alone never causes one.
     pub(super) fn check_seal_has_cause(&self) -> Result<(), Violation> {
         let causes = self.checker.causes;
+        let lacks_vote =
+            |status: &ReplicaStatus| matches!(status.role, Role::Detached | Role::Learner);
         let is_cold = self.find_seal().is_some()
             || self
                 .checker
@@ -84,6 +86,7 @@ impl World {
                 || causes.has_copied_replica
                 || causes.has_damaged_majority
                 || self.is_head_moving()
+                || (causes.has_damaged_stores && self.list_statuses().any(lacks_vote))
                 || !is_cold,
             Property::Progress,
             || {

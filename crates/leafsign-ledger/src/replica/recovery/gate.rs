@@ -12,6 +12,8 @@ use crate::replica::messages::PeerStatus;
 pub struct CampaignGate {
     has_continuous_uptime: bool,
     is_confirmed: bool,
+    /// Whether this replica hears a node with continuous uptime, which its peers may not.
+    hears_survivor: bool,
     may_campaign: bool,
 }
 
@@ -23,7 +25,7 @@ impl CampaignGate {
 
     /// See [`crate::replica::messages::HeadReport::is_confirmed`].
     pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+        self.is_confirmed || self.hears_survivor
     }
 
     /// Returns the result of the last update.
@@ -47,7 +49,7 @@ impl CampaignGate {
 
     /// Call it while a group commits, or Raft is paused.
     pub fn update_from_uptime(&mut self) {
-        self.may_campaign = self.has_continuous_uptime;
+        (self.may_campaign, self.hears_survivor) = (self.has_continuous_uptime, false);
     }
 
     /// `statuses` are those of this replica and of the peers that answer.
@@ -59,8 +61,8 @@ impl CampaignGate {
     ) {
         let is_confirmed =
             statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
-        let has_evidence =
-            is_confirmed || (nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors));
+        self.hears_survivor = nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors);
+        let has_evidence = is_confirmed || self.hears_survivor;
         // Only a head that was rolled back lets a log win that lacks a committed entry.
         self.may_campaign = nodes.loss.is_none()
             && (self.has_continuous_uptime || (has_evidence && heads == HeadsAssessment::Current));
