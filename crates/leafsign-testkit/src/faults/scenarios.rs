@@ -72,6 +72,11 @@ fn freeze_signer(run: &FaultRun, signer: &Node, freeze_time: Duration, free_coun
         signer.pause();
         let (held_count, others_count) = run.split_leased_leaves(&signer.name);
         frozen_count = held_count;
+        eprintln!("at the freeze, the signer held {held_count} leaves, and the others {others_count}");
+        // The lease can end before a slow status is read. Nobody could then spend its leaves.
+        if held_count == 0 {
+            return signer.resume();
+        }
         wait_until("the lease has ended", || (run.count_leased_leaves(&signer.name) == 0).then_some(()));
         // At most the frontier at the freeze; the others held only `others_count` leaves below it.
         let frontier = spent_count + held_count + others_count;
