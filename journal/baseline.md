@@ -96,6 +96,37 @@ The same comparison for 8581cab, after the fix for signers with two threads. The
 
 A saturated signer on two cores, against 085846a, signed 2,251, 2,207 and 2,430 per second and core, against 2,384, 1,865 and 2,038.
 
+## With heads
+The baseline, release 0.2.0 (0879095) and cb44fbc, on a 32-vCPU AMD EPYC VM without AVX-512 that ran nothing else, on 2027-01-08. Three alternating rounds of
+cb44fbc's `scripts/dev-load --rate 12000 --duration 15`; no run had a failed request, a resent attempt or a violation. The host delayed the vCPUs by 34, 46 and 16 s
+in the three rounds, so the tails are noisy. Each commit ran its own load generator.
+
+| | baseline | 0.2.0 | cb44fbc |
+|---|---|---|---|
+| p50, ms | 10.0, 10.0, 9.1 | 10.0, 11.3, 9.5 | 12.2, 12.5, 12.0 |
+| p99, ms | 26.6, 25.4, 23.0 | 36.8, 59.0, 20.3 | 30.7, 29.6, 24.8 |
+| p99.9, ms | 37, 32, 30 | 51, 85, 26 | 39, 46, 33 |
+| maximum, ms | 59, 51, 41 | 87, 105, 36 | 54, 67, 43 |
+| the signers' CPU seconds | 170, 173, 180 | 102, 117, 101 | 104, 118, 104 |
+| the replicas' CPU seconds | 31, 34, 32 | 25, 26, 26 | 30, 32, 31 |
+| the replicas' CPU µs per request | 172, 190, 177 | 139, 144, 145 | 166, 178, 173 |
+| peak RSS of a signer, MiB | 49, 50, 50 | 35, 37, 34 | 40, 40, 40 |
+| peak RSS of a replica, MiB | 42, 41, 42 | 102, 101, 101 | 116, 120, 116 |
+
+By medians, the signers use 40% less CPU than the baseline's, and the replicas about the same. **p50 is 2.2 ms worse than both, and the replicas use a fifth more CPU than in 0.2.0.**
+Each commit now also writes heads, here to a directory on the log's disk, but that was not measured apart from the other changes. p99 is 4 ms above the baseline's, and inside 0.2.0's range.
+
+The library's hashing code is that of 0.2.0. `cargo bench -p leafsign-lms --bench rates -- peer` ran for both at once on separate cores; these are W8 with SHA-NI, as the median (fastest) of seven rounds.
+The last two rows ran beside a cluster on other cores, and their slowest rounds were up to 45% slower.
+
+| per second | 0.2.0 | with heads |
+|---|---|---|
+| leaves built (9784c27) | 6,006 (6,014) | 5,971 (6,014) |
+| signatures, tree and verification included (cb44fbc) | 3,702 (3,747) | 3,552 (3,661) |
+| verifications, one at a time (cb44fbc) | 10,769 (11,136) | 10,392 (11,082) |
+
+[ledger-throughput.md](ledger-throughput.md#with-heads) compares the ledger alone. The saturated signer was not compared with the baseline again.
+
 ## What went wrong in the first measurement
 - The idle machine was expected to be Zen 5, like the one used for development. It has no AVX-512, so it cannot confirm the AVX-512 figures, but it is the only
   measurement in which the peer has no AVX-512 either.

@@ -23,11 +23,30 @@ Reading the code found three more, which no run had hit:
 The changes were not timed one by one.
 
 ## At ten times the size
-Five runs of `isolation-run`, during these changes, shared the machine with other loads. In none did a request of the quiet team fail, a replica exceed 450 MiB, the signer 63 MiB or the log 33 MiB.
-`team suspend --all` took 1.4 to 2.8 s. One run, at a load average above 100, had an election.
+Six runs of `isolation-run` on a VM without AVX-512 that ran nothing else: three of 4f1dd84 with `--duration 5`, and three of 9784c27 with `--duration 6`.
+A temporary patch made the last three also report each row without its first second. In the sixth, the host delayed the vCPUs by 37 s in total; in the others, by under 1 s.
 
-They do not show the goal for the p99: at a load average of 50 to 60 it was 14 to 19 ms with a small ledger, 43 to 82 ms with the large one, and 22 to 128 ms beside the floods.
-No per-key work shows in the profile. The leader's loop takes 15% of a core, and the links of 600 idle sessions 0.4 cores per replica.
+| the quiet team's p99, ms | runs 1 to 3 | runs 4 to 6 | runs 4 to 6, after the first second |
+|---|---|---|---|
+| small ledger | 7.4, 5.4, 5.6 | 6.3, 5.3, 5.8 | 4.3, 4.6, 5.2 |
+| large ledger | 7.4, 9.3, 8.3 | 6.9, 8.0, 8.9 | 8.2, 9.2, 6.7 |
+| with 200 connections that read a key's status | 50, 38, 34 | 47, 30, 47 | 8.3, 7.4, 11 |
+| with one team's key lists | 14, 13, 21 | 11, 12, 15 | 9.4, 8.1, 9.6 |
+| with 200 teams' key lists | 9.1, 10, 13 | 10, 11, 12 | 8.3, 9.6, 9.9 |
+| with team lists | 17, 14, 14 | 16, 15, 18 | 16, 15, 19 |
+| with logins | 16, 14, 18 | 16, 16, 51 | 13, 12, 51 |
+| with audit searches | 13, 19, 10 | 17, 15, 35 | 8.5, 9.6, 36 |
+| with refused batches | 31, 27, 31 | 23, 26, 32 | 17, 18, 24 |
+
+**Size alone meets the goal,** at 1.0 to 1.7 times the small ledger's p99. **Beside floods it is missed:** only the key lists of 200 teams stayed within twice the large ledger's p99 in every run.
+No request of the quiet team failed, and there was no election. A replica took at most 456 MiB, the signer 61 MiB and the log 34 MiB. `team suspend --all` took 1.3 to 1.7 s.
+
+I first blamed the status row on the admin window, which lets one client have 32 cheap calls in flight. But that row's p99 is a single stall of 83 to 105 ms in its first second,
+when the flood opens its connections; afterward it is as fast as the large ledger. Later floods of 200 connections stall for only 24 to 62 ms, and the difference is unexplained.
+A signer with two threads has one for all handshakes, requests and ledger frames. On a busy machine its profile was flat beside status calls, and led by copying and allocation beside refusals.
+Team lists and refusals, which stay slow after the first second, were not traced further.
+
+In an earlier profile of the leader, no per-key work showed. Its loop takes 15% of a core, and the links of 600 idle sessions 0.4 cores per replica.
 
 ## Rejected
 - A rate limit for lookups on exhausted keys: callers would get 429 instead of `key_exhausted`, and retry.

@@ -77,3 +77,16 @@ Entries of at most 64 KiB ([ledger-congestion.md](ledger-congestion.md)) raise t
 
 The median is 6% lower in both, inside the old range. The ratio of 10 is missed by both versions: this etcd did 62,000 to 81,000/s, against at most 63,000/s for 3.4.16 in the earlier runs.
 The 707,000 to 743,000/s above did not repeat on this machine. A bound that grows with the applied rate would probably recover the 6%; it was not built.
+
+## With heads
+Six alternating pairs of `scripts/ledger-throughput run --duration 8 --warm-up 3 --params h15w2/h15w8`, each commit with its own `ledger-load` and a directory store,
+on 32-vCPU AMD EPYC VMs without AVX-512 that ran nothing else, on 2027-01-08. The first three are of 4f1dd84, and the last three of 9784c27 on another VM, in the opposite order.
+
+| | 0.2.0 (0879095) | with heads |
+|---|---|---|
+| thousands of bindings/s | 513, 678, 611, 653, 635, 596 | 546, 577, 548, 548, 561, 576 |
+| p50, ms | 54, 43, 47, 44, 45, 48 | 53, 50, 52, 53, 52, 50 |
+| p99, ms | 108, 69, 80, 77, 85, 90 | 82, 85, 83, 82, 85, 80 |
+| largest RSS at the end, MiB; the first three | 285, 282, 289 | 314, 322, 310 |
+
+Every run exceeds 500,000/s, but **the median is 11% lower,** and 0.2.0 was faster in five pairs. The first three pairs alone had looked like noise.
