@@ -74,8 +74,6 @@ impl World {
     /// unreachable. A partition alone never causes one.
     pub(super) fn check_seal_has_cause(&self) -> Result<(), Violation> {
         let causes = self.checker.causes;
-        let lacks_vote =
-            |status: &ReplicaStatus| matches!(status.role, Role::Detached | Role::Learner);
         let is_cold = self.find_seal().is_some()
             || self
                 .checker
@@ -85,8 +83,7 @@ impl World {
             self.may_have_lost_majority
                 || causes.has_copied_replica
                 || causes.has_damaged_majority
-                || self.is_head_moving()
-                || (causes.has_damaged_stores && self.list_statuses().any(lacks_vote))
+                || self.list_statuses().any(|status| self.has_lost_vote(status))
                 || !is_cold,
             Property::Progress,
             || {
@@ -160,21 +157,30 @@ impl World {
         !nodes.is_empty()
     }
 
+    /// A slot whose head was moved or emptied has no vote until its promotion.
+    fn has_lost_vote(&self, status: &ReplicaStatus) -> bool {
+        let has_cause =
+            self.checker.causes.has_damaged_stores || self.operator.store_sets.len() > 1;
+        let lacks_head = status.head.0.as_ref().is_some_and(|head| head.error.is_some());
+        has_cause && (lacks_head || matches!(status.role, Role::Detached | Role::Learner))
+    }
+
     fn find_allowed_remedy(&self) -> Remedy {
         let truths = self.replicas.values().map(|replica| replica.truth);
-        let intact_truths = truths
-            .clone()
+        let voters = self.replicas.values().filter(|replica| {
+            !replica.status.as_ref().is_some_and(|status| self.has_lost_vote(status))
+        });
+        let intact_truths = voters
+            .map(|replica| replica.truth)
             .filter(|truth| !(truth.may_be_ineligible || truth.is_corrupted || truth.is_altered));
         let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
         let log_ends =
             processes.filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
         let is_held =
             |commit| log_ends.clone().any(|end| self.checker.history.is_ancestor(commit, end));
-        // A slot whose head moves has no vote until its promotion.
-        let spare_count = usize::from(self.is_head_moving());
         if truths.clone().any(|truth| truth.is_rolled_back)
             || !self.checker.last_commit.is_none_or(is_held)
-            || intact_truths.clone().count() < self.settings.get_majority_count() + spare_count
+            || intact_truths.clone().count() < self.settings.get_majority_count()
             || self.checker.has_unrestored_branch
             || self.checker.causes.has_damaged_majority
             || self.operator.has_unfinished_restore

@@ -46,7 +46,7 @@ pub struct ReplicaMachine {
 pub struct ReplicaTruth {
     /// The replica has restarted or seen a clock gap, and has not been ready since.
     pub may_lack_vote: bool,
-    /// The process has been ready with a commit that followed its start, and has seen no clock gap (S7).
+    /// The process has been ready with an entry that was logged after its start, and has seen no clock gap (S7).
     pub has_continuous_uptime: bool,
     pub started_at_ms: u64,
     /// The disk went back in time, and the replica has not been ready since.
@@ -288,7 +288,9 @@ impl ReplicaMachine {
             is_rolled_back: false,
             may_be_ineligible: false,
             resumed_at_ms: None,
-            has_continuous_uptime: commit_time_ms > Some(self.truth.started_at_ms),
+            has_continuous_uptime: applied.is_some_and(|mark| {
+                history.get_entry(mark).logged_at_ms > self.truth.started_at_ms
+            }),
             ..self.truth
         };
         std::mem::take(&mut self.truth.may_lack_vote)

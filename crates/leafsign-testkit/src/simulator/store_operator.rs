@@ -2,9 +2,7 @@
 
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::compute_store_ids;
-use leafsign_protocol::operator::{
-    OperatorError, OperatorRequest, ReplicaStatus, Role, StoreState,
-};
+use leafsign_protocol::operator::{OperatorError, OperatorRequest, ReplicaStatus, StoreState};
 
 use super::fault_kinds::Stop;
 use super::network::NodeId;
@@ -23,11 +21,6 @@ impl World {
                 && status.stores.iter().map(|store| &store.url).eq(&urls)
         };
         self.list_statuses().all(has_moved)
-    }
-
-    pub(super) fn is_head_moving(&self) -> bool {
-        let mut heads = self.list_statuses().filter_map(|status| status.head.0.as_ref());
-        heads.any(|head| head.destination_urls.is_some())
     }
 
     /// Gives every machine a configuration with `store_set`, which its next process reads.
@@ -76,9 +69,9 @@ impl World {
             let are_stores_lost = (self.checker.causes.are_stores_lost
                 || self.find_live_store_set().is_none())
                 && !self.replicas.values().any(|replica| {
-                    // A learner becomes ready only after the refill, and has the leader's log.
-                    let role = replica.status.as_ref().map(|status| status.role);
-                    replica.truth.is_rolled_back && role != Some(Role::Learner)
+                    // A replica without a head becomes ready only after the refill.
+                    let head = replica.status.as_ref().and_then(|status| status.head.0.as_ref());
+                    replica.truth.is_rolled_back && head.is_none_or(|head| head.error.is_none())
                 });
             self.operator.is_asserting = true;
             if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
