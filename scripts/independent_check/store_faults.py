@@ -125,6 +125,9 @@ class StoreFaults(Faults):
         cluster.start_nodes([leader, lagging])
         time.sleep(5)
         cluster.start_nodes([complete])
+        # Two heads are behind a known commit, as after a rollback of two stores. The checker still accepts no loss.
+        if not cluster.is_ready(5):
+            cluster.run_operator_command(0, "cluster", "refill-stores", "--stores-lost")
 
     def kill_leader_without_store(self) -> None:
         with self.inject_faults(StoreFault.NEVER_ANSWERS):
