@@ -89,4 +89,17 @@ on 32-vCPU AMD EPYC VMs without AVX-512 that ran nothing else, on 2027-01-08. Th
 | p99, ms | 108, 69, 80, 77, 85, 90 | 82, 85, 83, 82, 85, 80 |
 | largest RSS at the end, MiB; the first three | 285, 282, 289 | 314, 322, 310 |
 
-Every run exceeds 500,000/s, but **the median is 11% lower,** and 0.2.0 was faster in five pairs. The first three pairs alone had looked like noise.
+These runs all exceed 500,000/s, but **the median is 11% lower,** and 0.2.0 was faster in five pairs. The first three pairs alone had looked like noise.
+
+Three more pairs, of 7 s on a third VM, ran under `top` or `perf`. The host delayed the vCPUs by 6 to 31 s per run in the first two.
+
+| requests outstanding | 0.2.0, thousands/s | 9784c27 |
+|---|---|---|
+| 30,000 | 498, 523 | 436, 489 |
+| 60,000, then 120,000, in one run | 546, 565 | 625, 620 |
+
+No worker thread of the leader was saturated in either build: the applier took 67% to 77% of a core, and the replica's loop 53% to 68%. The generator's main thread took 90% to 98%, so it may limit both.
+In a closed loop the rate is the outstanding requests divided by the latency, and the gap was absent with more of them. So the cause is probably the longer commit, but that rests on one pair.
+
+Both profiles are flat, with no function above 4%. The largest differences among the first 19 functions are `memmove` on the applier (3.2%, was 1.7%), `get_key_mut` (1.3%) and `insert_record` (1.2%).
+None explains 11%, so nothing was changed.
