@@ -1,4 +1,4 @@
-# Capacity: from 80,000 to 190,000 signatures per second
+# Capacity: the limits of 60 signers
 
 ## The problem
 
@@ -35,6 +35,7 @@ up to 1,900 proposals stood in front of the leader's first stage.
 | The leader read the binding of a replay three times, and each follower twice, from disk. Once clients timed out, their retries saturated the applier, which made more time out. | Only the replica that replies reads it when it applies the entry. | Reads per retry: 7 to 3 in the cluster. Not timed by itself. |
 | The leader compared all 1,000 ceilings with the stores' at every poll. | Gone with heads | 10% to 30% of its loop |
 | A signer on a slow host got as many requests and as many trees as the others. | A signer with a backlog builds only what the others have left for a second. | One such signer put west's p99 at 598 ms. The gain is within the noise: 178 to 290 ms in four runs without the change, and 180 to 272 with it. |
+| With heads, three lookups at a time left up to 2,500 proposals waiting. | Up to 16 run, and count toward the unapplied window. | Under 200 wait. p99 did not measurably change. |
 | Signers' CPU | none | |
 
 The first two together, with the stores' reads patched out to stand in for heads, took p99 at 120,000/s from 312 to 164 ms in central and from 338 to 181 in europe.
@@ -62,4 +63,8 @@ The other 88% is the virtual network, whose tunnel runs on the same two cores. T
 
 Past the peak, plain clients still turn overload into a collapse: at 190,000/s goodput fell to 53,000 to 100,000/s. Each HTTP/1.1 attempt that times out
 closes its connection, so signers accepted up to 1,200 connections a second, and each bound request that times out returns as a replay.
-The generators were saturated in those runs as well.
+The generators were saturated in those runs as well. With heads and PostgreSQL, 160,000/s collapses in the same way.
+
+A signer's window takes any delay of the ledger above 250 ms for congestion, even one that its own requests did not cause. Slow stores therefore shrink it.
+
+600 signers, ten per machine, served 12,000/s at about the latency of 60.

@@ -29,5 +29,7 @@ Slowest request of central in simulated time, with central's replicas down (`reg
 | 3 | 147 ms | the same follower |
 | 5 | 209 ms | under 160 ms |
 
+On 60 signers, central's p50 without its replica fell from 230 to about 165 ms, and its p99 from 297 to about 227 ms, in one run each.
+
 A retry or a cold key still fetches its leaf hashes from the home, which adds that round trip. When the region's signers are gone too, its clients call another
 region themselves, and nothing here helps.
