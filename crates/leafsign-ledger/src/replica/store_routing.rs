@@ -98,9 +98,8 @@ impl Replica {
                     && url.is_none_or(|url| compute_store_id(url) == head.store_id)
             });
             is_placed
-                && status
-                    .find_owned_head()
-                    .is_some_and(|head| self.summary.members.is_promoted(head.id))
+                // A restart finds that head again only if the replica's own log has the promotion.
+                && status.find_owned_head().is_some_and(|head| self.summary.members.is_promoted(head.id) && status.members.is_promoted(head.id))
         });
         settled.map(|status| status.disk.id.slot).collect()
     }

@@ -30,6 +30,8 @@ pub struct ColdStart {
     lost_since: Duration,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
+    /// Earlier observations of the stores may be from before a memory snapshot.
+    first_sequence: Option<u64>,
     /// The latest snapshot of the applied state.
     snapshot: Option<Arc<LedgerState>>,
     attempt: Option<Attempt>,
@@ -116,7 +118,14 @@ impl From<RecoveryError> for AttemptError {
 impl ColdStart {
     pub fn new(now: Duration, config: &ReplicaConfig) -> Self {
         let stores = ClaimedStores::new(&config.get_store_layout());
-        Self { lost_since: now, stores, stored_mark: None, snapshot: None, attempt: None }
+        Self {
+            lost_since: now,
+            stores,
+            stored_mark: None,
+            first_sequence: None,
+            snapshot: None,
+            attempt: None,
+        }
     }
 
     pub fn get_lost_since(&self) -> Duration {
@@ -129,8 +138,9 @@ impl ColdStart {
 
     /// Notes when the stores last showed a running ledger (S7).
     pub fn watch_stores(&mut self, now: Duration, objects: &mut Objects) {
-        if self.stores.read_objects(now, objects, 0, HEAD_READ_INTERVAL) {
-            let report = self.stores.create_report(objects, None, 0, None);
+        let sequence = *self.first_sequence.get_or_insert(objects.get_next_sequence());
+        if self.stores.read_objects(now, objects, sequence, HEAD_READ_INTERVAL) {
+            let report = self.stores.create_report(objects, None, sequence, None);
             let records =
                 report.records.iter().filter_map(|record| Some(record.mark?.mark.position));
             let position = records.max().max(report.find_highest_mark());
