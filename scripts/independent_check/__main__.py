@@ -2,7 +2,7 @@
 
     python scripts/independent_check target/release/leafsign SEED
 
-Needs Linux, Python 3.11, pyhsslms and curl. Takes about five minutes on 32 cores, and exits with 1 on any finding.
+Needs Linux, Python 3.11, pyhsslms and curl. Takes about seven minutes on 32 cores, and exits with 1 on any finding.
 SEED fixes the traffic and the faults, not the operating system's scheduling.
 """
 
