@@ -378,7 +378,7 @@ So clients reach both copies at once, and the whole checker applies. That replac
 | **`--nothing-lost` was accepted although every log knew commits above all three heads.** 0.2.0 had refused that. | `stores-lost`: 84 reused leaves on d0bdb05, 75 on fb36e97 | Fixed by 944a7eb |
 | **A copy of a head was a second voter,** after a move to copied stores. A review predicted it. | `moves-a`: 62 reused leaves on 34e46eb, with intact stores | Fixed: a head names its store |
 | A crash of all replicas with one of three upgraded stops signing | `upgrade-crash-1` | A limit. The operator upgrades the rest and runs `recover --nothing-lost`, which skips the reserves. With two upgraded it resumed in 1.5 s. |
-| Pauses of 3.4 to 5.2 s in `liveness-5`, and links that left UDP | The check's relay polled in two threads per stalled connection. At 700 threads it forwarded 52 packets a second, on all links. | The check's own defect. One thread polls now. |
+| Pauses of 3.4 to 5.2 s in `liveness-5` | The check's relay polled in two threads per stalled connection. At 700 threads it forwarded 52 packets a second, on all links. | The check's own defect. One thread polls now. |
 | `overload-5` missed its limits before any fault (1.4 and 1.5 s against 1 s), and `overload-3` once (3.3 s against 3 s) | At load averages of 100 to 150; `overload-5` passed at 60 | Unexplained, as in the rounds above |
 | `qemu` could not create its keys twice, and once ran out of time | At load averages above 100 the guest's replicas held an election every 1 to 3 s. It passed at 25 to 60. | Not traced further |
 | A pause of 3.4 s after the signers' links returned | `liveness-3` on 367f9f1, at a load average of 300 and with the defective relay | It did not recur |
@@ -388,3 +388,18 @@ Two steps written for a review's findings passed before their fixes, so they are
 `scripts/cold_paths.py` (d0bdb05, development build, load average 100, 7 rounds each) found no skipped leaf and no changed retry after any crash. Signing resumed 0.4 to 0.5 s (median to slowest) after a majority's restart,
 0.6 to 1.3 s after that of all replicas, and 3.7 to 3.9 s after that of every process, which needs `recover --nothing-lost`.
 
+### The last runs
+Seed 11 ran every scenario on a release build of a030cc5, and six of them with PostgreSQL, at load averages of 45 to 200.
+**No run violated P1 to P5, skipped a leaf outside a recovery that may, or broke the rule `pause`:** 37 runs, 2.1 million attempts, 640,548 signatures.
+`criu` had 116,769 signatures in its 16 trials, and `qemu` 31,062 in its 7. The checker rejected all 33 edited histories of `dev-a` and `restores`, and the 3 of `overload-3`. Five runs failed for other reasons:
+
+| run | failure | outcome |
+|---|---|---|
+| `criu --postgres` | After a revert and 3 s of silent stores, `recover --restored` took the ledger's own heads for those of another copy. It had done so in 4 of 4 runs on 3ac67ad. | fe07ae8 did not fix it; eba2720 did. The sealed replicas still vote every 2 s. |
+| `stores`, with both kinds of store | One region's disk and store go back while another replica lags. Since 944a7eb the ledger seals itself, because two heads are behind a known commit. | That rollback is a stated limit. **The step was changed:** it runs the advised `refill-stores --stores-lost`, and still accepts no loss. The change has had no second review. Both kinds then passed. |
+| `qemu-majority` | After the restore the ledger signed, but for 45 s its reverted leader did not hear the replica outside the guest, and kept expiring the session of the signer there. No link between them was reset. | **Open, and not traced.** It passed on 34e46eb. |
+| `links` | In steps with 5% to 10% loss that follow 40% loss or blocked UDP, most bytes still took TCP. Signing never paused. | **Open.** The two steps pass on their own, so links presumably return to UDP later than the check expects. It failed with three of the four seeds. |
+
+After eba2720, a development build of f41443c passed `criu` (127,121 signatures) and `stores` with PostgreSQL, and `take-over`, `restores`, `key-losses`, `short` and `control`. The other scenarios were not repeated.
+
+Not covered: real buckets, lost unsynced writes, a full disk, clock jumps, roles and logins under faults, clones during a move or an upgrade, and a return to 0.1.0 before a restore.
