@@ -44,6 +44,8 @@ and a second run could finish without retiring the old stores. A moved head gets
 | simulator | A restore compared the operator's clock after its claims, and refused slow ones forever. | The elapsed time is added. |
 | simulator | Damage to the only checkpoint file blocked every catch-up. | Exports use a copy in memory. |
 | simulator | A seal's cause mixed an old diagnosis with a new view of the peers. | One view decides. |
+| simulator | **One reused leaf,** with altered memory: a deposed leader answered a retry from its own unchecked binding. | Every reply waits for a peer's check of the replica's own decisions. |
+| independent check | A resumed process compared the stores with its observations from before the snapshot, and took them for another copy's writes. | Only fresh reads count. The first fix, which counted the objects, did not help. |
 | simulator | After two interrupted moves, retired records named each other. | The advice names new, empty stores. No mechanism was added. |
 
 [heads-review.md](heads-review.md) has the findings of the review.

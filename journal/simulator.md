@@ -78,7 +78,7 @@ Each mutant has a test that passes on the production code and fails with it. Fou
 ## Not simulated
 - The signer's HTTP layer and driver, the transport's packets, TLS, and the command-line tools. The operator's link has no faults.
 - Races between threads: a task is atomic unless a disk operation fails in it.
-- Clock drift, trees above height 10, moves between stores, and data of release 0.1.0.
+- Clock drift, trees above height 10, and data of release 0.1.0.
 
 ## Long runs
 All used the dev profile at opt-level 2.
@@ -102,6 +102,36 @@ These seeds replay at 3177f94. There 15331 and 17923 recover with the fixes of b
 | 17589, 18905, 19828 | Intact stores are reported as rolled back, and the simulator's operator does not assert their loss. Each run had clones. Which condition of `check_stores` fired was not traced. | `recover --restored` is refused, and names `--stores-lost`. | Open |
 | 20628 | An altered replica and a correct one refuse the third's catch-up. This is `UndecidedDivergence`, which the check missed: it samples the third's role once, and that is `Follower` between two attempts. | `NotReady`. The third repeats "the source has no checkpoint that continues this history". | [Fixed](confirmed-checkpoints.md) |
 | 17058 | A replica with altered leases fails the counters' assertion, 9,157 times in a row. A panic does not mark the disk as damaged, so each restart apparently loads the altered checkpoint and fails on the same entry. Returning `Inconsistent` instead would quarantine it. | One replica restarts forever with "differs from capacity"; the others serve. | [Fixed](confirmed-checkpoints.md) |
+
+## Long runs with heads
+The sections above describe release 0.2.0; [heads.md](heads.md#what-went-wrong) has this release's defects. With heads, the random faults include moves, refills and key creation, and no reused leaf is exempt while the stores are intact.
+The seeds of 0.2.0's failures no longer replay, so their causes became scripted scenarios.
+
+| code | seeds | failures |
+|---|---|---|
+| ac3d1f8 | 8,000 | 32: stalls of recoveries, and checks that were wrong about overlapping moves and about two clones that win one ballot |
+| 6b66ccd | 30,000 | 3 stalls |
+| 3ac67ad | 28,000 | 6 stalls or unexpected seals |
+| 9784c27 | 33,000 | 7 stalls or unexpected seals, and **one reused leaf** |
+| a030cc5 | 100,000, from 6,000,000 | no reused leaf; 18 stalls or unexpected seals, and 2 overstated counters |
+
+The reuse needed altered memory. A leader bound a spent leaf, and withheld the reply because its peers refused that decision. As a follower it then answered the retry from its own state.
+The reply path of 0.2.0 has the same condition. Every reply now waits until a peer has checked the replica's own decisions.
+
+The last run made 17 million signatures, with 181,000 memory reverts, 33,000 clones and drills, 28,000 moves, 45,000 restores and 7,000 refills. In 26 runs a store was rolled back unreported, and the resulting violation was exempted.
+It took 23 minutes on a shared 32-core machine.
+
+**The goal of 100,000 seeds without a failure is not reached.** The failures that were read:
+
+| seeds | cause | state |
+|---|---|---|
+| 6008313, 6016419, 6017097, 6018301, 6020666, 6023531 | The check expected no operator although a head was moving or emptied and a second replica had failed, or took an in-flight commit for proof of a survivor. | The check now counts only replicas that have a vote. That widens it. |
+| 6031751 | A replica restarted before its own log held its promotion, and returned to its old head while the next one moved. | Fixed in eba2720 |
+| 6026306, 6037602 | A restore took over during a move, so it claimed heads that were not yet the voters'. The old ledger reported its counters until it read the record. | Open; a stated limit |
+| 6039442 | A replica lost its disk while another's head moved. | Open; the status asks for a refill |
+| 6041865 | A restore during a move lost its leader before the followers had caught up. | Open; `NotReady` without a seal |
+
+Two more pass with the corrected check, and the other seven were not read. A changed move shifts every later event, so a replay on eba2720 says little; there, 6020666 and 6085969 fail.
 
 ## The first simulator
 This section describes the simulator of release 0.1.0, which ran the Raft library on paused tokio runtimes.
