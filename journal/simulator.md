@@ -114,6 +114,7 @@ The seeds of 0.2.0's failures no longer replay, so their causes became scripted 
 | 3ac67ad | 28,000 | 6 stalls or unexpected seals |
 | 9784c27 | 33,000 | 7 stalls or unexpected seals, and **one reused leaf** |
 | a030cc5 | 100,000, from 6,000,000 | no reused leaf; 18 stalls or unexpected seals, and 2 overstated counters |
+| eba2720 | 4,000, from 7,000,000 | 2 seals that ask for a refill where the check expects no operator (7001136, 7002151; not read) |
 
 The reuse needed altered memory. A leader bound a spent leaf, and withheld the reply because its peers refused that decision. As a follower it then answered the retry from its own state.
 The reply path of 0.2.0 has the same condition. Every reply now waits until a peer has checked the replica's own decisions.
