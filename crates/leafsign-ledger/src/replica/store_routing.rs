@@ -47,7 +47,7 @@ impl Replica {
                 && (header.epoch..epoch).contains(&status.vote.term.epoch)
                 && status.entry_time_ms > epoch.number + margin_ms
         });
-        if is_outlived && head.is_claimed() && epoch > header.epoch {
+        if is_outlived && head.is_claimed() {
             tracing::warn!(%epoch, "the epoch that claimed this replica's head did not start");
             let event = self.stores.abandon_head();
             self.route_head_event(event);
@@ -97,9 +97,11 @@ impl Replica {
                 head.generation == self.stores.get_generation()
                     && url.is_none_or(|url| compute_store_id(url) == head.store_id)
             });
-            is_placed
-                // A restart finds that head again only if the replica's own log has the promotion.
-                && status.find_owned_head().is_some_and(|head| self.summary.members.is_promoted(head.id) && status.members.is_promoted(head.id))
+            // A restart finds that head again only if the replica's own log has the promotion.
+            let is_promoted = status.find_owned_head().is_some_and(|head| {
+                self.summary.members.is_promoted(head.id) && status.members.is_promoted(head.id)
+            });
+            is_placed && is_promoted
         });
         settled.map(|status| status.disk.id.slot).collect()
     }

@@ -99,9 +99,9 @@ pub fn diagnose_group(
     });
     let are_heads_missing = is_majority(missing_heads.count(), nodes.replica_count);
     let describe_loss = |loss| {
-        let are_stores_behind = header.has_heads()
-            && are_heads_behind(heads.clone(), nodes.replica_count, nodes.highest_commit);
-        if are_stores_behind || (header.has_heads() && are_heads_missing) {
+        let are_stores_behind = are_heads_missing
+            || are_heads_behind(heads.clone(), nodes.replica_count, nodes.highest_commit);
+        if header.has_heads() && are_stores_behind {
             SealCause::StoresRolledBack
         } else {
             SealCause::RolledBack(loss)
