@@ -7,6 +7,8 @@ pub mod link_credentials;
 pub mod loop_disk;
 pub mod mock_server;
 pub mod model;
+#[cfg(target_os = "linux")]
+pub mod pinned_signer;
 pub mod postgres;
 pub mod s3;
 pub mod self_signed;

@@ -18,6 +18,7 @@ use leafsign_client::{Client, ClientConfig};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use leafsign_testkit::cluster::Cluster;
+use leafsign_testkit::pinned_signer;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -27,8 +28,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-
-mod pinned_signer;
 
 const KEY: &str = "overload";
 const WARM_UP_TIME: Duration = Duration::from_secs(5);

@@ -15,11 +15,10 @@ use leafsign_client::{Client, ClientConfig};
 use leafsign_lms::{Checkpoints, HashFamily, Subtree, TreeParams, TreeSecret, verify_hss};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_testkit::cluster::Cluster;
+use leafsign_testkit::pinned_signer;
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::runtime::Runtime;
-
-mod pinned_signer;
 
 const ROOFLINE_DURATION: Duration = Duration::from_secs(1);
 /// Long enough to use up the trees that were built in advance.

@@ -1,41 +1,42 @@
 //! Measures a quiet team's latency while the ledger grows to ten times its target size, and while
 //! other teams flood it.
 
+mod floods;
 mod issuer;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use leafsign_client::{BatchRequest, Client, Error};
+use leafsign_client::{BatchRequest, Client};
 use leafsign_protocol::admin::TeamSpec;
-use leafsign_protocol::audit::AuditQuery;
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::login::LoginRule;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node};
+use leafsign_testkit::cluster::{Cluster, Node};
+use leafsign_testkit::pinned_signer;
 use leafsign_testkit::stand_ins::hold_sessions;
-use tokio::runtime::Runtime;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
 
+use self::floods::{Caller, Flood};
 use self::issuer::Issuer;
 
 const QUIET_INTERVAL: Duration = Duration::from_millis(5);
-const FLOOD_CONNECTION_COUNT: usize = 200;
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+const FLOOD_THREAD_COUNT: usize = 6;
 const SETUP_CONCURRENCY: usize = 32;
-const BATCH_ITEM_COUNT: usize = 1000;
 
-/// Three replicas and one signer with two hashing threads, on loopback. The quiet team signs 200
-/// times a second, in an open loop.
+/// Three replicas and one pinned signer, on loopback. The quiet team signs 200 times a second, in an
+/// open loop. Linux only.
 #[derive(Parser)]
 struct Args {
     /// The `leafsign` binary
     #[arg(long)]
-    binary: PathBuf,
+    binary: String,
     #[arg(long, default_value_t = 10_000)]
     key_count: usize,
     /// Each team has 1,000 grants and a login rule
@@ -45,32 +46,17 @@ struct Args {
     #[arg(long, default_value_t = 600)]
     session_count: usize,
     /// Seconds per row
-    #[arg(long, default_value_t = 12)]
+    #[arg(long, default_value_t = 10)]
     duration: u64,
     /// By default all
     #[arg(long, value_delimiter = ',')]
     floods: Vec<Flood>,
-    /// Fail if a node's resident memory ever exceeds this
-    #[arg(long, default_value_t = 2048)]
+    /// The signer's cores; everything else runs on the other cores
+    #[arg(long, value_delimiter = ',', default_value = "0,1")]
+    cores: Vec<usize>,
+    /// Each node's RLIMIT_DATA, which covers its heap and its threads' stacks
+    #[arg(long, default_value_t = 1024)]
     max_memory_mib: u64,
-}
-
-#[derive(Clone, Copy, Debug, ValueEnum)]
-enum Flood {
-    /// 200 connections read one key's status
-    KeyStatus,
-    /// 200 connections list 1,000 keys
-    KeyLists,
-    /// 200 teams list 1,000 keys each
-    TeamsKeyLists,
-    /// 8 admins list all teams
-    TeamLists,
-    /// 200 connections log in to one team, past its limit
-    Logins,
-    /// 200 connections search the audit log
-    Searches,
-    /// 8 connections send batches with 2 KB of annotations to an exhausted key
-    Refusals,
 }
 
 struct Bench {
@@ -79,45 +65,61 @@ struct Bench {
     admin: Client,
     issuer: Issuer,
     /// The quiet team has its own, so that it never waits behind the floods' clients.
-    runtimes: [Runtime; 2],
+    quiet_runtime: Runtime,
+    flood_runtime: Runtime,
+}
+
+struct Tokens {
+    /// Of the team that signs with the key `heavy`.
+    heavy: String,
+    teams: Vec<String>,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
     leafsign_testkit::raise_open_file_limit();
-    let builder = ClusterBuilder::new(&args.binary).signer_count(1).signer_toml("threads = 2");
-    let cluster = builder.start();
-    let (admin, issuer) = (cluster.create_client(), Issuer::start()?);
-    let bench =
-        Bench { args, cluster, admin, issuer, runtimes: [Runtime::new()?, Runtime::new()?] };
-    let runtime = &bench.runtimes[1];
-    let quiet = runtime.block_on(bench.create_quiet_team())?;
-    println!(
-        "row              p50 ms  p99 ms  max ms  failed  flood/s  elections  replica MiB  signer MiB  log MiB"
-    );
+    let cluster = pinned_signer::start_cluster(&args.binary, &args.cores, "");
+    cluster.list_nodes().try_for_each(|node| limit_memory(node, args.max_memory_mib << 20))?;
+    let [quiet_runtime, flood_runtime] = [1, FLOOD_THREAD_COUNT].map(|thread_count| {
+        runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+    });
+    let bench = Bench {
+        admin: cluster.create_client(),
+        issuer: Issuer::start()?,
+        quiet_runtime: quiet_runtime?,
+        flood_runtime: flood_runtime?,
+        args,
+        cluster,
+    };
+    let runtime = &bench.flood_runtime;
+    let quiet =
+        Caller::new(&bench.cluster, &runtime.block_on(bench.create_signing_team("quiet"))?)?;
+    let heavy = runtime.block_on(bench.create_signing_team("heavy"))?;
+    bench.sign_quietly(&quiet, SETTLING_TIME);
+    println!("ms, MiB          p50    p99    max failed flood/s elections replica signer  log");
     bench.measure_row("small ledger", &quiet, None)?;
-    let tokens = runtime.block_on(bench.fill_ledger())?;
+    let tokens = Tokens { heavy, teams: runtime.block_on(bench.fill_ledger())? };
     let config_path = &bench.cluster.get_signer(0).config_path;
     let (ledgers, credentials) = leafsign_testkit::load_signer_identity(config_path)?;
     let _sessions =
         runtime.block_on(hold_sessions(ledgers, credentials, bench.args.session_count))?;
+    bench.sign_quietly(&quiet, SETTLING_TIME);
     bench.measure_row("large ledger", &quiet, None)?;
     let floods = Some(&bench.args.floods[..]).filter(|floods| !floods.is_empty());
     for flood in floods.unwrap_or(Flood::value_variants()) {
         bench.measure_row(&format!("{flood:?}"), &quiet, Some((*flood, &tokens)))?;
     }
+    bench.measure_row("large ledger", &quiet, None)?;
     let start = Instant::now();
     let teams = runtime.block_on(bench.admin.set_team_suspended(None, true))?;
-    ensure!(teams.len() == bench.args.team_count + 1 && teams.iter().all(|team| team.suspended));
+    ensure!(teams.len() == bench.args.team_count + 2 && teams.iter().all(|team| team.suspended));
     println!("suspended and listed all teams in {:.1?}", start.elapsed());
-    let peak_mib = bench.cluster.list_nodes().map(read_peak_memory_mib).max();
-    ensure!(peak_mib <= Some(bench.args.max_memory_mib), "a node took {peak_mib:?} MiB");
-    Ok(())
+    bench.cluster.list_nodes().try_for_each(|node| get_pid(node).map(drop))
 }
 
 impl Bench {
-    async fn create_key(&self, name: String, params: &str) -> Result<()> {
-        let (params, max_rate) = (Some(params.into()), Some(1000));
+    async fn create_key(&self, name: String, params: Option<&str>) -> Result<()> {
+        let (params, max_rate) = (params.map(Into::into), Some(1_000_000));
         self.admin
             .create_key(&CreateKeyBody { name, params, max_rate, ..Default::default() })
             .await?;
@@ -130,17 +132,17 @@ impl Bench {
         Ok(self.admin.create_token(name, None).await?.token)
     }
 
-    async fn create_quiet_team(&self) -> Result<Client> {
-        self.create_key("quiet".into(), "h10w4/h15w4").await?;
-        let token = self.create_team("quiet", vec!["quiet".into()]).await?;
-        Ok(self.cluster.create_client().with_token(&token)?)
+    /// Returns a token of a new team, which has a default key of the same name.
+    async fn create_signing_team(&self, name: &str) -> Result<String> {
+        self.create_key(name.into(), None).await?;
+        self.create_team(name, vec![name.into()]).await
     }
 
     /// Returns a token of each team. Every team may use `key-00000`, which is exhausted.
     async fn fill_ledger(&self) -> Result<Vec<String>> {
         let (Args { key_count, team_count, .. }, start) = (&self.args, Instant::now());
         let format_key = |index: usize| format!("key-{:05}", index % key_count);
-        let keys = (0..*key_count).map(|index| self.create_key(format_key(index), "h5w4"));
+        let keys = (0..*key_count).map(|index| self.create_key(format_key(index), Some("h5w4")));
         stream::iter(keys).buffer_unordered(SETUP_CONCURRENCY).try_collect::<()>().await?;
         let create_team = async |index: usize| {
             let team = format!("team-{index}");
@@ -159,16 +161,18 @@ impl Bench {
         };
         let teams = stream::iter(0..*team_count).map(create_team);
         let tokens: Vec<_> = teams.buffered(SETUP_CONCURRENCY).try_collect().await?;
-        self.admin.with_token(&tokens[0])?.sign_batch("key-00000", &create_batch(32)).await?;
+        let create_request = |_| BatchRequest { request_id: None, message: create_message() };
+        self.admin.sign_batch("key-00000", &Vec::from_iter((0..32).map(create_request))).await?;
         eprintln!("created {key_count} keys and {team_count} teams in {:.1?}", start.elapsed());
         Ok(tokens)
     }
 
+    /// Prints one row, which starts with the opening of the flood's connections.
     fn measure_row(
         &self,
         name: &str,
-        quiet: &Client,
-        flood: Option<(Flood, &[String])>,
+        quiet: &Caller,
+        flood: Option<(Flood, &Tokens)>,
     ) -> Result<()> {
         let get_term = || {
             let statuses = self.cluster.get_statuses().into_iter().flatten();
@@ -179,114 +183,93 @@ impl Bench {
             flood.map(|(flood, tokens)| self.start_flood(flood, tokens, &answer_count));
         let flood_tasks = flood_tasks.transpose()?;
         let duration = Duration::from_secs(self.args.duration);
-        let (latencies, failure_count) = self.runtimes[0].block_on(sign_quietly(quiet, duration));
+        let (latencies, failure_count) = self.sign_quietly(quiet, duration);
         drop(flood_tasks);
         let [p50, p99, max] = [50, 99, 100]
             .map(|percent| latencies[(latencies.len() - 1) * percent / 100].as_secs_f64() * 1000.0);
-        let rate = answer_count.load(Relaxed) / self.args.duration;
+        let rate = answer_count.load(Relaxed) as f64 / duration.as_secs_f64();
         let election_count = get_term().context("no replica answers")? - first_term.unwrap_or(0);
-        let ledgers = &self.cluster.ledgers;
-        let replica_mib = ledgers.iter().map(read_peak_memory_mib).max().unwrap_or(0);
-        let signer_mib = read_peak_memory_mib(self.cluster.get_signer(0));
-        let log_mib = measure_log_bytes(&ledgers[0])? >> 20;
+        let peaks: Result<Vec<_>> = self.cluster.ledgers.iter().map(read_peak_memory_mib).collect();
+        let replica_mib = peaks?.into_iter().max().unwrap_or(0);
+        let signer_mib = read_peak_memory_mib(self.cluster.get_signer(0))?;
+        let log_mib = measure_log_bytes(self.cluster.get_ledger(0))? >> 20;
         println!(
-            "{name:15} {p50:7.1} {p99:7.1} {max:7.1} {failure_count:7} {rate:8} {election_count:10} \
-             {replica_mib:12} {signer_mib:11} {log_mib:8}"
+            "{name:13} {p50:6.1} {p99:6.1} {max:6.1} {failure_count:6} {rate:7.1} {election_count:9} \
+             {replica_mib:7} {signer_mib:6} {log_mib:4}"
         );
+        // The signer finishes or drops what the flood has left.
+        self.sign_quietly(quiet, SETTLING_TIME);
         Ok(())
     }
 
-    /// The flood runs until the result is dropped. `answer_count` includes refusals.
+    /// The flood runs until the result is dropped.
     fn start_flood(
         &self,
         flood: Flood,
-        tokens: &[String],
+        tokens: &Tokens,
         answer_count: &Arc<AtomicU64>,
     ) -> Result<JoinSet<()>> {
-        let (id_token, mut tasks) = (self.issuer.issue_token("team-0/boot")?, JoinSet::new());
-        let annotations = (0..8).map(|index| (format!("name-{index}"), "x".repeat(250)));
-        let annotations = Vec::from_iter(annotations);
-        let annotations = annotations.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        let is_heavy = matches!(flood, Flood::TeamLists | Flood::Refusals);
-        for index in 0..if is_heavy { 8 } else { FLOOD_CONNECTION_COUNT } {
-            let client = self.cluster.create_client();
-            let client = match flood {
-                Flood::TeamLists | Flood::Searches => client,
-                Flood::Logins => client.with_token(&id_token)?,
-                Flood::TeamsKeyLists => client.with_token(&tokens[index % tokens.len()])?,
-                _ => client
-                    .with_token(&tokens[0])?
-                    .with_annotations(annotations.clone().collect())?,
+        let (id_token, calls) =
+            (self.issuer.issue_token("team-0/boot")?, Arc::new(flood.describe_calls()));
+        let create_caller = |index: usize| {
+            let token = match flood {
+                Flood::TeamLists | Flood::Searches => self.cluster.admin_token(),
+                Flood::Logins => &id_token,
+                Flood::TeamsKeyLists => &tokens.teams[index % tokens.teams.len()],
+                Flood::KeyStatus | Flood::KeyLists | Flood::Refusals => &tokens.teams[0],
+                _ => &tokens.heavy,
             };
-            let answer_count = answer_count.clone();
-            let repeat_call = async move {
-                loop {
-                    let count = match send_flood_call(&client, flood).await {
-                        Err(Error::Unavailable { .. }) => 0,
-                        result => result.unwrap_or(1),
-                    };
-                    answer_count.fetch_add(count as u64, Relaxed);
-                }
-            };
-            tasks.spawn_on(repeat_call, self.runtimes[1].handle());
+            Caller::new(&self.cluster, token)
+        };
+        let callers = (0..calls.connection_count).map(create_caller).collect::<Result<Vec<_>>>()?;
+        let mut tasks = JoinSet::new();
+        for caller in callers.into_iter().cycle().take(calls.call_count) {
+            let repeat_call = flood.repeat_call(caller, calls.clone(), answer_count.clone());
+            tasks.spawn_on(repeat_call, self.flood_runtime.handle());
         }
         Ok(tasks)
     }
-}
 
-/// Returns the count of requests in the call.
-async fn send_flood_call(client: &Client, flood: Flood) -> Result<usize, Error> {
-    match flood {
-        Flood::KeyStatus => _ = client.get_key("key-00000").await?,
-        Flood::KeyLists | Flood::TeamsKeyLists => _ = client.list_keys().await?,
-        Flood::TeamLists => _ = client.list_teams().await?,
-        Flood::Logins => _ = client.log_in(None).await?,
-        Flood::Searches => {
-            let since_ms = Some(u64::MAX / 2).filter(|_| fastrand::bool());
-            _ = client.search_audit(&AuditQuery { since_ms, ..Default::default() }).await?
+    /// Returns the sorted latencies, from each request's scheduled time, and the count of failures.
+    fn sign_quietly(&self, quiet: &Caller, duration: Duration) -> (Vec<Duration>, usize) {
+        let (start, mut tasks) = (Instant::now(), JoinSet::new());
+        for index in 0..duration.div_duration_f64(QUIET_INTERVAL) as u32 {
+            let (quiet, scheduled_at) = (quiet.clone(), start + index * QUIET_INTERVAL);
+            // The runtime's timer would add up to a millisecond.
+            std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
+            let sign_message = async move {
+                let result = quiet.sign_message("quiet", create_message()).await;
+                (scheduled_at.elapsed(), result.is_err())
+            };
+            tasks.spawn_on(sign_message, self.quiet_runtime.handle());
         }
-        Flood::Refusals => {
-            return Ok(client
-                .sign_batch("key-00000", &create_batch(BATCH_ITEM_COUNT))
-                .await?
-                .len());
-        }
+        let results = self.quiet_runtime.block_on(tasks.join_all());
+        let (mut latencies, failures): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        latencies.sort_unstable();
+        (latencies, failures.into_iter().filter(|has_failed| *has_failed).count())
     }
-    Ok(1)
-}
-
-/// Returns the sorted latencies, from each request's scheduled time, and the count of failures.
-async fn sign_quietly(client: &Client, duration: Duration) -> (Vec<Duration>, usize) {
-    let (start, mut tasks) = (Instant::now(), JoinSet::new());
-    for index in 0..duration.div_duration_f64(QUIET_INTERVAL) as u32 {
-        let (client, scheduled_at) = (client.clone(), start + index * QUIET_INTERVAL);
-        sleep_until(scheduled_at).await;
-        tasks.spawn(async move {
-            let result = client.sign("quiet", None, create_message()).await;
-            (scheduled_at.elapsed(), result.is_err())
-        });
-    }
-    let (mut latencies, failures): (Vec<_>, Vec<_>) = tasks.join_all().await.into_iter().unzip();
-    latencies.sort_unstable();
-    (latencies, failures.into_iter().filter(|has_failed| *has_failed).count())
 }
 
 fn create_message() -> bytes::Bytes {
     fastrand::u128(..).to_le_bytes().to_vec().into()
 }
 
-fn create_batch(len: usize) -> Vec<BatchRequest> {
-    (0..len).map(|_| BatchRequest { request_id: None, message: create_message() }).collect()
+/// An allocation beyond the limit fails, and the node aborts.
+fn limit_memory(node: &Node, max_bytes: u64) -> Result<()> {
+    let pid = Pid::from_raw(get_pid(node)? as i32);
+    prlimit(pid, Resource::Data, Rlimit { current: Some(max_bytes), maximum: Some(max_bytes) })?;
+    Ok(())
 }
 
-/// Returns `u64::MAX` for a node that has exited.
-fn read_peak_memory_mib(node: &Node) -> u64 {
-    let read_kib = || {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", node.get_pid()?)).ok()?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        line.split_whitespace().next()?.parse::<u64>().ok()
-    };
-    read_kib().map_or(u64::MAX, |kib| kib >> 10)
+fn get_pid(node: &Node) -> Result<u32> {
+    node.get_pid().with_context(|| format!("{} has exited: {}", node.name, node.read_log()))
+}
+
+fn read_peak_memory_mib(node: &Node) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", get_pid(node)?))?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    let kib = line.and_then(|line| line.split_whitespace().next()).context("no VmHWM")?;
+    Ok(kib.parse::<u64>()? >> 10)
 }
 
 fn measure_log_bytes(node: &Node) -> Result<u64> {

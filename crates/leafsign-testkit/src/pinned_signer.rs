@@ -2,8 +2,9 @@
 
 use std::process::Command;
 
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder, expect_success};
 use rustix::thread::{CpuSet, sched_getaffinity};
+
+use crate::cluster::{Cluster, ClusterBuilder, expect_success};
 
 /// Also keeps this process and the replicas off `cores`. `signer_toml` has further settings.
 pub fn start_cluster(binary: &str, cores: &[usize], signer_toml: &str) -> Cluster {
