@@ -8,15 +8,13 @@
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
-use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
+use super::file_object::FileObject;
 use super::swap_file::{HEADER_BYTES, SwapFile};
-use crate::object::{BackendResult, Object, Versioned, WriteOutcome, generate_version};
+use crate::object::{Versioned, WriteOutcome, generate_version};
 
 /// One write of a head in 500 replaces the file.
 const MAX_FILE_BYTES: u64 = 256 << 10;
@@ -46,27 +44,9 @@ struct Log {
     is_full: bool,
 }
 
-#[async_trait]
-impl Object for LogFile {
-    async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>> {
-        let read = move || self.open_log(false)?.map(|log| self.make_durable(log)).transpose();
-        Ok(spawn_blocking(read).await??)
-    }
-
-    async fn write(
-        self: Arc<Self>,
-        bytes: Bytes,
-        expected_version: Option<&str>,
-    ) -> BackendResult<WriteOutcome> {
-        let expected_version = expected_version.map(String::from);
-        Ok(spawn_blocking(move || self.write_blocking(bytes, expected_version.as_deref()))
-            .await??)
-    }
-}
-
-impl LogFile {
-    pub fn new(directory: &Path, name: &str) -> Self {
-        Self { file: SwapFile::new(directory, name), durable_entry: Mutex::new(None) }
+impl FileObject for LogFile {
+    fn read_blocking(&self) -> io::Result<Option<Versioned>> {
+        self.open_log(false)?.map(|log| self.make_durable(log)).transpose()
     }
 
     fn write_blocking(
@@ -92,6 +72,12 @@ impl LogFile {
         } else {
             Ok(WriteOutcome::Conflict)
         }
+    }
+}
+
+impl LogFile {
+    pub fn new(directory: &Path, name: &str) -> Self {
+        Self { file: SwapFile::new(directory, name), durable_entry: Mutex::new(None) }
     }
 
     fn replace_file(

@@ -2,6 +2,7 @@
 //!
 //! Writers take no lock, since a paused holder would stop every other process.
 
+mod file_object;
 mod log_file;
 mod swap_file;
 

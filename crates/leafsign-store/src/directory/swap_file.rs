@@ -14,14 +14,12 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
-use crate::object::{BackendResult, ID_BYTES, Object, Versioned, WriteOutcome, generate_version};
+use super::file_object::FileObject;
+use crate::object::{ID_BYTES, Versioned, WriteOutcome, generate_version};
 
 const HEADER_PREFIX: &str = "leafsign-store 1 ";
 pub(super) const HEADER_BYTES: usize = HEADER_PREFIX.len() + 2 * ID_BYTES + 1;
@@ -36,46 +34,24 @@ pub(crate) struct SwapFile {
     cache: Mutex<Option<Versioned>>,
 }
 
-#[async_trait]
-impl Object for SwapFile {
+impl FileObject for SwapFile {
     /// An unchanged file costs one `open` and one short `read`, which the page cache serves faster
     /// than another thread could wake.
-    async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>> {
+    fn find_cached(&self) -> io::Result<Option<Versioned>> {
+        let current = self.open_current(File::options().read(true))?;
+        let Some((_, version)) = current else { return Ok(None) };
+        Ok(self.cache.lock().as_ref().filter(|copy| copy.version == version).cloned())
+    }
+
+    fn read_blocking(&self) -> io::Result<Option<Versioned>> {
         let current = self.open_current(File::options().read(true))?;
         let Some((mut file, version)) = current else { return Ok(None) };
-        if let Some(cached) = self.cache.lock().as_ref().filter(|copy| copy.version == version) {
-            return Ok(Some(cached.clone()));
-        }
-        let read = move || {
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes)?;
-            self.make_durable(Versioned { bytes: bytes.into(), version }).map(Some)
-        };
-        Ok(spawn_blocking(read).await??)
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        self.make_durable(Versioned { bytes: bytes.into(), version }).map(Some)
     }
 
-    async fn write(
-        self: Arc<Self>,
-        bytes: Bytes,
-        expected_version: Option<&str>,
-    ) -> BackendResult<WriteOutcome> {
-        let expected_version = expected_version.map(String::from);
-        Ok(spawn_blocking(move || self.write_blocking(bytes, expected_version.as_deref()))
-            .await??)
-    }
-}
-
-impl SwapFile {
-    pub fn new(directory: &Path, name: &str) -> Self {
-        let path = directory.join(name);
-        Self { directory: directory.into(), name: name.into(), path, cache: None.into() }
-    }
-
-    pub(super) fn write_blocking(
-        &self,
-        bytes: Bytes,
-        expected: Option<&str>,
-    ) -> io::Result<WriteOutcome> {
+    fn write_blocking(&self, bytes: Bytes, expected: Option<&str>) -> io::Result<WriteOutcome> {
         if !self.has_version(expected)? {
             return Ok(WriteOutcome::Conflict);
         }
@@ -91,6 +67,13 @@ impl SwapFile {
         }
         let Versioned { version, .. } = self.make_durable(Versioned { bytes, version })?;
         Ok(WriteOutcome::Written { version })
+    }
+}
+
+impl SwapFile {
+    pub fn new(directory: &Path, name: &str) -> Self {
+        let path = directory.join(name);
+        Self { directory: directory.into(), name: name.into(), path, cache: None.into() }
     }
 
     /// Runs steps 2 to 5, and returns whether the file was replaced.
