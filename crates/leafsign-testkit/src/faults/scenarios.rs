@@ -10,6 +10,7 @@ use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
 use leafsign_protocol::signer::Readiness;
 use rand::seq::IteratorRandom;
+use tokio::task::JoinHandle;
 
 use super::memory_copy::{self, CopyableSigner, Memory};
 use super::schedule::OLD_DISK;
@@ -114,17 +115,30 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
     let count_tree_waits =
         |run: &FaultRun| run.list_keys().iter().map(|key| key.tree_waits).sum::<u64>();
     let tree_waits_before = count_tree_waits(&run);
-    // Its first trees give the signers seconds of building, however light the load is.
-    let (admin, params) = (run.admin.clone(), Some("h5w2/h15w8".into()));
-    let body =
-        CreateKeyBody { name: "created-during-churn".into(), params, ..CreateKeyBody::default() };
-    let creation = run.runtime.spawn(async move { admin.create_key(&body).await });
+    let list_connected_signers = || {
+        let mut signers = run.get_leader_status().signers;
+        signers.retain(|signer| signer.is_connected && signer.has_session);
+        signers
+    };
+    // A new key's first trees occupy the signers, however light the load is. Fast ones can finish
+    // between two statuses, and then get another key.
+    let mut creations: Vec<JoinHandle<_>> = Vec::new();
+    let first_candidates = wait_until("a signer holds a tree job", || {
+        if creations.iter().all(JoinHandle::is_finished) {
+            let (admin, name) = (run.admin.clone(), format!("churn-{}", creations.len()));
+            let params = Some("h5w2/h15w8".into());
+            let body = CreateKeyBody { name, params, ..CreateKeyBody::default() };
+            creations.push(run.runtime.spawn(async move { admin.create_key(&body).await }));
+        }
+        Some(list_connected_signers())
+            .filter(|signers| signers.iter().any(|signer| signer.tree_job_count > 0))
+    });
     run.record_fault("signer churn", &[], || {
         let (mut killed_count, mut builder_count) = (0, 0);
+        let mut first_candidates = Some(first_candidates);
         while killed_count < kill_count {
             let next_time = run.start.elapsed() + interval;
-            let mut candidates = run.get_leader_status().signers;
-            candidates.retain(|signer| signer.is_connected && signer.has_session);
+            let candidates = first_candidates.take().unwrap_or_else(list_connected_signers);
             let rng = &mut *run.rng.borrow_mut();
             let builder = candidates.iter().filter(|signer| signer.tree_job_count > 0).choose(rng);
             // Every other kill at most, since killing every builder would stop all building.
@@ -144,7 +158,9 @@ pub fn run_signer_churn(config: RunConfig, kill_count: usize, interval: Duration
         );
         assert!(builder_count > 0, "no kill interrupted a tree job");
     });
-    assert!(run.runtime.block_on(creation).unwrap().unwrap().ready);
+    for creation in creations {
+        assert!(run.runtime.block_on(creation).unwrap().unwrap().ready);
+    }
     sleep(STEADY_TIME);
     run.stop_load();
     let tree_wait_count = count_tree_waits(&run) - tree_waits_before;
