@@ -6,13 +6,17 @@
 #![forbid(unsafe_code)]
 
 mod fair_queue;
+mod link_backlog;
 mod round_trip;
+mod service_rate;
 mod stage;
 mod token_bucket;
 mod window;
 
 pub use fair_queue::FairQueue;
+pub use link_backlog::LinkBacklog;
 pub use round_trip::RoundTripEstimator;
+pub use service_rate::ServiceRate;
 pub use stage::Stage;
 pub use token_bucket::TokenBucket;
 pub use window::{DelayWindow, Permit, StageMetrics};

@@ -3,9 +3,6 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The time constant of the average limit, in target delays.
-const MEAN_TARGET_COUNT: u32 = 16;
-
 /// Bounds the work in flight to what a first-in, first-out server completes within `target_delay`.
 ///
 /// The unit of work is the caller's, such as bytes or requests. Each completion measures the
@@ -33,8 +30,7 @@ pub struct DelayWindow {
     min_limit: usize,
     max_limit: usize,
     limit: usize,
-    /// The moving average of `limit` over time.
-    mean_limit: f64,
+    is_reopening: bool,
     in_flight: usize,
     /// The last completion, or the time at which `in_flight` left 0.
     progress_at: Duration,
@@ -76,7 +72,7 @@ impl DelayWindow {
             min_limit,
             max_limit,
             limit: max_limit,
-            mean_limit: max_limit as f64,
+            is_reopening: false,
             in_flight: 0,
             progress_at: Duration::ZERO,
             last_delay: Duration::ZERO,
@@ -99,13 +95,6 @@ impl DelayWindow {
     /// Returns how much more work fits under the limit.
     pub fn get_available(&self) -> usize {
         self.limit.saturating_sub(self.in_flight)
-    }
-
-    /// Returns how much work the server completes in `duration`, plus the lowest limit. It uses the
-    /// recent average, since the limit itself follows every short burst of a shared server.
-    pub fn estimate_capacity(&self, duration: Duration) -> usize {
-        let target_count = duration.div_duration_f64(self.target_delay);
-        ((self.mean_limit - self.min_limit as f64) * target_count) as usize + self.min_limit
     }
 
     pub fn get_target_delay(&self) -> Duration {
@@ -136,20 +125,19 @@ impl DelayWindow {
         let estimate = (completed_in_target + self.min_limit as u128).min(self.max_limit as u128);
         let estimate = estimate as usize;
         self.limit = if delay > self.target_delay { estimate } else { self.limit.max(estimate) };
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.progress_at, now));
-        let weight = elapsed.div_duration_f64(self.target_delay * MEAN_TARGET_COUNT).min(1.0);
-        self.mean_limit += (self.limit as f64 - self.mean_limit) * weight;
+        self.is_reopening &= delay <= self.target_delay;
+        self.progress_at = now;
         self.cancel(permit);
     }
 
-    /// Returns whether nothing has completed for twice the target delay. The limit then falls to
-    /// the lowest until the next completion, since more work would only grow stale.
+    /// If nothing has completed for twice the target delay, lowers the limit to the lowest, since
+    /// more work would only grow stale. Returns whether the limit is a stall's: from then until the
+    /// next late completion, it says nothing about the server's rate.
     pub fn detect_stall(&mut self, now: Duration) -> bool {
-        let is_stalled = self.in_flight > 0 && now >= self.progress_at + 2 * self.target_delay;
-        if is_stalled {
-            self.limit = self.min_limit;
+        if self.in_flight > 0 && now >= self.progress_at + 2 * self.target_delay {
+            (self.limit, self.is_reopening) = (self.min_limit, true);
         }
-        is_stalled
+        self.is_reopening
     }
 
     /// Stops counting work whose delay is unknown, as after a link reset. The limit is unchanged.
@@ -221,18 +209,6 @@ mod tests {
         let permit = window.acquire(Duration::ZERO, 1);
         window.complete(TARGET_DELAY, permit);
         assert_eq!((window.get_limit(), window.get_in_flight()), (2000, 0));
-    }
-
-    #[test]
-    fn capacity_estimate_ignores_short_burst() {
-        let mut window = DelayWindow::new(TARGET_DELAY, MIN_LIMIT..=2000);
-        let permit = window.acquire(Duration::ZERO, 200);
-        window.complete(Duration::from_secs(2), permit);
-        assert_eq!(window.estimate_capacity(Duration::from_secs(1)), 100 + MIN_LIMIT);
-        let permit = window.acquire(Duration::from_secs(2), 10);
-        window.complete(Duration::from_millis(2001), permit);
-        assert_eq!(window.get_limit(), 1000 + MIN_LIMIT);
-        assert_eq!(window.estimate_capacity(Duration::from_secs(1)), 106 + MIN_LIMIT);
     }
 
     #[test]

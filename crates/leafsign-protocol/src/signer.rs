@@ -16,7 +16,7 @@ use crate::{
     Refusal, SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
 };
 
-/// A commit that takes longer has waited in a queue. It is half of a caller's timeout.
+/// The delay to which signers let a backlog grow. It is half of a caller's timeout.
 pub const CONGESTION_DELAY: Duration = Duration::from_millis(250);
 
 /// The `job_capacity` of a signer whose requests wait for its cores. It gets only the slices that
@@ -228,6 +228,8 @@ pub struct HeartbeatReply {
     /// From the leader only.
     pub new_jobs: Vec<TreeJob>,
     pub role: Appended<ShortcutRole>,
+    /// How long a submission to this replica waits behind others, on links and for threads.
+    pub backlog_ms: Appended<u32>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]

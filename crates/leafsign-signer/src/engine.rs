@@ -314,7 +314,7 @@ impl Engine {
         let Message::File(file) = message else { unreachable!("the message is spooled") };
         let receipt = tokio::select! {
             result = self.sign_file(client, &task.job, file) => task.finish(result),
-            () = reply.closed() => task.job.into_receipt(None),
+            () = reply.closed() => task.job.abandon(),
         };
         self.handle_input(Input::SignJobsFinished(vec![receipt]));
     }
@@ -384,7 +384,7 @@ impl Engine {
 
     fn run_sign_tasks(&self, mut tasks: Vec<SignTask>) {
         let abandoned = tasks.extract_if(.., |task| task.caller.reply.is_closed());
-        let mut receipts = abandoned.map(|task| task.job.into_receipt(None)).collect::<Vec<_>>();
+        let mut receipts = abandoned.map(|task| task.job.abandon()).collect::<Vec<_>>();
         let jobs = tasks.iter().map(|task| {
             (&task.job, task.get_message().expect("the queue gets only messages in memory"))
         });

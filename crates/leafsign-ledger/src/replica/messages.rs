@@ -125,6 +125,8 @@ pub struct StatusReport {
     pub sent_us: u64,
     pub echo: Option<Echo>,
     pub status: PeerStatus,
+    /// How long the receiver's data waits on its link, plus a leader's backlog in front of a commit.
+    pub backlog_ms: Appended<u32>,
 }
 
 /// The highest report that the sender has received from the receiver.

@@ -9,6 +9,7 @@
 //! The components own their state and return events. The `*routing` modules pass events between
 //! them, and only this file changes the phase.
 
+mod backlog;
 mod catch_up_routing;
 mod completions;
 mod eligibility;
@@ -50,6 +51,7 @@ use std::time::Duration;
 use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
+use self::backlog::Backlog;
 use self::eligibility::QuorumEligibility;
 pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
@@ -108,6 +110,7 @@ pub struct Replica {
     signers: Signers,
     proposals: ProposalTracker,
     proposal_queue: ProposalQueue,
+    backlog: Backlog,
     replies: ReplyQueue,
     checkpoints: Checkpoints,
     exports: Exports,
@@ -181,6 +184,7 @@ impl Replica {
             signers: Signers::default(),
             proposals: ProposalTracker::new(config.slot, now.entropy),
             proposal_queue: ProposalQueue::default(),
+            backlog: Backlog::default(),
             replies: ReplyQueue::default(),
             exports: Exports::default(),
             key_builds: KeyBuilds::default(),
@@ -233,7 +237,10 @@ impl Replica {
     pub fn list_stage_metrics(&self) -> Vec<leafsign_flow::StageMetrics> {
         let mut stages = vec![self.proposals.get_metrics()];
         if let Phase::Leading(leader) = &self.phase {
-            stages.extend(leader.list_stage_metrics(self.proposal_queue.get_count()));
+            stages.extend(
+                leader
+                    .list_stage_metrics(self.proposal_queue.get_count(), self.get_backlog_delay()),
+            );
         }
         stages
     }
@@ -261,6 +268,7 @@ impl Replica {
         if self.is_replicating() {
             self.raft.handle_timeout(now);
             self.process_consensus(actions);
+            self.measure_backlog();
             self.dispatch_committed_entries(actions);
         }
         if self.timers.restart_if_due(Timer::Maintenance, now, MAINTENANCE_INTERVAL) {

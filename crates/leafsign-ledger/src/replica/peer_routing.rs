@@ -1,5 +1,7 @@
 //! Routes the frames of other replicas, and sends them this replica's status.
 
+use std::time::Duration;
+
 use leafsign_protocol::{Address, Priority, Slot};
 
 use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
@@ -34,8 +36,17 @@ impl Replica {
             _ => self.find_clock_offset(wall_time_ms),
         };
         let now = self.now.monotonic;
+        if let PeerMessage::Forward(_) | PeerMessage::Consensus(Message::Append { .. }) = message {
+            self.backlog.record_data_frame(from, self.now.wall_time_ms, wall_time_ms);
+        }
         match message {
             PeerMessage::Status(report) if report.status.disk.id == sender => {
+                self.backlog.record_report(
+                    from,
+                    self.now.wall_time_ms,
+                    wall_time_ms,
+                    report.backlog_ms.0,
+                );
                 self.record_report(*report, clock_offset_ms)
             }
             _ if clock_offset_ms.is_some() => {}
@@ -67,11 +78,34 @@ impl Replica {
     }
 
     pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
-        let (status, slots) = (self.get_peer_status(), self.config.list_peer_slots());
-        for (slot, report) in self.peers.create_reports(self.now.monotonic, slots, &status) {
+        let status = self.get_peer_status();
+        let leader_delay =
+            if self.raft.is_leader() { self.get_backlog_delay() } else { Duration::ZERO };
+        let backlogs_ms = (self.config.list_peer_slots())
+            .map(|slot| (slot, self.backlog.create_report(slot, leader_delay)));
+        for (slot, report) in self.peers.create_reports(self.now.monotonic, backlogs_ms, &status) {
             let message = PeerMessage::Status(Box::new(report));
             self.send_to_peer(slot, Priority::Control, message, actions);
         }
+    }
+
+    pub(super) fn measure_backlog(&mut self) {
+        let applied_count = self.summary.get_applied_count();
+        let entries = self.raft.get_log().iter_from(applied_count);
+        let unapplied = entries.take((self.dispatched_count - applied_count) as usize);
+        let byte_counts = std::iter::once(self.proposal_queue.get_byte_count())
+            .chain(unapplied.map(|entry| entry.bytes.len()));
+        self.backlog.record_queue(self.now.monotonic, byte_counts);
+    }
+
+    /// Returns how long a submission to this replica waits behind others.
+    pub(super) fn get_backlog_delay(&self) -> Duration {
+        let now = self.now.monotonic;
+        if !self.raft.is_leader() {
+            return self.backlog.get_follower_delay(now, self.raft.get_vote().leader.slot);
+        }
+        let follower_count = usize::from(self.config.replica_count / 2);
+        self.backlog.get_leader_delay(now, &self.peers.list_ready_slots(now), follower_count)
     }
 
     pub(super) fn place_leadership(&mut self) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::operator::Role;
 use leafsign_protocol::signer::CONGESTION_DELAY;
-use leafsign_protocol::{LogPosition, Mark, ReplicaId, Slot};
+use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
 use super::messages::{Echo, PeerStatus, StatusReport};
@@ -135,15 +135,15 @@ impl Peers {
         self.progress.iter().any(is_overdue) || self.list_answering(now).any(is_behind_queue)
     }
 
-    /// Returns the next report for each of `slots`.
+    /// Returns the next report for each slot of `backlogs_ms`.
     pub fn create_reports(
         &mut self,
         now: Duration,
-        slots: impl Iterator<Item = Slot>,
+        backlogs_ms: impl Iterator<Item = (Slot, u32)>,
         status: &PeerStatus,
     ) -> Vec<(Slot, StatusReport)> {
         self.counter += 1;
-        let create_report = |slot| {
+        let create_report = |(slot, backlog_ms)| {
             let echo = self.peers.get(&slot).map(|peer| Echo {
                 id: peer.report.status.disk.id,
                 counter: peer.report.counter,
@@ -151,9 +151,10 @@ impl Peers {
                     + now.saturating_sub(peer.heard_at).as_micros() as u64,
             });
             let (counter, sent_us) = (self.counter, now.as_micros() as u64);
-            (slot, StatusReport { counter, sent_us, echo, status: status.clone() })
+            let (status, backlog_ms) = (status.clone(), Appended(backlog_ms));
+            (slot, StatusReport { counter, sent_us, echo, status, backlog_ms })
         };
-        slots.map(create_report).collect()
+        backlogs_ms.map(create_report).collect()
     }
 
     /// `clock_offset_ms` is that of the report's frame, if it exceeds the tolerance.

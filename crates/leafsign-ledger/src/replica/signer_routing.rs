@@ -9,6 +9,7 @@ use leafsign_protocol::signer::{
 };
 use leafsign_protocol::{Address, Appended, ConnectionId, Priority, encode};
 
+use super::backlog::convert_to_millis;
 use super::marks::Relation;
 use super::messages::{Proposal, Request};
 use super::requests::{PendingProposal, Proposer, compute_shortcut_counter, is_change};
@@ -166,6 +167,7 @@ impl Replica {
                 true => ShortcutRole::Leader,
                 false => ShortcutRole::Follower,
             }),
+            backlog_ms: Appended(convert_to_millis(self.get_backlog_delay())),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
         let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);

@@ -20,7 +20,7 @@ impl Core {
             return self.handle_link_reset(slot);
         }
         let now = context.time.monotonic;
-        self.replicas.record_frame(now, slot);
+        self.replicas.record_frame(context.time, slot, &frame);
         match frame.message {
             ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat_reply(slot, reply, context),
             ReplicaMessage::Applied { sequence, mark, outcome } => {
@@ -58,6 +58,7 @@ impl Core {
         let Some(heartbeat) = self.replicas.record_reply(now, slot, &reply) else {
             return;
         };
+        self.submissions.record_backlog(slot, self.replicas.get_backlog_delay(slot));
         if let Some(mark) = reply.mark {
             self.evidence.raise_mark(context.time.wall_ms, mark, heartbeat.mark);
         }

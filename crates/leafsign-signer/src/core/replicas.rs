@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use leafsign_flow::RoundTripEstimator;
+use leafsign_flow::{LinkBacklog, RoundTripEstimator};
 use leafsign_protocol::signer::{
-    CONGESTION_DELAY, HeartbeatReply, Readiness, ShortcutRole, SignerMessage,
+    CONGESTION_DELAY, HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, ShortcutRole,
+    SignerMessage,
 };
 use leafsign_protocol::{Mark, Slot};
 
-use super::{Action, Context};
+use super::{Action, Context, Time};
 
 /// A replica is suspected once a heartbeat is overdue, and no frame has come, for this long. So a
 /// signer leaves a silent home after 30 to 130 ms, long before an election ends.
@@ -41,6 +42,8 @@ pub(super) struct SentHeartbeat {
 struct Replica {
     readiness: Readiness,
     is_lagging: bool,
+    reported_backlog: Duration,
+    link_backlog: LinkBacklog,
     role: ShortcutRole,
     is_suspected: bool,
     round_trip: RoundTripEstimator,
@@ -101,6 +104,8 @@ impl Replicas {
         let replica = Replica {
             readiness: Readiness::NotReady,
             is_lagging: false,
+            reported_backlog: Duration::ZERO,
+            link_backlog: LinkBacklog::default(),
             role: ShortcutRole::Unsupported,
             is_suspected: false,
             round_trip: RoundTripEstimator::default(),
@@ -194,8 +199,22 @@ impl Replicas {
     }
 
     /// Postpones the suspicion of `slot`. Only a heartbeat's reply ends one.
-    pub fn record_frame(&mut self, now: Duration, slot: Slot) {
-        self.replicas[usize::from(slot.0)].last_frame_at = now;
+    pub fn record_frame(&mut self, time: Time, slot: Slot, frame: &ReplicaFrame) {
+        let replica = &mut self.replicas[usize::from(slot.0)];
+        replica.last_frame_at = time.monotonic;
+        match &frame.message {
+            ReplicaMessage::Heartbeat(reply) => {
+                replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
+                replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);
+            }
+            _ => replica.link_backlog.record_data_frame(time.wall_ms, frame.wall_time_ms),
+        }
+    }
+
+    /// Returns how long a submission to `slot` and its answer wait behind others.
+    pub fn get_backlog_delay(&self, slot: Slot) -> Duration {
+        let replica = self.get_replica(slot);
+        replica.reported_backlog + replica.link_backlog.get_delay()
     }
 
     /// Records a reply and returns its heartbeat, unless the reply is unknown or superseded. It

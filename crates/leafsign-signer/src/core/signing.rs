@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics};
+use leafsign_flow::{DelayWindow, Permit, ServiceRate, Stage, StageMetrics};
 use leafsign_lms::{SignError, Subtree};
 use leafsign_protocol::signer::{CONGESTION_DELAY, TreeClaim};
 use leafsign_protocol::{TeamId, TreeId};
 
 use super::submissions::PendingRequest;
-use super::{Action, Binding, Context, Core, LEDGER_TIMEOUT, Service, create_unavailable_problem};
+use super::{
+    Action, Binding, Context, Core, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Service,
+    create_unavailable_problem,
+};
 use crate::jobs::{JobOutput, Output, SignJob, SignJobError, SignReceipt, SubtreeId, Tree};
 
 /// The work that is handed to the threads, and so all that a flooding team can put in front of
@@ -19,6 +22,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(10);
 /// Signatures per thread in the smallest window, which still fills the thread's batches.
 const MIN_WINDOW_PER_THREAD: usize = 32;
 const MAX_WINDOW_PER_THREAD: usize = 128;
+/// Signatures per second that a thread is presumed to compute until a backlog shows its rate.
+const MAX_RATE_PER_THREAD: f64 = 10_000.0;
 /// The computation of a subtree counts as this many signatures.
 const SUBTREE_COST: usize = 32;
 
@@ -26,6 +31,9 @@ const SUBTREE_COST: usize = 32;
 pub(super) struct SigningQueue {
     /// Its unit is signatures.
     stage: Stage<Flow, BoundRequest>,
+    /// Of the signatures that were computed, so that callers who leave do not raise it.
+    rate: ServiceRate,
+    min_capacity: usize,
     waiters: BTreeMap<Dependency, Vec<BoundRequest>>,
     /// The permits of the subtrees that are being computed for requests.
     subtree_permits: BTreeMap<SubtreeId, Permit>,
@@ -59,7 +67,15 @@ impl SigningQueue {
     pub fn new(thread_count: usize) -> Self {
         let limits = MIN_WINDOW_PER_THREAD * thread_count..=MAX_WINDOW_PER_THREAD * thread_count;
         let stage = Stage::new(DelayWindow::new(TARGET_DELAY, limits));
-        Self { stage, waiters: BTreeMap::new(), subtree_permits: BTreeMap::new() }
+        let rate = ServiceRate::new(HEARTBEAT_INTERVAL, MAX_RATE_PER_THREAD * thread_count as f64);
+        let min_capacity = MIN_WINDOW_PER_THREAD * thread_count;
+        Self {
+            stage,
+            rate,
+            min_capacity,
+            waiters: BTreeMap::new(),
+            subtree_permits: BTreeMap::new(),
+        }
     }
 
     pub fn list_metrics(&self) -> [StageMetrics; 2] {
@@ -72,7 +88,7 @@ impl SigningQueue {
 
     /// Returns how many signatures the threads can compute in `duration`.
     pub fn estimate_capacity(&self, duration: Duration) -> usize {
-        self.stage.window.estimate_capacity(duration)
+        self.rate.estimate_work(duration).max(self.min_capacity)
     }
 
     /// Removes and returns the requests that `is_removed` accepts, except those in a sign job.
@@ -131,7 +147,9 @@ impl Core {
         while let Some(bound) = self.signing.stage.pop_item(context.time.monotonic) {
             self.dispatch_request(bound, context);
         }
-        if !self.signing.stage.queue.is_empty() {
+        let has_backlog = !self.signing.stage.queue.is_empty();
+        self.signing.rate.record_work(context.time.monotonic, 0, has_backlog);
+        if has_backlog {
             self.tree_jobs.record_backlog(context.time.monotonic);
         }
     }
@@ -183,7 +201,10 @@ impl Core {
         receipts: Vec<SignReceipt>,
         context: &mut Context<'_>,
     ) {
-        for SignReceipt { call, subtree_id, leaf_index, permit, error } in receipts {
+        let signed_count = receipts.iter().filter(|receipt| !receipt.is_abandoned).count();
+        let has_backlog = !self.signing.stage.queue.is_empty();
+        self.signing.rate.record_work(context.time.monotonic, signed_count, has_backlog);
+        for SignReceipt { call, subtree_id, leaf_index, permit, error, .. } in receipts {
             if let Some(permit) = permit {
                 self.signing.stage.window.complete(context.time.monotonic, permit);
             }

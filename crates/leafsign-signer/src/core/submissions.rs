@@ -1,7 +1,9 @@
 //! The ledger stage: requests wait in a fair queue, and leave in batches through a window.
 //!
 //! Every queue between a signer and the commit is first-in, first-out and shared by all signers.
-//! The window keeps those queues short, so that a backlog waits here, before a leaf is spent.
+//! The window keeps those queues short, so that a backlog waits here, before a leaf is spent. It
+//! shrinks only for a backlog that the ledger reports: any other delay, such as a slow store's or an
+//! election's, would stay the same with less load.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +34,8 @@ use refused::RefusedClients;
 const MIN_WINDOW_BYTES: usize = 4096;
 /// Far above what `queue_capacity` admits, so the window is open until an answer is late.
 const MAX_WINDOW_BYTES: usize = 1 << 26;
+/// Bounds a queue that no replica can measure.
+const MAX_TARGET_DELAY: Duration = LEDGER_TIMEOUT.checked_div(2).unwrap();
 /// The ledger commits a batch only as a whole, and on a slow link a long one would look like a stall.
 const MAX_BATCH_BYTES: usize = 60 << 10;
 /// A window that left as one batch would have room only once per round trip.
@@ -44,8 +48,6 @@ pub(super) struct Submissions {
     /// Its unit is bytes of requests.
     stage: Stage<Client, PendingRequest>,
     batch_tokens: TokenBucket,
-    /// The delay of the fastest batch of this process.
-    lowest_delay: Duration,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
     refused: RefusedClients,
@@ -79,7 +81,6 @@ impl Submissions {
                 MIN_WINDOW_BYTES..=MAX_WINDOW_BYTES,
             )),
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
-            lowest_delay: Duration::MAX,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
             refused: RefusedClients::default(),
@@ -129,10 +130,13 @@ impl Submissions {
         }
     }
 
-    fn record_answer(&mut self, now: Duration, permit: Permit) {
-        self.lowest_delay = self.lowest_delay.min(now.saturating_sub(permit.get_sent_at()));
-        // A distant ledger is not a congested one.
-        self.stage.window.set_target_delay(CONGESTION_DELAY.max(self.lowest_delay * 3 / 2));
+    /// `backlog` is the part of the delay that less load would remove. The target allows half of the
+    /// other part for it, so without a backlog the window grows by half per round trip.
+    fn record_answer(&mut self, now: Duration, permit: Permit, backlog: Duration) {
+        let base_delay = now.saturating_sub(permit.get_sent_at() + backlog);
+        self.stage
+            .window
+            .set_target_delay((base_delay * 3 / 2).clamp(CONGESTION_DELAY, MAX_TARGET_DELAY));
         self.stage.window.complete(now, permit);
     }
 }

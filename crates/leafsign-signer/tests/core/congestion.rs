@@ -51,6 +51,8 @@ impl QueueingLedger {
                 self.harness.request(team, self.next_call_id..self.next_call_id + 1);
                 self.next_call_id += 1;
             }
+            let backlog = self.busy_until.saturating_sub(self.harness.time.monotonic);
+            self.harness.backlog_ms = backlog.as_millis() as u32;
             self.harness.advance_ms(1);
             self.accept_batches();
             self.answer_batches(&mut totals);
@@ -137,6 +139,27 @@ fn sheds_nothing_during_or_after_a_stall() {
 fn does_not_take_a_distant_ledger_for_a_congested_one() {
     let mut ledger = QueueingLedger::new(100_000, 450);
     assert_eq!(ledger.run_load(3, 3000).shed_count, 0);
+}
+
+#[test]
+fn carries_its_load_when_a_fixed_delay_appears() {
+    for delay_ms in [300, 450, 800, 1200] {
+        let mut ledger = QueueingLedger::new(100_000, 65);
+        ledger.run_load(1, 1000);
+        ledger.fixed_delay = Duration::from_millis(delay_ms);
+        assert_eq!(ledger.run_load(1, 12_000).shed_count, 0, "at {delay_ms} ms");
+        let queued_count = ledger.next_call_id as usize - ledger.submitted_ids.len();
+        assert!(queued_count < 10, "{queued_count} requests wait at {delay_ms} ms");
+    }
+}
+
+#[test]
+fn bounds_the_queue_of_a_slow_and_overloaded_ledger() {
+    let mut ledger = QueueingLedger::new(1000, 600);
+    ledger.run_load(2, 10_000);
+    let totals = ledger.run_load(2, 5000);
+    assert!(totals.answered_count >= 3500, "{totals:?}");
+    assert!(totals.max_delay < Duration::from_millis(1200), "{totals:?}");
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Harness {
     pub material: TreeMaterial,
     pub leaf_hashes: Vec<u8>,
     pub are_bindings_replayed: bool,
+    /// What the replicas report.
+    pub backlog_ms: u32,
     /// Everything but heartbeats, in order of sending.
     pub sent: Vec<(Slot, SignerMessage)>,
     pub last_heartbeat: Option<SignerHeartbeat>,
@@ -145,6 +147,7 @@ impl Harness {
             material,
             leaf_hashes,
             are_bindings_replayed: false,
+            backlog_ms: 0,
             sent: Vec::new(),
             last_heartbeat: None,
             new_jobs: Vec::new(),
@@ -206,6 +209,7 @@ impl Harness {
                     is_session_open: replica.is_session_open,
                     new_jobs: std::mem::take(&mut self.new_jobs),
                     role: Default::default(),
+                    backlog_ms: Appended(self.backlog_ms),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));
             }

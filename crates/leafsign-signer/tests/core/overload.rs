@@ -193,6 +193,10 @@ impl Model {
 
     fn run_signer(&mut self, index: usize) {
         let mut credit = self.get_capacity(Bottleneck::Cores) / SIGNER_COUNT;
+        let queued_count: usize =
+            self.ledger_queue.iter().map(|(_, batch)| batch.requests.len()).sum();
+        self.signers[index].backlog_ms =
+            (queued_count / self.get_capacity(Bottleneck::Ledger)) as u32;
         self.signers[index].advance_ms(1);
         if self.now_ms.is_multiple_of(20) {
             self.signers[index].handle_input(Input::Abandon(self.cancelled_ids[index].clone()));
@@ -201,8 +205,10 @@ impl Model {
         while credit > 0 && !self.signers[index].sign_jobs.is_empty() {
             let job = self.signers[index].sign_jobs.remove(0);
             let attempt_id = job.get_call_id();
-            self.signers[index].handle_input(Input::SignJobsFinished(vec![job.into_receipt(None)]));
-            credit -= usize::from(!self.cancelled_ids[index].remove(&attempt_id));
+            let is_cancelled = self.cancelled_ids[index].remove(&attempt_id);
+            let receipt = if is_cancelled { job.abandon() } else { job.into_receipt(None) };
+            self.signers[index].handle_input(Input::SignJobsFinished(vec![receipt]));
+            credit -= usize::from(!is_cancelled);
             if let Some(call_index) = self.end_attempt(attempt_id.0) {
                 let call = &mut self.calls[call_index];
                 call.latency_ms = Some(self.now_ms - call.started_ms);

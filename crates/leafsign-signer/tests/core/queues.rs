@@ -2,6 +2,7 @@
 
 use leafsign_protocol::*;
 use leafsign_signer::core::{CallId, Input};
+use leafsign_signer::jobs::SignJob;
 
 use crate::harness::*;
 
@@ -46,16 +47,32 @@ fn binds_no_more_than_the_cores_can_sign_except_for_a_light_team() {
     let mut harness = Harness::start_with_capacity(8192);
     harness.sign_once(1, 0);
     harness.sign_once(2, 1);
-    // So slow a signature leaves only the smallest window of 32.
-    harness.request(1, 2..3);
+    // A backlog without progress leaves only the smallest capacity of 32.
+    harness.request(1, 2..202);
     let batch = harness.take_batch();
     harness.bind(&batch);
-    harness.advance_ms(200);
-    harness.sign_all();
-    harness.request(1, 3..1000);
+    harness.run_tree_work();
+    harness.advance_ms(1000);
+    harness.handle_input(Input::Abandon((2..202).map(CallId).collect()));
+    let receipts = std::mem::take(&mut harness.sign_jobs).into_iter().map(SignJob::abandon);
+    harness.handle_input(Input::SignJobsFinished(receipts.collect()));
+    harness.request(1, 202..1000);
     assert_eq!(harness.take_batch().requests.len(), 32);
     harness.request(2, 1000..1001);
     assert_eq!(harness.take_batch().requests, [create_request(2, 1000)]);
+}
+
+#[test]
+fn does_not_take_one_late_signature_for_the_rate_of_the_cores() {
+    let mut harness = Harness::start_with_capacity(8192);
+    harness.request(1, 0..1);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    harness.run_tree_work();
+    harness.advance_ms(1000);
+    harness.sign_all();
+    harness.request(1, 1..501);
+    assert_eq!(harness.take_batch().requests.len(), 500);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{ReplicaStatus, Role};
 use leafsign_protocol::signer::Readiness;
-use leafsign_signer::core::CallId;
+use leafsign_signer::core::{CallId, CoreMetrics};
 
 use super::call::{Answer, Request};
 use super::checker::Checker;
@@ -187,7 +187,12 @@ impl World {
 
     /// Returns the replica that a signer submits to.
     pub fn find_home(&self, signer_index: usize) -> Option<Slot> {
-        self.signers[signer_index].process.as_ref()?.core.get_metrics().home
+        self.get_signer_metrics(signer_index)?.home
+    }
+
+    /// Returns `None` while the signer does not run.
+    pub fn get_signer_metrics(&self, signer_index: usize) -> Option<CoreMetrics> {
+        Some(self.signers[signer_index].process.as_ref()?.core.get_metrics())
     }
 
     pub fn find_leader(&self) -> Option<Slot> {

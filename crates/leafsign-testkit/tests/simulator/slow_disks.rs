@@ -2,7 +2,9 @@
 
 use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
-use leafsign_testkit::simulator::{Build, Fault, NodeId, Settings, World};
+use leafsign_testkit::simulator::{
+    Build, Fault, NodeId, Settings, StoreDegradation, World, run_scenario,
+};
 
 use crate::script::*;
 
@@ -36,6 +38,33 @@ fn follower_with_a_slow_disk_keeps_receiving_the_log() {
         world.set_disk_delay(slots[2], 0);
         Ok(())
     });
+}
+
+#[test]
+fn signer_holds_no_request_back_for_slow_stores_or_disks() {
+    for (store_delay_ms, disk_delay_ms) in [(300, 0), (0, 300)] {
+        let report = run_scenario(0, create_slow_disk_settings(64 << 20), |world| {
+            run_load(world, 1000, 500)?;
+            let until_ms = world.now_ms + 10_000;
+            let degradation =
+                StoreDegradation { delay_ms: store_delay_ms, until_ms, ..Default::default() };
+            world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+            let slots = world.list_slots();
+            slots.iter().for_each(|slot| world.set_disk_delay(*slot, disk_delay_ms));
+            run_load(world, 1000, 4000)?;
+            for _ in 0..20 {
+                run_load(world, 1000, 100)?;
+                let metrics = world.get_signer_metrics(0).expect("the signer runs");
+                assert!(
+                    !metrics.is_ledger_congested && metrics.stages[0].delay.as_millis() > 250,
+                    "{metrics:?}"
+                );
+            }
+            slots.iter().for_each(|slot| world.set_disk_delay(*slot, 0));
+            Ok(())
+        });
+        assert_eq!(report.violation, None);
+    }
 }
 
 #[test]

@@ -32,8 +32,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use leafsign_flow::{DelayWindow, Permit};
-use leafsign_protocol::signer::{CONGESTION_DELAY, SignerCommand};
+use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Ballot, TeamId, is_mutant};
 
 pub use self::admin::check_key_request;
@@ -88,8 +87,8 @@ pub struct Leader {
     /// The name and the request bytes of each round whose lookup is running.
     rounds: VecDeque<(u64, usize)>,
     round_count: u64,
-    /// Limits the unapplied entries, so that a backlog waits in the proposal queue, where deadlines apply.
-    window: DelayWindow,
+    /// Of this leader's entries in `unapplied`.
+    unapplied_bytes: usize,
     unapplied: VecDeque<UnappliedEntry>,
     /// A hash of each request ID that an unapplied entry, or the batch, binds. A collision only
     /// makes a signer submit its request again.
@@ -117,7 +116,7 @@ pub struct Leader {
 #[derive(Clone, Debug)]
 struct UnappliedEntry {
     index: u64,
-    permit: Option<Permit>,
+    byte_count: usize,
     bound_ids: Vec<u64>,
 }
 
@@ -136,14 +135,14 @@ impl Leader {
         let state = applied.speculate(log, log.get_next_index(), max_version, |index, batch| {
             inherited_origins.extend(batch.decisions.iter().filter_map(Decision::get_origin));
             let bound_ids = signing::list_bound_ids(&id_hasher, batch);
-            unapplied.push_back(UnappliedEntry { index, permit: None, bound_ids });
+            unapplied.push_back(UnappliedEntry { index, byte_count: 0, bound_ids });
         })?;
         Ok(Self {
             ballot: context.raft.get_vote(),
             round_started_at: Duration::ZERO,
             rounds: VecDeque::new(),
             round_count: 0,
-            window: DelayWindow::new(CONGESTION_DELAY, MAX_ENTRY_BYTES..=MAX_UNAPPLIED_BYTES),
+            unapplied_bytes: 0,
             bound_ids: unapplied.iter().flat_map(|entry| &entry.bound_ids).copied().collect(),
             unapplied,
             batch_ids: Vec::new(),
@@ -191,10 +190,7 @@ impl Leader {
         let applied_count = summary.get_applied_count();
         while let Some(entry) = self.unapplied.pop_front_if(|entry| entry.index < applied_count) {
             entry.bound_ids.iter().for_each(|id| _ = self.bound_ids.remove(id));
-            entry
-                .permit
-                .into_iter()
-                .for_each(|permit| self.window.complete(self.entry.get_now().monotonic, permit));
+            self.unapplied_bytes -= entry.byte_count;
         }
         self.uploads.handle_applied(self.entry.get_now().monotonic, applied_count);
         summary.header.last_refused_index == self.last_refused_index
@@ -204,9 +200,7 @@ impl Leader {
     pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Duration> {
         let now = self.entry.get_now().monotonic;
         context.proposal_queue.remove_expired(now);
-        while self.rounds.len() < MAX_ROUND_COUNT
-            && self.window.get_available() > self.rounds.iter().map(|(_, bytes)| bytes).sum()
-        {
+        while self.rounds.len() < MAX_ROUND_COUNT && self.unapplied_bytes < MAX_UNAPPLIED_BYTES {
             let is_full = context.proposal_queue.get_byte_count() >= MAX_ENTRY_BYTES;
             let is_sealing = self.is_sealing();
             // A change must not be logged before the requests that were authorized without it.
@@ -307,10 +301,10 @@ impl Leader {
         let payload = self.entry.take_payload();
         let index = context.raft.propose(self.entry.get_now().monotonic, &payload);
         self.entry.set_next_index(index + 1);
-        let permit = Some(self.window.acquire(self.entry.get_now().monotonic, payload.len()));
+        self.unapplied_bytes += payload.len();
         self.unapplied.push_back(UnappliedEntry {
             index,
-            permit,
+            byte_count: payload.len(),
             bound_ids: std::mem::take(&mut self.batch_ids),
         });
         self.uploads.handle_appended(index);

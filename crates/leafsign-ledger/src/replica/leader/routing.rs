@@ -1,6 +1,7 @@
 //! Passes requests and the replica's events to the leader's components.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
@@ -11,7 +12,9 @@ use leafsign_protocol::{SessionId, Slot, TreeId};
 use super::sealing::Suspicion;
 use super::store_commands::UNFINISHED_UPGRADE;
 use super::uploads::Subject;
-use super::{Context, Leader, admin, maintenance, store_commands, tokens, trees};
+use super::{
+    Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
+};
 use crate::replica::messages::Request;
 use crate::reservations::StoreLayout;
 use crate::state::{Answer, Decision, Origin, Seal, StateDigest};
@@ -111,10 +114,16 @@ impl Leader {
         self.sealing.record_foreign_store(self.entry.get_state(), seal);
     }
 
-    /// `queued_count` proposals wait for a decision.
-    pub fn list_stage_metrics(&self, queued_count: usize) -> Vec<StageMetrics> {
+    /// `queued_count` proposals wait for a decision, and `delay` is the backlog in front of a commit.
+    pub fn list_stage_metrics(&self, queued_count: usize, delay: Duration) -> Vec<StageMetrics> {
         vec![
-            self.window.get_metrics("commit_bytes", queued_count),
+            StageMetrics {
+                name: "commit_bytes",
+                queued_count,
+                in_flight: self.unapplied_bytes,
+                limit: MAX_UNAPPLIED_BYTES,
+                delay,
+            },
             self.uploads.get_metrics(),
             self.trees.get_metrics(),
             self.certification.get_metrics(),

@@ -346,7 +346,7 @@ fn plans_the_next_tree_once_an_idle_key_is_used() {
     let count_planned_trees = |harness: &mut Harness| {
         let Leader { entry, trees, .. } = &mut harness.leader;
         trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), &harness.summary);
-        let stages = harness.leader.list_stage_metrics(0);
+        let stages = harness.leader.list_stage_metrics(0, Duration::ZERO);
         stages.iter().find(|stage| stage.name == "build_bytes").unwrap().queued_count
     };
     assert_eq!(count_planned_trees(&mut harness), 0);

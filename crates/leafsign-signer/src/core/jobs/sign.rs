@@ -104,6 +104,7 @@ pub struct SignReceipt {
     pub(crate) leaf_index: TreeLeafIndex,
     pub(crate) permit: Option<Permit>,
     pub(crate) error: Option<SignJobError>,
+    pub(crate) is_abandoned: bool,
 }
 
 impl SignJob {
@@ -154,11 +155,23 @@ impl SignJob {
         Ok(self.to_signature(&signature))
     }
 
-    /// Ends the job. One whose caller is gone may end without having run.
+    /// Ends a job that has not run, because its caller has gone.
+    pub fn abandon(self) -> SignReceipt {
+        SignReceipt { is_abandoned: true, ..self.into_receipt(None) }
+    }
+
+    /// Ends a job that has run.
     pub fn into_receipt(self, error: Option<SignJobError>) -> SignReceipt {
         let leaf_index = self.binding.get_leaf().leaf_index;
         let subtree_id = self.tree.locate_leaf(leaf_index);
-        SignReceipt { call: self.call, subtree_id, leaf_index, permit: self.permit, error }
+        SignReceipt {
+            call: self.call,
+            subtree_id,
+            leaf_index,
+            permit: self.permit,
+            error,
+            is_abandoned: false,
+        }
     }
 
     fn to_lms_job<'a>(&'a self, message: Message<'a>) -> leafsign_lms::SignJob<'a> {

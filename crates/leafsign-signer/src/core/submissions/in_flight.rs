@@ -25,6 +25,8 @@ pub(super) struct InFlight {
     /// The mark in the first copy with this sequence number; later copies carry no lower one.
     pub sent_mark: Option<Option<Mark>>,
     pub expires_at: Duration,
+    /// The longest that those replicas have reported. It may have drained by the time of the answer.
+    pub max_backlog: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +51,12 @@ impl Submissions {
     pub fn handle_link_reset(&mut self, slot: Slot) {
         self.in_flight.values_mut().for_each(|entry| _ = entry.slots.remove(&slot));
         self.must_check_copies = true;
+    }
+
+    pub fn record_backlog(&mut self, slot: Slot, backlog: Duration) {
+        for entry in self.in_flight.values_mut().filter(|entry| entry.slots.contains(&slot)) {
+            entry.max_backlog = entry.max_backlog.max(backlog);
+        }
     }
 
     /// Returns whether `slot` declined a submission that is still worth a copy.
@@ -82,7 +90,15 @@ impl Submissions {
 
     pub(super) fn add_payload(&mut self, payload: Payload, expires_at: Duration) {
         let slots = BTreeSet::new();
-        self.add_entry(InFlight { payload, slots, copy_count: 0, sent_mark: None, expires_at });
+        let max_backlog = Duration::ZERO;
+        self.add_entry(InFlight {
+            payload,
+            slots,
+            copy_count: 0,
+            sent_mark: None,
+            expires_at,
+            max_backlog,
+        });
     }
 
     pub(super) fn has_session_command(&self, command: SessionCommand) -> bool {

@@ -43,7 +43,8 @@ impl Core {
             || matches!(outcome, Outcome::Signed { has_other_copies: true, .. });
         match (entry.payload, outcome) {
             (Payload::Sign { mut requests, fencing_token, permit }, outcome) => {
-                self.submissions.record_answer(now, permit);
+                let backlog = self.replicas.get_backlog_delay(slot).max(entry.max_backlog);
+                self.submissions.record_answer(now, permit, backlog);
                 requests.iter_mut().for_each(|pending| pending.may_be_bound |= has_other_copies);
                 match outcome {
                     Outcome::Signed { results, leases, .. } => {
