@@ -5,7 +5,7 @@ use std::time::Duration;
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 
 use super::health::Status;
-use super::selection::Selection;
+use super::selection::{STICKY_DURATION, Selection};
 use super::{RetryPolicy, get_attempt_timeout};
 
 /// Attempts that follow a failure without backoff, the first one included.
@@ -124,6 +124,10 @@ impl RetryPolicy {
         if now >= call.next_attempt_at.max(call.paused_until)
             && let Some(endpoint_index) = self.choose_endpoint(now, call)
         {
+            if call.is_small() {
+                let in_flight_count = self.healths[endpoint_index].in_flight_count;
+                self.selector.record_small_attempt(now, endpoint_index, in_flight_count);
+            }
             self.record_attempt(now, endpoint_index, call.is_bulk());
             let silence_count = self.healths[endpoint_index].silence_count;
             // Doubling limits the duplicates that a slow cluster receives.
@@ -222,6 +226,7 @@ impl RetryPolicy {
         let is_first = call.attempts.is_empty();
         let selection = Selection {
             started_at: call.started_at,
+            sticky_index: self.selector.get_sticky_index(now).filter(|_| call.is_small()),
             is_excluded: &|index| {
                 (is_first && call.options.avoided_endpoint == Some(index))
                     || list_attempts(index).any(|attempt| now < attempt.paused_until)
@@ -250,6 +255,11 @@ impl RetryPolicy {
 }
 
 impl Call {
+    /// Whether it is one message of a few kilobytes at most, which fills no packets by itself.
+    fn is_small(&self) -> bool {
+        self.options.extra_time < STICKY_DURATION
+    }
+
     fn is_bulk(&self) -> bool {
         self.options.extra_time > MIN_BULK_TIME
     }
@@ -294,6 +304,30 @@ mod tests {
                 }
                 Step::Wait { until, .. } => now = until,
                 Step::GiveUp => return attempts,
+            }
+        }
+    }
+
+    #[test]
+    fn keeps_small_and_nearly_simultaneous_calls_of_a_busy_client_on_one_endpoint() {
+        for (interval_ms, extra_time, expected_run_lens) in [
+            (0, Duration::ZERO, [1, 1, 1, 1, 2, 3, 4, 6, 8, 8]),
+            (1, Duration::ZERO, [1, 1, 1, 1, 2, 3, 4, 4, 4, 4]),
+            (4, Duration::ZERO, [1; 10]),
+            (0, STICKY_DURATION, [1; 10]),
+        ] {
+            let mut policy = RetryPolicy::new(Duration::ZERO, &[0; 3], 0);
+            let options = CallOptions { timeout: MAX_BACKOFF, extra_time, avoided_endpoint: None };
+            let start_call = |call_index: u64| {
+                let now = Duration::from_millis(interval_ms * call_index);
+                let mut call = policy.start_call(now, options);
+                policy.poll_call(now, &mut call, |_| true)
+            };
+            let steps: Vec<_> = (0..120).map(start_call).collect();
+            for endpoint_index in 0..3 {
+                let runs =
+                    steps.chunk_by(Step::eq).filter(|run| run[0] == Step::Send { endpoint_index });
+                assert_eq!(runs.map(<[Step]>::len).take(10).collect::<Vec<_>>(), expected_run_lens);
             }
         }
     }

@@ -9,6 +9,13 @@ use super::health::{Health, Status};
 /// does not get the load of the whole region.
 const MAX_SHARE_FACTOR: u32 = 3;
 const SHARE_MARGIN: u32 = 8;
+/// Up to this many consecutive small attempts go to one endpoint, if they start within
+/// [`STICKY_DURATION`]. The signer binds them together, so their replies share one packet and one
+/// system call at both ends. They raise the endpoint's attempts in flight by at most half, so a
+/// client with few calls still spreads them. See journal/signer-packets.md.
+const MAX_STICKY_COUNT: u32 = SHARE_MARGIN;
+/// The interval between a busy signer's batches to the ledger.
+pub(super) const STICKY_DURATION: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Debug)]
 pub(super) struct Selector {
@@ -16,6 +23,15 @@ pub(super) struct Selector {
     regions: Vec<Region>,
     /// Random start of the scan, so that different clients break ties differently.
     scan_offset: usize,
+    sticky: Option<StickyEndpoint>,
+}
+
+/// The endpoint of the latest small attempts.
+#[derive(Clone, Copy, Debug)]
+struct StickyEndpoint {
+    index: usize,
+    remaining_count: u32,
+    expires_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +44,8 @@ struct Region {
 /// What one call has learned so far.
 pub(super) struct Selection<'a> {
     pub started_at: Duration,
+    /// It is preferred to less loaded endpoints that are otherwise its equals.
+    pub sticky_index: Option<usize>,
     pub is_excluded: &'a dyn Fn(usize) -> bool,
     pub is_tried: &'a dyn Fn(usize) -> bool,
     /// Endpoint index of each attempt that lost its connection or timed out.
@@ -40,14 +58,34 @@ impl Selector {
             rank,
             endpoint_count: ranks.iter().filter(|&&other| other == rank).count() as u32,
         };
-        Self { regions: ranks.iter().map(create_region).collect(), scan_offset }
+        Self { regions: ranks.iter().map(create_region).collect(), scan_offset, sticky: None }
+    }
+
+    /// Returns the endpoint that a small attempt at `now` should share with the previous ones.
+    pub fn get_sticky_index(&self, now: Duration) -> Option<usize> {
+        let sticky = self.sticky?;
+        (now < sticky.expires_at && sticky.remaining_count > 0).then_some(sticky.index)
+    }
+
+    /// `in_flight_count` is that of endpoint `index` before this attempt.
+    pub fn record_small_attempt(&mut self, now: Duration, index: usize, in_flight_count: u32) {
+        if self.get_sticky_index(now) != Some(index) {
+            self.sticky = None;
+        }
+        let sticky = self.sticky.get_or_insert(StickyEndpoint {
+            index,
+            remaining_count: (in_flight_count / 2).clamp(1, MAX_STICKY_COUNT),
+            expires_at: now + STICKY_DURATION,
+        });
+        sticky.remaining_count -= 1;
     }
 
     /// Chooses the least loaded healthy endpoint of the most preferred region. After two failures
     /// it avoids their regions, and prefers endpoints that have replied since the call started.
     /// Refusals keep a call in its region: they usually mean that the whole cluster is overloaded.
     pub fn select_endpoint(&self, healths: &[Health], selection: &Selection<'_>) -> Option<usize> {
-        let Selection { started_at, is_excluded, is_tried, failed_indexes } = *selection;
+        let Selection { started_at, sticky_index, is_excluded, is_tried, failed_indexes } =
+            *selection;
         let total_count: u32 = healths.iter().map(|health| health.in_flight_count).sum();
         let indexes = (self.scan_offset..healths.len()).chain(0..self.scan_offset);
         indexes.filter(|&index| !is_excluded(index)).min_by_key(|&index| {
@@ -66,6 +104,7 @@ impl Selector {
                 (failed_indexes.len() >= 2).then(|| (is_unconfirmed, is_in_failed_region())),
                 region.rank,
                 is_unconfirmed,
+                sticky_index != Some(index),
                 health.in_flight_count,
                 health.last_success_at.is_none(),
             )

@@ -26,6 +26,17 @@ fn create_client(mocks: &MockSigners) -> Client {
     Client::new(mocks.config.clone()).unwrap()
 }
 
+/// Returns the number of first attempts at each endpoint. The messages are not small, since small
+/// ones go in runs whose lengths depend on the timing.
+async fn count_first_attempts<const N: usize>(client: &Client, call_count: usize) -> [usize; N] {
+    let mut counts = [0; N];
+    let calls = (0..call_count).map(|_| client.sign_unverified("key", Some("id"), vec![0; 4096]));
+    for reply in futures_util::future::join_all(calls).await {
+        counts[reply.attempts[0].endpoint_index] += 1;
+    }
+    counts
+}
+
 async fn send_sample(client: &Client) -> UnverifiedReply<bytes::Bytes> {
     client.sign_unverified("key", Some("id"), b"message".to_vec()).await
 }
@@ -129,11 +140,7 @@ async fn spreads_load_over_preferred_region() {
     let mut mocks = MockSigners::start(5, |_| Action::Reply(vec![])).await;
     mocks.add_region("near", 0..3);
     let client = create_client(&mocks);
-    let mut counts = [0; 5];
-    for reply in futures_util::future::join_all((0..30).map(|_| send_sample(&client))).await {
-        counts[reply.attempts[0].endpoint_index] += 1;
-    }
-    assert_eq!(counts, [10, 10, 10, 0, 0]);
+    assert_eq!(count_first_attempts(&client, 30).await, [10, 10, 10, 0, 0]);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use http::Method;
 use leafsign_client::Client;
 
 use crate::mock::{Action, MockSigners};
-use crate::{create_client, send_sample};
+use crate::{count_first_attempts, create_client, send_sample};
 
 /// Starts a region `near` of 8 signers and a region `far` of 4, and a connected client. Signers
 /// whose index is below the returned counter are silent.
@@ -27,15 +27,6 @@ async fn start_two_regions() -> (MockSigners, Client, Arc<AtomicUsize>) {
     let client = create_client(&mocks);
     while client.probe_endpoints().await < 12 {}
     (mocks, client, silent_count)
-}
-
-/// Returns the number of first attempts at each of the 12 endpoints.
-async fn count_first_attempts(client: &Client, call_count: usize) -> [usize; 12] {
-    let mut counts = [0; 12];
-    for reply in join_all((0..call_count).map(|_| send_sample(client))).await {
-        counts[reply.attempts[0].endpoint_index] += 1;
-    }
-    counts
 }
 
 /// Repeats rounds of 400 calls until one uses every endpoint in `indexes`, and returns its counts.
@@ -60,7 +51,7 @@ async fn leaves_silent_region_before_attempt_timeout() {
         let indexes: Vec<_> = reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect();
         assert!(indexes[0] < 8 && indexes[1] >= 8, "{indexes:?}");
     }
-    assert_eq!(count_first_attempts(&client, 40).await[8..], [10; 4]);
+    assert_eq!(count_first_attempts::<12>(&client, 40).await[8..], [10; 4]);
 }
 
 #[tokio::test]
@@ -88,5 +79,5 @@ async fn stays_in_region_during_election() {
     for reply in join_all((0..40).map(|_| send_sample(&client))).await {
         assert!(reply.attempts.iter().take(2).all(|attempt| attempt.endpoint_index < 8));
     }
-    assert_eq!(count_first_attempts(&client, 40).await[..8], [5; 8]);
+    assert_eq!(count_first_attempts::<12>(&client, 40).await[..8], [5; 8]);
 }
