@@ -20,6 +20,7 @@ mod admin;
 mod audit;
 mod config;
 mod connection;
+mod cork;
 mod dialer;
 mod encoding;
 mod endpoints;
