@@ -90,9 +90,16 @@ struct Measurement {
     rate: f64,
     cpu_us_per_signature: f64,
     built_per_signature: f64,
+    /// How often a thread of the signer was scheduled.
+    wakes_per_signature: f64,
     /// Ascending.
     latencies: Vec<Duration>,
     longest_gap: Duration,
+}
+
+struct ThreadUsage {
+    cpu_us: f64,
+    wake_count: f64,
 }
 
 fn main() {
@@ -128,9 +135,12 @@ fn print_measurement(args: &Args, label: &str, measurement: &Measurement, leaf_u
     let to_ms = |duration: &Duration| duration.as_secs_f64() * 1e3;
     let [p50, p99] = [50, 99].map(|percent| to_ms(&latencies[latencies.len() * percent / 100]));
     println!(
-        "  {label:9} {rate:6.0}/s {:4.1}% of roofline, {cpu_us:4.0} us CPU, leaf {leaf_us:3.0} us, \
-         built {built_per_signature:.2}, p50 {p50:.1} p99 {p99:.1} gap {:.0} ms",
+        "  {label:9} {rate:6.0}/s {:4.1}% of roofline, {cpu_us:4.0} us CPU ({:.0} without \
+         building), leaf {leaf_us:3.0} us, built {built_per_signature:.2}, wakes {:.1}, \
+         p50 {p50:.1} p99 {p99:.1} gap {:.0} ms",
         200.0 * leaf_us / wall_us,
+        cpu_us - leaf_us,
+        measurement.wakes_per_signature,
         to_ms(longest_gap),
     );
 }
@@ -143,7 +153,7 @@ fn measure_leaf_us(args: &Args) -> f64 {
         let mut cores = CpuSet::new();
         cores.set(core);
         sched_setaffinity(None, &cores).unwrap();
-        let read_cpu_us = || read_schedstat_us("/proc/thread-self".as_ref());
+        let read_cpu_us = || read_schedstat("/proc/thread-self".as_ref()).cpu_us;
         let (started_at, start_us, mut leaf_count) = (Instant::now(), read_cpu_us(), 0);
         while started_at.elapsed() < ROOFLINE_DURATION {
             black_box(Subtree::compute(&secret, 0, Checkpoints::None));
@@ -243,8 +253,8 @@ impl Fixture {
             let completions = std::mem::take(&mut *self.caller.completions.lock());
             self.caller.is_stopped.store(true, Relaxed);
 
-            let [signature_count, built_count, cpu_us] =
-                [0, 1, 2].map(|index| after[index] - before[index]);
+            let [signature_count, built_count, cpu_us, wake_count] =
+                [0, 1, 2, 3].map(|index| after[index] - before[index]);
             let (mut ends, mut latencies): (Vec<_>, Vec<_>) = completions.into_iter().unzip();
             ends.sort_unstable();
             latencies.sort_unstable();
@@ -252,14 +262,15 @@ impl Fixture {
                 rate: signature_count / elapsed.as_secs_f64(),
                 cpu_us_per_signature: cpu_us / signature_count,
                 built_per_signature: built_count / signature_count,
+                wakes_per_signature: wake_count / signature_count,
                 latencies,
                 longest_gap: ends.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap(),
             }
         })
     }
 
-    /// Returns the signer's signatures, built leaves and CPU microseconds so far.
-    fn read_counters(&self) -> [f64; 3] {
+    /// Returns the signer's signatures, built leaves, CPU microseconds and wake-ups so far.
+    fn read_counters(&self) -> [f64; 4] {
         let signer = self.cluster.get_signer(0);
         let builder = reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy();
         let request =
@@ -269,10 +280,13 @@ impl Fixture {
             text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
         };
         let threads = std::fs::read_dir(format!("/proc/{}/task", signer.get_pid().unwrap()));
+        let usages: Vec<_> =
+            threads.unwrap().map(|entry| read_schedstat(&entry.unwrap().path())).collect();
         [
             read_counter("leafsign_signer_signatures_total"),
             read_counter("leafsign_signer_built_leaves_total"),
-            threads.unwrap().map(|entry| read_schedstat_us(&entry.unwrap().path())).sum(),
+            usages.iter().map(|usage| usage.cpu_us).sum(),
+            usages.iter().map(|usage| usage.wake_count).sum(),
         ]
     }
 
@@ -341,8 +355,10 @@ impl FromStr for Load {
     }
 }
 
-/// Returns the CPU microseconds of the thread with this directory under /proc; 0 if it has ended.
-fn read_schedstat_us(thread_directory: &std::path::Path) -> f64 {
+/// Returns the usage of the thread with this directory under /proc; zero if it has ended.
+fn read_schedstat(thread_directory: &std::path::Path) -> ThreadUsage {
     let text = std::fs::read_to_string(thread_directory.join("schedstat")).unwrap_or_default();
-    text.split_once(' ').map_or(0.0, |(run_time_ns, _)| run_time_ns.parse::<f64>().unwrap() / 1e3)
+    let parse_field =
+        |index| text.split_whitespace().nth(index).map_or(0.0, |field| field.parse().unwrap());
+    ThreadUsage { cpu_us: parse_field(0) / 1e3, wake_count: parse_field(2) }
 }
