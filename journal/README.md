@@ -68,6 +68,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
 - [Simulating the production code](simulator.md).
 - [Fault runs and the history checker](fault-runs.md).
+- [One process per cluster test](test-isolation.md).
 - [The history checker's audit search](checker.md).
 - [Independent check of the promises](independent-check.md).
 - [Review of the heads' implementation](heads-review.md).

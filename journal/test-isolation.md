@@ -1,0 +1,27 @@
+# One process per cluster test
+
+## Problem
+Five fault tests failed in CI on a machine with 32 cores, and passed on the machine that wrote them. Their clusters held an election about once a second,
+and up to 8,109 requests failed. No promise was violated. I had seen the same five fail beside other work, and had blamed the machine's load. That was wrong.
+
+## What was tried
+All runs shared the machine with builds, at a load of 140 to 340. Votes are those of one replica.
+
+| run | result |
+|---|---|
+| One of the tests alone, on the disk and on tmpfs | 2 and 0 votes in 25 s; so neither the load nor the disk |
+| The eight fault tests in one process | 0 to 6 votes in 30 s |
+| The same beside 39 other tests, at a high priority | about 30 votes in 40 s, in every cluster at the same rate |
+| A real-time thread beside them | no pause above 45 ms; so not the host |
+
+The load generators reported a delay of their own of up to 1.4 s. They are threads of the test process, as are the emulated network and the store proxies.
+Samples of `/proc/PID/task/*/stack` showed 14 threads on average waiting for the process's memory map, in page faults and in `mprotect`. A `fork` holds that lock while it copies the page tables,
+and each change of a mapping interrupts every core that runs one of the 230 threads.
+
+## Decision
+`scripts/test` runs the cluster tests with nextest, which gives each a process. No limit, seed or workload changed, and all 220 passed at a load of 60 to 140.
+
+Two other defects showed in the same runs:
+
+- The churn test required that one of its kills hit a tree job. Signers with AVX-512 could finish the new key's trees between two kills. It now waits for a job before the first kill.
+- After a stall, signers at 25 requests a second answered 503 for up to 20 s. [Their window](ledger-congestion.md) took the delay for congestion.
