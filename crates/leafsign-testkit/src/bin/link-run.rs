@@ -74,9 +74,12 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Load {
-    /// Of log frames, which are sent every millisecond
+    /// Of log frames
     #[arg(long, default_value_t = 3.0)]
     log_megabytes_per_second: f64,
+    /// Between log frames
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    log_interval_ms: u32,
     /// Start with this much of the log's traffic queued, as a new leader does
     #[arg(long, default_value_t = 0)]
     backlog_ms: u32,
@@ -177,14 +180,17 @@ async fn send_load(directory: &Path, address: String, load: &Load) -> Result<()>
         link.send(frame.freeze(), priority);
         sent_counts.borrow_mut()[priority as usize] += 1;
     };
-    let log_frame_len = (load.log_megabytes_per_second * 1000.0) as usize;
-    (0..load.backlog_ms).for_each(|_| send_frame(Priority::Log, start_time, log_frame_len));
+    let log_interval = Duration::from_millis(load.log_interval_ms.into());
+    let log_frame_len = (load.log_megabytes_per_second * 1e6 * log_interval.as_secs_f64()) as usize;
+    for _ in 0..load.backlog_ms / load.log_interval_ms {
+        send_frame(Priority::Log, start_time, log_frame_len);
+    }
     for _ in 0..BULK_WINDOW_COUNT * usize::from(load.bulk) {
         send_frame(Priority::Bulk, start_time, BULK_FRAME_LEN);
     }
     let mut histograms = [(); 3].map(|()| Histogram::<u64>::new(3).expect("3 digits are valid"));
     let (mut log_ticks, mut control_ticks) =
-        (interval(Duration::from_millis(1)), interval(CONTROL_INTERVAL));
+        (interval(log_interval), interval(CONTROL_INTERVAL));
     let mut server_cpu_times_us = Vec::new();
     while start_time.elapsed() < duration + TIMEOUT {
         let is_running = start_time.elapsed() < duration;
