@@ -8,10 +8,10 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
 const HEADER_LEN: usize = 16;
-const TAG_LEN: usize = 16;
+pub(crate) const TAG_LEN: usize = 16;
 /// Bytes of a datagram beyond its packet.
 pub(crate) const OVERHEAD_LEN: usize = HEADER_LEN + TAG_LEN;
-const KEY_LEN: usize = 32;
+pub(crate) const KEY_LEN: usize = 32;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-leafsign-datagrams";
 
 /// Tells a shared socket which connection a datagram belongs to.
@@ -41,12 +41,14 @@ pub(crate) fn export_ciphers<T>(
 }
 
 pub(crate) fn create_ciphers(secret: &[u8], is_client: bool) -> (Sealer, Opener) {
-    let create_key = |is_first: bool| {
-        let key = &secret[usize::from(!is_first) * KEY_LEN..][..KEY_LEN];
-        LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("KEY_LEN is right"))
-    };
+    let get_key =
+        |is_first: bool| create_key(&secret[usize::from(!is_first) * KEY_LEN..][..KEY_LEN]);
     let id = *secret.last_chunk().expect("the secret ends in the ID");
-    (Sealer { id, key: create_key(is_client) }, Opener { id, key: create_key(!is_client) })
+    (Sealer { id, key: get_key(is_client) }, Opener { id, key: get_key(!is_client) })
+}
+
+pub(crate) fn create_key(bytes: &[u8]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, bytes).expect("a key has KEY_LEN bytes"))
 }
 
 impl Sealer {
@@ -88,6 +90,19 @@ fn to_nonce(number: u64) -> Nonce {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeated_number_does_not_reveal_the_xor_of_two_packets() {
+        let [first, second] = [[0x11; 32], [0x33; 32]].map(|packet| {
+            let mut datagram = Vec::new();
+            create_ciphers(&[7; 72], true).0.seal_packet(&mut datagram, |output| {
+                output.extend_from_slice(&packet);
+                Some(5)
+            });
+            datagram[HEADER_LEN..][..packet.len()].to_vec()
+        });
+        assert!(first.iter().zip(&second).any(|(left, right)| left ^ right != 0x22));
+    }
 
     #[test]
     fn opens_only_unchanged_datagrams_of_the_peer() {

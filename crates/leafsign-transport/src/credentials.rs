@@ -20,6 +20,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::cipher_suite::list_cipher_suites;
 use crate::revocation::{RevocationVerifier, Revocations};
 use crate::versions::{CONTROL_PROTOCOL_NAME, SUPPORTED_VERSIONS, list_protocol_names};
 use crate::{CertificateInfo, Role};
@@ -292,6 +293,7 @@ impl Snapshot {
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(resolver.clone());
         server_config.send_tls13_tickets = 0;
+        server_config.ignore_client_order = true;
         server_config.alpn_protocols = list_protocol_names(SUPPORTED_VERSIONS);
         server_config.alpn_protocols.push(CONTROL_PROTOCOL_NAME.into());
         let mut client_config = ClientConfig::builder_with_provider(provider)
@@ -325,7 +327,8 @@ impl Snapshot {
 /// only the hybrid post-quantum key exchange.
 fn create_link_provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
-    Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
+    let cipher_suites = list_cipher_suites();
+    Arc::new(CryptoProvider { kx_groups, cipher_suites, ..aws_lc_rs::default_provider() })
 }
 
 fn watch_files(

@@ -22,6 +22,7 @@
 
 pub mod authority;
 mod cipher;
+mod cipher_suite;
 mod connection;
 mod credentials;
 mod endpoint;
