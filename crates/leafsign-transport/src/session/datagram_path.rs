@@ -7,7 +7,7 @@ use super::loss::LossMeter;
 use super::timing::{
     ACK_SLACK, ACK_TIMEOUT, IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, RoundTrips,
 };
-use super::wire::{Ack, CHANNEL_COUNT, MIN_PACKET_LEN};
+use super::wire::{Ack, AckExtension, CHANNEL_COUNT, MIN_PACKET_LEN, Positions};
 
 /// An acknowledgement is sent at once for this many packets.
 const MAX_UNACKNOWLEDGED_COUNT: u32 = 32;
@@ -48,6 +48,8 @@ pub struct DatagramPath {
     max_received_len: usize,
     unacknowledged_count: u32,
     ack_time: Option<Duration>,
+    /// When the next acknowledgement must carry the channels' positions.
+    positions_time: Duration,
 }
 
 impl DatagramPath {
@@ -113,10 +115,15 @@ impl DatagramPath {
         self.ack_time
     }
 
+    pub fn are_positions_due(&self, now: Duration) -> bool {
+        now >= self.positions_time
+    }
+
     pub fn create_ack(
         &self,
         now: Duration,
         transmissions: [Vec<Range<u64>>; CHANNEL_COUNT],
+        positions: Option<Positions>,
     ) -> Option<Ack> {
         let (packet_number, arrival_time) = self.highest_packet?;
         Some(Ack {
@@ -124,11 +131,14 @@ impl DatagramPath {
             delay_us: (now - arrival_time).as_micros() as u64,
             max_packet_len: self.max_received_len,
             transmissions,
-            received_count: Some(self.received_count),
+            extension: Some(AckExtension { received_count: self.received_count, positions }),
         })
     }
 
-    pub fn record_sent_ack(&mut self) {
+    pub fn record_sent_ack(&mut self, now: Duration) {
+        if self.are_positions_due(now) {
+            self.positions_time = now + KEEPALIVE_INTERVAL;
+        }
         (self.ack_time, self.unacknowledged_count, self.max_received_len) = (None, 0, 0);
     }
 
@@ -143,8 +153,8 @@ impl DatagramPath {
             .saturating_sub(Duration::from_micros(ack.packet_number.saturating_add(ack.delay_us)));
         self.round_trips.record_sample(now, round_trip);
         self.packet_len = ack.max_packet_len.clamp(self.packet_len, self.max_packet_len);
-        if let Some(received_count) = ack.received_count {
-            self.loss.record_ack(now, ack.packet_number, received_count);
+        if let Some(extension) = &ack.extension {
+            self.loss.record_ack(now, ack.packet_number, extension.received_count);
         }
         Some(round_trip)
     }

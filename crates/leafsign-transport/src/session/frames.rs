@@ -1,20 +1,21 @@
 //! Frames as a byte stream: each is its length and its CRC-32, as big-endian `u32`s, and its bytes.
 //!
 //! A sender that resumes from a memory snapshot reuses the numbers of its segments. The checksum
-//! rejects a frame that is joined from the segments of two histories.
+//! rejects a frame that is joined from the segments of two histories. A *chained* checksum continues
+//! that of the previous frame, so it also rejects a whole frame of another history.
 
 use std::collections::VecDeque;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::wire::create_data_error;
+use super::wire::{FrameEnd, create_data_error};
 
 const HEADER_LEN: usize = 8;
 
 /// Cuts queued frames into chunks.
-#[derive(Default)]
 pub struct FrameWriter {
+    chain: Chain,
     frames: VecDeque<([u8; HEADER_LEN], Bytes)>,
     /// Bytes of the first frame, its header included, that earlier chunks took.
     offset: usize,
@@ -23,15 +24,57 @@ pub struct FrameWriter {
 
 /// Joins chunks into frames.
 pub struct FrameReader {
+    chain: Chain,
     max_frame_len: usize,
     /// The incomplete frame so far, with its header.
     partial: BytesMut,
 }
 
+/// The complete frames of a stream so far.
+#[derive(Default)]
+struct Chain {
+    is_chained: bool,
+    end: FrameEnd,
+}
+
+impl Chain {
+    fn new(is_chained: bool) -> Self {
+        Self { is_chained, ..Self::default() }
+    }
+
+    /// Returns the header of `frame`.
+    fn add_frame(&mut self, frame: &[u8]) -> [u8; HEADER_LEN] {
+        let initial = if self.is_chained { self.end.checksum } else { 0 };
+        let mut hasher = crc32fast::Hasher::new_with_initial(initial);
+        hasher.update(frame);
+        self.end.offset += (HEADER_LEN + frame.len()) as u64;
+        self.end.checksum = hasher.finalize();
+        ((frame.len() as u64) << 32 | u64::from(self.end.checksum)).to_be_bytes()
+    }
+
+    /// Returns the frame that follows the header in `bytes`.
+    fn check_frame(&mut self, mut bytes: Bytes) -> io::Result<Bytes> {
+        let frame = bytes.split_off(HEADER_LEN);
+        match *bytes == self.add_frame(&frame) {
+            true => Ok(frame),
+            false => Err(create_data_error("a frame does not match its checksum")),
+        }
+    }
+}
+
 impl FrameWriter {
+    pub fn new(is_chained: bool) -> Self {
+        Self { chain: Chain::new(is_chained), frames: VecDeque::new(), offset: 0, queued_len: 0 }
+    }
+
     pub fn push_frame(&mut self, frame: Bytes) {
         self.queued_len += HEADER_LEN + frame.len();
-        self.frames.push_back((create_header(&frame), frame));
+        self.frames.push_back((self.chain.add_frame(&frame), frame));
+    }
+
+    /// Returns the end of the last frame that was pushed.
+    pub fn get_frame_end(&self) -> FrameEnd {
+        self.chain.end
     }
 
     pub fn get_queued_len(&self) -> usize {
@@ -67,8 +110,16 @@ impl FrameWriter {
 }
 
 impl FrameReader {
-    pub fn new(max_frame_len: usize) -> Self {
-        Self { max_frame_len, partial: BytesMut::new() }
+    pub fn new(max_frame_len: usize, is_chained: bool) -> Self {
+        Self { chain: Chain::new(is_chained), max_frame_len, partial: BytesMut::new() }
+    }
+
+    /// Returns the end of the last frame whose header was read.
+    pub fn get_frame_end(&self) -> FrameEnd {
+        let Some(header) = self.partial.first_chunk() else { return self.chain.end };
+        let header = u64::from_be_bytes(*header);
+        let offset = self.chain.end.offset + HEADER_LEN as u64 + (header >> 32);
+        FrameEnd { offset, checksum: header as u32 }
     }
 
     /// Calls `on_frame` for each frame that `chunk` completes.
@@ -82,7 +133,7 @@ impl FrameReader {
                 && let Some(total_len) = self.parse_total_len(&chunk)?
                 && total_len <= chunk.len()
             {
-                on_frame(check_frame(chunk.split_to(total_len))?);
+                on_frame(self.chain.check_frame(chunk.split_to(total_len))?);
                 continue;
             }
             let missing_len =
@@ -90,7 +141,7 @@ impl FrameReader {
             self.partial.reserve(missing_len);
             self.partial.put((&mut chunk).take(missing_len));
             if self.parse_total_len(&self.partial)? == Some(self.partial.len()) {
-                on_frame(check_frame(std::mem::take(&mut self.partial).freeze())?);
+                on_frame(self.chain.check_frame(std::mem::take(&mut self.partial).freeze())?);
             }
         }
         Ok(())
@@ -118,16 +169,7 @@ pub fn append_frame(output: &mut Vec<u8>, write_frame: impl FnOnce(&mut Vec<u8>)
 }
 
 fn create_header(frame: &[u8]) -> [u8; HEADER_LEN] {
-    ((frame.len() as u64) << 32 | u64::from(crc32fast::hash(frame))).to_be_bytes()
-}
-
-/// Returns the frame that follows the header in `bytes`.
-fn check_frame(mut bytes: Bytes) -> io::Result<Bytes> {
-    let frame = bytes.split_off(HEADER_LEN);
-    match *bytes == create_header(&frame) {
-        true => Ok(frame),
-        false => Err(create_data_error("a frame does not match its checksum".to_owned())),
-    }
+    Chain::new(false).add_frame(frame)
 }
 
 #[cfg(test)]
@@ -138,7 +180,7 @@ mod tests {
     fn restores_frames_from_chunks_of_every_length() {
         let sent = [0, 1, 0, 9, 3, 0].map(|len| (0..len).collect::<Bytes>());
         for chunk_len in 1..40 {
-            let (mut writer, mut reader) = (FrameWriter::default(), FrameReader::new(9));
+            let (mut writer, mut reader) = (FrameWriter::new(true), FrameReader::new(9, true));
             sent.iter().for_each(|frame| writer.push_frame(frame.clone()));
             let mut received = Vec::new();
             while writer.get_queued_len() > 0 {
@@ -155,7 +197,8 @@ mod tests {
         let [first, second] =
             [[1, 2], [3, 4]].map(|frame| [&create_header(&frame)[..], &frame].concat());
         let chunk = [&first[..HEADER_LEN + 1], &second[HEADER_LEN + 1..]].concat();
-        let result = FrameReader::new(2).read_chunk(chunk.into(), |frame| panic!("got {frame:?}"));
+        let result =
+            FrameReader::new(2, false).read_chunk(chunk.into(), |frame| panic!("got {frame:?}"));
         assert_eq!(result.unwrap_err().to_string(), "a frame does not match its checksum");
     }
 
@@ -163,7 +206,8 @@ mod tests {
     fn rejects_oversized_frame_from_its_header() {
         let chunk = Bytes::from([&create_header(&[7, 8])[..], &[7, 8, 0, 0, 0, 3]].concat());
         let mut frames = Vec::new();
-        let error = FrameReader::new(2).read_chunk(chunk, |frame| frames.push(frame)).unwrap_err();
+        let error =
+            FrameReader::new(2, false).read_chunk(chunk, |frame| frames.push(frame)).unwrap_err();
         assert_eq!(error.to_string(), "frame_len 3 exceeds max_frame_len 2");
         assert_eq!(frames, [&[7, 8][..]]);
     }

@@ -34,8 +34,8 @@ use self::stream_path::{Duty, MAX_RECORD_SEGMENT_LEN, StreamPath};
 pub(crate) use self::timing::KEEPALIVE_INTERVAL;
 use self::timing::{ACK_SLACK, ACK_TIMEOUT, RoundTrips};
 use self::wire::{
-    Ack, Body, Format, MAX_HEADER_LEN, MIN_PACKET_LEN, PacketHeader, RecordHeader, Segment,
-    StreamAck, split_header,
+    Ack, Body, ChannelPosition, Format, MAX_HEADER_LEN, MIN_PACKET_LEN, PacketHeader, Positions,
+    RecordHeader, Segment, StreamAck, split_header,
 };
 pub(crate) use self::wire::{CHANNEL_COUNT, create_data_error};
 
@@ -140,12 +140,8 @@ impl Session {
 
     /// Returns when [`Self::poll_record`] is due, if nothing arrives and no frame is pushed.
     pub fn get_record_time(&self, kind: StreamKind) -> Duration {
-        let is_near = self.get_path() == Path::NearStream;
-        let senders = self.senders.iter();
-        senders
-            .filter(|sender| self.get_stream_index(sender.priority) == kind as usize)
-            .filter_map(|sender| sender.get_record_time(is_near))
-            .fold(self.streams[kind as usize].get_signal_time(self.get_duty(kind)), Duration::min)
+        let signal_time = self.streams[kind as usize].get_signal_time(self.get_duty(kind));
+        self.get_segment_time(kind).map_or(signal_time, |time| time.min(signal_time))
     }
 
     /// Takes the next bytes of the stream of `kind`.
@@ -191,6 +187,9 @@ impl Session {
     ) -> io::Result<bool> {
         let (PacketHeader { body, ack }, payload) = PacketHeader::split(packet, self.format)?;
         let is_highest = self.datagrams.record_received_packet(now, number, packet.len());
+        if let Some(positions) = ack.as_ref().and_then(|ack| ack.extension.as_ref()?.positions) {
+            self.check_positions(positions)?;
+        }
         if let Some(ack) = ack.filter(|_| is_highest) {
             self.check_ack(&ack)?;
             self.handle_packet_ack(now, &ack)?;
@@ -218,6 +217,12 @@ impl Session {
     /// Appends the next record that is due on the stream of `kind`, and returns whether there was one.
     pub fn poll_record(&mut self, now: Duration, kind: StreamKind, output: &mut Vec<u8>) -> bool {
         let (duty, is_near) = (self.get_duty(kind), self.get_path() == Path::NearStream);
+        let has_data = self.get_segment_time(kind).is_some_and(|time| time <= now);
+        if self.streams[kind as usize].is_keepalive_due(now, duty, has_data) {
+            let positions = self.list_positions();
+            self.streams[kind as usize].write_keepalive(now, positions, output);
+            return true;
+        }
         if self.streams[kind as usize].poll_signal(now, duty, output) {
             return true;
         }
@@ -245,13 +250,15 @@ impl Session {
         let poll_data =
             |sender: &mut Sender| sender.poll_packet(now, send_time, packet_len - MAX_HEADER_LEN);
         if let Some((body, payload)) = self.senders.iter_mut().find_map(poll_data) {
-            let header = PacketHeader { body, ack: ack_time.and_then(|_| self.create_ack(now)) };
+            let needs_ack = ack_time.is_some() || self.datagrams.are_positions_due(now);
+            let header =
+                PacketHeader { body, ack: needs_ack.then(|| self.create_ack(now)).flatten() };
             header.append(output, self.format);
             if output.len() - start + payload.len() > packet_len {
                 output.truncate(start);
                 PacketHeader { ack: None, ..header }.append(output, self.format);
             } else if header.ack.is_some() {
-                self.datagrams.record_sent_ack();
+                self.datagrams.record_sent_ack(now);
             }
             output.extend_from_slice(&payload);
             self.datagrams.record_sent_packet(now, true);
@@ -261,7 +268,7 @@ impl Session {
             let body = probe_len.map(|_| Body::Probe).or(is_ack_due.then_some(Body::Empty))?;
             PacketHeader { body, ack: self.create_ack(now) }.append(output, self.format);
             output.resize(output.len().max(start + probe_len.unwrap_or(0)), 0);
-            self.datagrams.record_sent_ack();
+            self.datagrams.record_sent_ack(now);
             self.datagrams.record_sent_packet(now, probe_len.is_some());
         }
         Some(number)
@@ -273,6 +280,16 @@ impl Session {
 
     fn get_stream_index(&self, priority: Priority) -> usize {
         if priority == Priority::Control { self.streams.len() - 1 } else { 0 }
+    }
+
+    /// Returns when a segment is due on the stream of `kind`.
+    fn get_segment_time(&self, kind: StreamKind) -> Option<Duration> {
+        let is_near = self.get_path() == Path::NearStream;
+        let senders = self.senders.iter();
+        senders
+            .filter(|sender| self.get_stream_index(sender.priority) == kind as usize)
+            .filter_map(|sender| sender.get_record_time(is_near))
+            .min()
     }
 
     /// Returns when the streams count as stalled, unless they make progress.
@@ -313,7 +330,51 @@ impl Session {
     }
 
     fn create_ack(&self, now: Duration) -> Option<Ack> {
-        self.datagrams.create_ack(now, self.receivers.each_ref().map(Receiver::get_ranges))
+        let positions = self.datagrams.are_positions_due(now).then(|| self.list_positions());
+        self.datagrams.create_ack(
+            now,
+            self.receivers.each_ref().map(Receiver::get_ranges),
+            positions,
+        )
+    }
+
+    fn list_positions(&self) -> Positions {
+        PRIORITIES.map(|priority| {
+            let sequence = self.senders[priority as usize].find_unacknowledged_sequence();
+            let streams = self.streams.iter();
+            ChannelPosition {
+                acknowledged_sequence: streams
+                    .filter_map(|stream| stream.find_unacknowledged_sequence(priority))
+                    .fold(sequence, u64::min),
+                received_end: self.receivers[priority as usize].get_frame_end(),
+            }
+        })
+    }
+
+    /// Fails if one end has lost a part of its history. Both would otherwise keep acknowledging
+    /// packets, while a channel waits for bytes that nobody has.
+    fn check_positions(&self, positions: Positions) -> io::Result<()> {
+        for ((position, sender), receiver) in
+            positions.iter().zip(&self.senders).zip(&self.receivers)
+        {
+            let ChannelPosition { acknowledged_sequence, received_end } = *position;
+            let (next_sequence, sent_end) =
+                (receiver.get_next_sequence(), sender.frames.get_frame_end());
+            let problem = if acknowledged_sequence > next_sequence {
+                format!(
+                    "acknowledged_sequence {acknowledged_sequence} exceeds next_sequence {next_sequence}"
+                )
+            } else if received_end.offset >= sent_end.offset && received_end != sent_end {
+                format!("the peer received {received_end:?}, but this end sent {sent_end:?}")
+            } else {
+                continue;
+            };
+            let channel = sender.priority;
+            return Err(io::Error::other(format!(
+                "an end resumed from a memory snapshot: on channel {channel:?}, {problem}"
+            )));
+        }
+        Ok(())
     }
 
     /// The peer acknowledges what this side never sent if this side resumed from a memory snapshot.
@@ -357,6 +418,7 @@ impl Session {
         kind: StreamKind,
         ack: &StreamAck,
     ) -> io::Result<()> {
+        self.check_positions(ack.positions)?;
         let (stream, mut lens) = (&mut self.streams[kind as usize], [0; CHANNEL_COUNT]);
         let on_delivery = |priority, len| lens[priority as usize] += len;
         let Some(round_trip) = stream.handle_ack(now, ack, on_delivery)? else { return Ok(()) };

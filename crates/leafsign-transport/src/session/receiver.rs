@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 
 use super::erasure::Decoder;
 use super::frames::FrameReader;
-use super::wire::{Block, Format, Segment, create_data_error};
+use super::wire::{Block, Format, FrameEnd, Segment, create_data_error};
 
 /// Ranges in an acknowledgement. Each range appears in many before it is displaced.
 const MAX_RANGE_COUNT: usize = 24;
@@ -37,7 +37,7 @@ impl Receiver {
             next_sequence: 0,
             buffered: BTreeMap::new(),
             buffered_len: 0,
-            reader: FrameReader::new(max_frame_len),
+            reader: FrameReader::new(max_frame_len, format != Format::Version3),
             ranges: Vec::new(),
             decoder: has_redundancy.then(Decoder::default),
         }
@@ -45,6 +45,14 @@ impl Receiver {
 
     pub fn get_ranges(&self) -> Vec<Range<u64>> {
         self.ranges.clone()
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    pub fn get_frame_end(&self) -> FrameEnd {
+        self.reader.get_frame_end()
     }
 
     /// Stops acknowledging the transmissions before `first_pending`.

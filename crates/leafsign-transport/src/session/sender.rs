@@ -63,7 +63,7 @@ impl Sender {
     pub fn new(priority: Priority, format: Format) -> Self {
         Self {
             priority,
-            frames: FrameWriter::default(),
+            frames: FrameWriter::new(format != Format::Version3),
             format,
             uses_datagrams: false,
             next_sequence: 0,
@@ -112,6 +112,12 @@ impl Sender {
 
     pub fn get_next_transmission(&self) -> u64 {
         self.first_transmission + self.in_flight.len() as u64
+    }
+
+    /// Returns the lowest sequence number that is unsent, lost or in a packet in flight.
+    pub fn find_unacknowledged_sequence(&self) -> u64 {
+        let sequences = self.in_flight.iter().flatten().map(|sent| sent.segment.sequence);
+        sequences.chain(self.lost.keys().next().copied()).fold(self.next_sequence, u64::min)
     }
 
     /// Returns when [`Self::poll_packet`] has a packet, unless an acknowledgement must come first.

@@ -15,7 +15,8 @@ use super::timing::{
     ACK_SLACK, ACK_TIMEOUT, IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, RoundTrips,
 };
 use super::wire::{
-    Format, MAX_HEADER_LEN, RecordHeader, Segment, StreamAck, append_header, create_data_error,
+    Format, MAX_HEADER_LEN, Positions, RecordHeader, Segment, StreamAck, append_header,
+    create_data_error,
 };
 
 /// The most that a record of a lower priority delays one of a higher priority.
@@ -71,7 +72,7 @@ impl StreamPath {
         Self {
             round_trips: RoundTrips::default(),
             format,
-            reader: FrameReader::new(MAX_HEADER_LEN + MAX_RECORD_SEGMENT_LEN),
+            reader: FrameReader::new(MAX_HEADER_LEN + MAX_RECORD_SEGMENT_LEN, false),
             receive_time: now,
             received_count: 0,
             record_receive_time: now,
@@ -170,6 +171,12 @@ impl StreamPath {
         ping_time.into_iter().chain(self.get_progress_time()).any(|time| now >= time + ACK_TIMEOUT)
     }
 
+    /// Returns the lowest sequence number of the unacknowledged segments of `priority`.
+    pub fn find_unacknowledged_sequence(&self, priority: Priority) -> Option<u64> {
+        let records = self.sent_records.iter().filter(|record| record.priority == priority);
+        records.filter_map(|record| Some(record.segment.as_ref()?.sequence)).min()
+    }
+
     /// Removes the unacknowledged segments of `priority`.
     pub fn take_segments(&mut self, priority: Priority) -> impl Iterator<Item = Segment> {
         let records = self.sent_records.iter_mut();
@@ -183,10 +190,6 @@ impl StreamPath {
         segment: Segment,
         output: &mut Vec<u8>,
     ) {
-        // A keepalive that travels with data costs no system call and no wake-up.
-        if self.keepalive_send_time.is_some_and(|time| now >= time + KEEPALIVE_INTERVAL / 2) {
-            self.write_keepalive(now, output);
-        }
         let header = RecordHeader::Data { channel: priority as u8, sequence: segment.sequence };
         append_record(output, &header, &segment.payload);
         if self.format != Format::Version3 {
@@ -195,7 +198,7 @@ impl StreamPath {
         }
     }
 
-    /// Returns when [`Self::poll_signal`] has a record.
+    /// Returns when [`Self::is_keepalive_due`] holds, or [`Self::poll_signal`] has a record.
     pub fn get_signal_time(&self, duty: Duty) -> Duration {
         match self.owes_pong {
             true => Duration::ZERO,
@@ -203,12 +206,16 @@ impl StreamPath {
         }
     }
 
-    /// Appends a record without data if one is due, and returns whether it did.
+    /// A keepalive that travels with data costs no packet, so with `has_data` it is due early.
+    pub fn is_keepalive_due(&self, now: Duration, duty: Duty, has_data: bool) -> bool {
+        let is_half_due = |time| has_data && now >= time + KEEPALIVE_INTERVAL / 2;
+        now >= self.get_keepalive_time(duty) || self.keepalive_send_time.is_some_and(is_half_due)
+    }
+
+    /// Appends a ping or a pong if one is due, and returns whether it did.
     pub fn poll_signal(&mut self, now: Duration, duty: Duty, output: &mut Vec<u8>) -> bool {
         if std::mem::take(&mut self.owes_pong) {
             append_record(output, &RecordHeader::Pong, &[]);
-        } else if now >= self.get_keepalive_time(duty) {
-            self.write_keepalive(now, output);
         } else if let Duty::Standby { padding_len, .. } = duty
             && now >= self.get_ping_time(duty)
         {
@@ -235,13 +242,14 @@ impl StreamPath {
         }
     }
 
-    fn write_keepalive(&mut self, now: Duration, output: &mut Vec<u8>) {
+    pub fn write_keepalive(&mut self, now: Duration, positions: Positions, output: &mut Vec<u8>) {
         let header = match self.format {
             Format::Version3 => RecordHeader::Keepalive,
             Format::Version4 => RecordHeader::Ack(StreamAck {
                 record_count: self.received_count,
                 delay_us: (now - self.record_receive_time).as_micros() as u64,
                 idle_us: (now - self.receive_time).as_micros() as u64,
+                positions,
             }),
         };
         append_record(output, &header, &[]);

@@ -76,9 +76,35 @@ pub struct Ack {
     pub max_packet_len: usize,
     /// For each channel, the latest transmissions that arrived or were recovered, ascending.
     pub transmissions: [Vec<Range<u64>>; CHANNEL_COUNT],
-    /// Of all packets so far. It follows the [`PacketHeader`], from version 4 on.
+    /// It follows the [`PacketHeader`], from version 4 on.
     #[serde(skip)]
-    pub received_count: Option<u64>,
+    pub extension: Option<AckExtension>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AckExtension {
+    /// Of all packets so far.
+    pub received_count: u64,
+    pub positions: Option<Positions>,
+}
+
+pub type Positions = [ChannelPosition; CHANNEL_COUNT];
+
+/// What one end knows about both directions of a channel. It stays true at any later time, unless
+/// an end resumes from a memory snapshot.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChannelPosition {
+    /// The peer has acknowledged all of this end's bytes before this sequence number.
+    pub acknowledged_sequence: u64,
+    /// Of the peer's last frame whose header has arrived.
+    pub received_end: FrameEnd,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct FrameEnd {
+    /// In the channel's byte stream.
+    pub offset: u64,
+    pub checksum: u32,
 }
 
 /// In the stream, a record is a frame.
@@ -105,6 +131,7 @@ pub struct StreamAck {
     pub delay_us: u64,
     /// How long ago any bytes arrived on this stream.
     pub idle_us: u64,
+    pub positions: Positions,
 }
 
 impl Format {
@@ -121,7 +148,7 @@ impl PacketHeader {
     pub fn append(&self, output: &mut Vec<u8>, format: Format) {
         append_header(output, self);
         if let (Some(ack), Format::Version4) = (&self.ack, format) {
-            append_header(output, &ack.received_count);
+            append_header(output, &ack.extension);
         }
     }
 
@@ -129,7 +156,7 @@ impl PacketHeader {
     pub fn split(packet: &Bytes, format: Format) -> io::Result<(Self, Bytes)> {
         let (mut header, mut payload) = split_header::<Self>(packet)?;
         if let (Some(ack), Format::Version4) = (&mut header.ack, format) {
-            (ack.received_count, payload) = split_header(&payload)?;
+            (ack.extension, payload) = split_header(&payload)?;
         }
         Ok((header, payload))
     }

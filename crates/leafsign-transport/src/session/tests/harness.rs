@@ -1,6 +1,7 @@
 //! Two sessions on a simulated path, in simulated time.
 
 use std::collections::VecDeque;
+use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -20,10 +21,15 @@ pub struct Harness {
     /// A download from the client's side, which shares the bottleneck.
     pub other_flow: Option<TcpFlow>,
     pub other_flow_byte_count: usize,
+    /// The first error of a session, after [`Self::revert_end`]. Before that, an error panics.
+    pub failure: Option<io::Error>,
+    is_reverted: bool,
 }
 
 pub struct End {
     pub session: Session,
+    /// How far the session's clock is behind the harness's.
+    clock_lag: Duration,
     /// For each priority, the time from sending to arrival of each frame that this end received.
     pub delays: [Vec<Duration>; CHANNEL_COUNT],
     pub sent_counts: [u64; CHANNEL_COUNT],
@@ -53,6 +59,7 @@ impl Harness {
     pub fn start_with_version(wire_version: u32, conditions: Conditions, seed: u64) -> Self {
         let mut ends = [true, false].map(|is_client| End {
             session: Session::new(wire_version, is_client, 1 << 20, 1416),
+            clock_lag: Duration::ZERO,
             delays: Default::default(),
             sent_counts: Default::default(),
             received_counts: Default::default(),
@@ -70,9 +77,21 @@ impl Harness {
             ends,
             other_flow: None,
             other_flow_byte_count: 0,
+            failure: None,
+            is_reverted: false,
         };
         harness.run_load(2000, Load([0; 3]));
         harness
+    }
+
+    /// Gives end `index` the state and the clock that it has in `snapshot`, an earlier copy of this
+    /// run. TCP does not survive that, so the streams deliver nothing more.
+    pub fn revert_end(&mut self, index: usize, snapshot: Self) {
+        let (end, old_end) = (&mut self.ends[index], snapshot.ends.into_iter().nth(index).unwrap());
+        (end.session, end.clock_lag) = (old_end.session, self.now - snapshot.now);
+        (end.sent_counts, end.received_counts) = (old_end.sent_counts, old_end.received_counts);
+        self.ends.iter_mut().for_each(|end| end.streams = Default::default());
+        (self.conditions.max_tcp_segment_len, self.is_reverted) = (0, true);
     }
 
     /// Sends a frame of at least 17 bytes, whose order and contents the other end checks.
@@ -97,8 +116,10 @@ impl Harness {
             }
             for _ in 0..MS.as_micros() / STEP.as_micros() {
                 self.now += STEP;
-                self.run_end(0);
-                self.run_end(1);
+                if self.failure.is_none() {
+                    self.failure = self.run_end(0).and_then(|()| self.run_end(1)).err();
+                    assert!(self.is_reverted || self.failure.is_none(), "{:?}", self.failure);
+                }
                 self.run_other_flow();
             }
         }
@@ -122,9 +143,10 @@ impl Harness {
         panic!("frames are missing after {timeout_ms} ms");
     }
 
-    fn run_end(&mut self, index: usize) {
+    fn run_end(&mut self, index: usize) -> io::Result<()> {
         let (now, conditions) = (self.now, &self.conditions);
         let [end, peer] = self.ends.get_disjoint_mut([index, 1 - index]).unwrap();
+        let local_time = now - end.clock_lag;
         let mut on_frame = |mut frame: Bytes| {
             let channel = usize::from(frame.get_u8());
             assert_eq!(frame.get_u64(), end.received_counts[channel]);
@@ -133,16 +155,16 @@ impl Harness {
             end.received_counts[channel] += 1;
         };
         while let Some((_, number, packet)) = end.packets.pop_front_if(|(time, ..)| *time <= now) {
-            end.session.handle_packet(now, number, &packet, &mut on_frame).unwrap();
+            end.session.handle_packet(local_time, number, &packet, &mut on_frame)?;
         }
         for (kind, stream) in STREAM_KINDS.into_iter().zip(&mut peer.streams) {
             while let Some(bytes) = stream.read_segment(now) {
-                end.session.handle_stream_bytes(now, kind, bytes, &mut on_frame).unwrap();
+                end.session.handle_stream_bytes(local_time, kind, bytes, &mut on_frame)?;
             }
         }
-        let is_due = end.session.get_packet_time().is_some_and(|deadline| deadline <= now);
+        let is_due = end.session.get_packet_time().is_some_and(|deadline| deadline <= local_time);
         let mut output = Vec::new();
-        while let Some(number) = end.session.poll_packet(now, &mut output) {
+        while let Some(number) = end.session.poll_packet(local_time, &mut output) {
             assert!(is_due, "a packet was due before the deadline");
             let packet = Bytes::from(std::mem::take(&mut output));
             end.packet_count += 1;
@@ -153,20 +175,22 @@ impl Harness {
             }
         }
         for (kind, stream) in STREAM_KINDS.into_iter().zip(&mut end.streams) {
-            let is_due = end.session.get_record_time(kind) <= now;
-            while stream.is_writable() && end.session.poll_record(now, kind, &mut output) {
+            let is_due = end.session.get_record_time(kind) <= local_time;
+            while stream.is_writable() && end.session.poll_record(local_time, kind, &mut output) {
                 assert!(is_due, "a record was due before the deadline");
                 end.stream_byte_count += if kind == StreamKind::Main { output.len() } else { 0 };
                 stream.write_bytes(&std::mem::take(&mut output));
             }
-            let is_waiting = !stream.is_writable() || end.session.get_record_time(kind) > now;
+            let is_waiting =
+                !stream.is_writable() || end.session.get_record_time(kind) > local_time;
             assert!(is_waiting, "the driver would spin on a stream");
             stream.send_segments(now, conditions, &mut end.bottleneck);
         }
         assert!(
-            end.session.get_packet_time().is_none_or(|time| time > now),
+            end.session.get_packet_time().is_none_or(|time| time > local_time),
             "the driver would spin"
         );
+        Ok(())
     }
 
     fn run_other_flow(&mut self) {

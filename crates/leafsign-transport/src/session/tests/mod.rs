@@ -3,6 +3,7 @@
 mod harness;
 mod network;
 mod paths;
+mod reverts;
 
 use leafsign_protocol::Priority::{Bulk, Control, Log};
 use leafsign_protocol::{MIN_WIRE_VERSION, WIRE_VERSION};
