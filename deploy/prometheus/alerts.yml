@@ -161,3 +161,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 30 days.
+      # Automatic renewals usually happen 30 days before the expiry.
+      - alert: LeafsignStoreCertificateExpiring
+        expr: leafsign_store_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate that {{ $labels.instance }} last got from the store {{ $labels.host }} expires within 14 days.

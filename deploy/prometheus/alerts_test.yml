@@ -123,6 +123,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'leafsign_certificate_expiry_timestamp_seconds{instance="a"}', values: 2592900x40 }
+      - { series: 'leafsign_store_certificate_expiry_timestamp_seconds{instance="a", host="h"}', values: 1210500x40 }
     alert_rule_test:
       - { alertname: LeafsignCertificateExpiring, eval_time: 10m }
       - alertname: LeafsignCertificateExpiring
@@ -131,6 +132,13 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: The certificate of a expires within 30 days.
+      - { alertname: LeafsignStoreCertificateExpiring, eval_time: 10m }
+      - alertname: LeafsignStoreCertificateExpiring
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, host: h }
+            exp_annotations:
+              summary: The certificate that a last got from the store h expires within 14 days.
   # Healthy clusters, with another `cluster` or another `job`, hide no alert.
   - interval: 1m
     input_series:

@@ -3,6 +3,7 @@
 //! An object is opaque bytes here. [`StoreUrl`] lists the forms of a URL.
 
 mod bucket;
+mod certificates;
 mod connections;
 mod directory;
 mod error;
@@ -15,6 +16,7 @@ mod store_url;
 pub use object_store;
 
 pub use self::bucket::{is_object_absent, open_bucket};
+pub use self::certificates::list_certificate_expiry_times;
 pub use self::error::{StoreError, describe_error};
 pub use self::object::{ObjectName, Versioned, WriteOutcome};
 pub use self::store::ReservationStore;

@@ -21,6 +21,7 @@ use rustls::{
 };
 
 pub type Certificates = Vec<CertificateDer<'static>>;
+pub type CertificateObserver = fn(&ServerName<'_>, &CertificateDer<'_>);
 
 /// Which properties of a server's certificate are verified.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -67,7 +68,18 @@ pub fn create_config_builder(
     verification: Verification,
     provider: CryptoProvider,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
-    let verifier = Verifier::new(trusted_certificates, verification, &provider);
+    create_observed_builder(trusted_certificates, verification, provider, |_, _| {})
+}
+
+/// Like [`create_config_builder`], and calls `on_verified` with each certificate that it has verified.
+pub fn create_observed_builder(
+    trusted_certificates: Certificates,
+    verification: Verification,
+    provider: CryptoProvider,
+    on_verified: CertificateObserver,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let verifier =
+        Verifier { on_verified, ..Verifier::new(trusted_certificates, verification, &provider) };
     ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default protocol versions")
@@ -87,6 +99,7 @@ struct Verifier {
     trusted_certificates: Certificates,
     verification: Verification,
     algorithms: WebPkiSupportedAlgorithms,
+    on_verified: CertificateObserver,
 }
 
 impl Verifier {
@@ -97,7 +110,7 @@ impl Verifier {
     ) -> Self {
         let roots = create_root_store(&trusted_certificates);
         let algorithms = provider.signature_verification_algorithms;
-        Self { roots, trusted_certificates, verification, algorithms }
+        Self { roots, trusted_certificates, verification, algorithms, on_verified: |_, _| {} }
     }
 }
 
@@ -135,6 +148,7 @@ impl ServerCertVerifier for Verifier {
         if self.verification == Verification::Full {
             verify_server_name(&parsed, server_name)?;
         }
+        (self.on_verified)(server_name, certificate);
         Ok(ServerCertVerified::assertion())
     }
 

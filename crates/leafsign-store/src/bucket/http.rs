@@ -15,6 +15,7 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey, ClientOptions};
 
+use crate::certificates::create_config_builder;
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::object::BackendResult;
 
@@ -75,9 +76,7 @@ impl Connector {
             true => Verification::None,
             false => Verification::Full,
         };
-        let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let tls = leafsign_trust::create_config_builder(certificates, verification, provider)
-            .with_no_client_auth();
+        let tls = create_config_builder(certificates, verification).with_no_client_auth();
         let service =
             Service { options: options.clone(), tls, timeout: self.timeout, pool: PoolSlot::new() };
         service.create_client()?;

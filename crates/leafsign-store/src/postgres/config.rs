@@ -10,6 +10,7 @@ use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::password_file::find_password;
+use crate::certificates::create_config_builder;
 use crate::store_url::{Database, SSL_MODES};
 
 /// Loaded for each connection, so a new password or certificate needs no restart.
@@ -75,8 +76,7 @@ fn load_tls_config(database: &Database) -> Result<(SslMode, rustls::ClientConfig
         None => leafsign_trust::load_system_certificates()
             .map_err(|error| format!("{error}; set sslrootcert"))?,
     };
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let builder = leafsign_trust::create_config_builder(certificates, verification, provider);
+    let builder = create_config_builder(certificates, verification);
     let mut config = match (get_setting(database, "sslcert"), get_setting(database, "sslkey")) {
         (None, None) => builder.with_no_client_auth(),
         (Some(certificate_path), Some(key_path)) => {

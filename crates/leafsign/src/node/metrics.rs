@@ -158,6 +158,13 @@ fn register_stores(registry: &mut Registry, stores: &[StoreStatus]) {
             written_times.get_or_create(&labels).set(time_ms as f64 / 1e3);
         }
     }
+    let expiry_times = Family::<[(&str, String); 1], Gauge>::default();
+    for (host, time) in leafsign_store::list_certificate_expiry_times() {
+        expiry_times.get_or_create(&[("host", host)]).set(time);
+    }
+    let help =
+        "Unix time at which the certificate of the latest handshake with a store's host expires";
+    registry.register("store_certificate_expiry_timestamp_seconds", help, expiry_times);
     registry.register("store_state", "1 for the state of the reservation store", states);
     registry.register("store_read_seconds", "Smoothed time of a read", read_times);
     registry.register(

@@ -1,9 +1,10 @@
 //! Clusters whose reservation stores are real PostgreSQL servers.
 
-use leafsign_testkit::cluster::Node;
+use leafsign_testkit::cluster::{Node, wait_until};
 use leafsign_testkit::firewall::Firewall;
 use leafsign_testkit::postgres::{PASSWORD, PostgresServer};
 
+use crate::operations::read_metric;
 use crate::recovery_fixture::RecordedCluster;
 use crate::signing_fixture::create_builder;
 
@@ -44,6 +45,10 @@ fn replicas_take_the_password_and_the_tls_mode_from_the_environment() {
     cluster.run_operator_command(["cluster", "bootstrap"]);
     let query = "SELECT count(*) FROM leafsign_objects WHERE name = 'record'";
     assert_eq!(server.run_sql("store", &[query]), "1");
+    // The test's certificate has rcgen's default expiry, 4096-01-01.
+    let series = r#"leafsign_store_certificate_expiry_timestamp_seconds{host="127.0.0.1"}"#;
+    let expiry_time = wait_until(series, || read_metric(cluster.get_ledger(0), series));
+    assert_eq!(expiry_time, 67_090_118_400.0);
 }
 
 #[test]
