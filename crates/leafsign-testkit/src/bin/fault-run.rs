@@ -54,6 +54,11 @@ enum Scenario {
     Snapshots,
     /// The links between replicas carry less than the load needs
     SlowLinks(SlowLinks),
+    /// Firewalls silently drop all open connections to the stores, every 10 s; needs `--stores`
+    DroppedStoreConnections {
+        #[arg(long, default_value_t = 5)]
+        count: usize,
+    },
     /// Signers are killed and restarted
     Churn {
         #[arg(long, default_value_t = 1000)]
@@ -86,6 +91,16 @@ fn main() -> ExitCode {
         }
         Scenario::Snapshots => scenarios::run_signer_snapshots(config),
         Scenario::SlowLinks(links) => run_slow_links(config, &links),
+        Scenario::DroppedStoreConnections { count } => {
+            let (mut run, half_interval) =
+                (FaultRun::start_cluster(config), Duration::from_secs(5));
+            run.start_load();
+            for _ in 0..count {
+                std::thread::sleep(half_interval);
+                run.drop_store_connections(half_interval);
+            }
+            run.finish()
+        }
         Scenario::Churn { kills, interval_ms } => {
             let (report, wait_count) =
                 scenarios::run_signer_churn(config, kills, Duration::from_millis(interval_ms));

@@ -189,8 +189,7 @@ async fn send_load(directory: &Path, address: String, load: &Load) -> Result<()>
         send_frame(Priority::Bulk, start_time, BULK_FRAME_LEN);
     }
     let mut histograms = [(); 3].map(|()| Histogram::<u64>::new(3).expect("3 digits are valid"));
-    let (mut log_ticks, mut control_ticks) =
-        (interval(log_interval), interval(CONTROL_INTERVAL));
+    let (mut log_ticks, mut control_ticks) = (interval(log_interval), interval(CONTROL_INTERVAL));
     let mut server_cpu_times_us = Vec::new();
     while start_time.elapsed() < duration + TIMEOUT {
         let is_running = start_time.elapsed() < duration;

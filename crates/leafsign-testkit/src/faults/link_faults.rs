@@ -43,6 +43,18 @@ impl FaultRun {
         });
     }
 
+    /// Firewalls forget every open connection between a replica and a store. The fault's window lasts
+    /// for `duration`.
+    pub fn drop_store_connections(&self, duration: Duration) {
+        self.record_fault("dropped store connections", &[], || {
+            self.network.update_conditions(|sender, receiver, conditions| {
+                let has_store = [sender, receiver].iter().any(|name| name.starts_with("store-"));
+                conditions.firewall_restart_count += u32::from(has_store);
+            });
+            sleep(duration);
+        });
+    }
+
     /// Applies `update` to the losses of all links between regions.
     pub(super) fn impair_udp(&self, name: &str, duration: Duration, update: fn(&mut Loss)) {
         self.impair_links(name, duration, |_, conditions| update(&mut conditions.loss));

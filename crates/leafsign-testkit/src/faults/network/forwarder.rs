@@ -109,16 +109,22 @@ fn route_packet(links: &mut [[Path; 2]], packet: &mut [u8]) -> Option<Instant> {
     packet.copy_within(12..16, 16);
     packet[12..16].copy_from_slice(&source.to_be_bytes());
     let path = &mut links.get_mut(link_index)?[direction];
-    if path.conditions.clamps_mss && packet[9] == TCP_PROTOCOL {
-        clamp_mss(&mut packet[20..], path.conditions.mtu as u16 - 40);
+    if packet[9] == TCP_PROTOCOL {
+        let segment = &mut packet[20..];
+        let is_syn = segment[13] & 0x02 != 0;
+        if !path.track_connection(*segment.first_chunk()?, is_syn) {
+            return None;
+        }
+        if path.conditions.clamps_mss && is_syn {
+            clamp_mss(segment, path.conditions.mtu as u16 - 40);
+        }
     }
     path.schedule_packet(Instant::now(), packet.len(), packet[9] == UDP_PROTOCOL)
 }
 
 /// Lowers the MSS option of a SYN, which Linux sends first, and updates the checksum (RFC 1624).
 fn clamp_mss(segment: &mut [u8], max_mss: u16) {
-    let is_syn = segment[13] & 0x02 != 0;
-    if !is_syn || segment.get(20..22) != Some(&[2, 4]) {
+    if segment.get(20..22) != Some(&[2, 4]) {
         return;
     }
     let read_word = |index: usize| u16::from_be_bytes([segment[index], segment[index + 1]]);

@@ -1,5 +1,6 @@
 //! What one direction of a link does to each packet.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,8 @@ pub struct Conditions {
     pub clamps_mss: bool,
     /// Drops every packet, and tells neither end.
     pub is_cut: bool,
+    /// An increment drops all further packets of the open TCP connections, and tells neither end.
+    pub firewall_restart_count: u32,
 }
 
 /// Packets that a path drops or reorders.
@@ -77,6 +80,8 @@ pub(super) struct Path {
     /// When the policer has earned the tokens of all packets that it passed.
     policer_end: Instant,
     last_arrival_time: Instant,
+    /// By its ports, the `firewall_restart_count` at each TCP connection's SYN.
+    connections: HashMap<[u8; 4], u32>,
 }
 
 impl Default for SharedQueue {
@@ -97,6 +102,7 @@ impl Default for Conditions {
             mtu: MTU,
             clamps_mss: false,
             is_cut: false,
+            firewall_restart_count: 0,
         }
     }
 }
@@ -115,7 +121,17 @@ impl Path {
             own_queue: SharedQueue(Arc::new(Mutex::new(now))),
             policer_end: now,
             last_arrival_time: now,
+            connections: HashMap::new(),
         }
+    }
+
+    /// Returns whether the firewall knows the TCP connection with `ports`, which `is_syn` opens.
+    pub fn track_connection(&mut self, ports: [u8; 4], is_syn: bool) -> bool {
+        let restart_count = self.conditions.firewall_restart_count;
+        if is_syn {
+            self.connections.insert(ports, restart_count);
+        }
+        self.connections.get(&ports).is_none_or(|count| *count == restart_count)
     }
 
     /// Returns when a packet of `len` bytes that is sent at `now` arrives, or `None` if it is lost.
