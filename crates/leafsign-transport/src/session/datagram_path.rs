@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::loss::LossMeter;
+use super::loss::{LossMeter, PacketCounts};
 use super::timing::{
     ACK_SLACK, ACK_TIMEOUT, IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, RoundTrips,
 };
@@ -11,8 +11,9 @@ use super::wire::{Ack, AckExtension, CHANNEL_COUNT, MIN_PACKET_LEN, Positions};
 
 /// An acknowledgement is sent at once for this many packets.
 const MAX_UNACKNOWLEDGED_COUNT: u32 = 32;
-/// While the fallback works, the interval between probes doubles from [`ACK_SLACK`] up to this.
-const MAX_PROBE_INTERVAL: Duration = KEEPALIVE_INTERVAL.saturating_mul(10);
+/// While the stream works, the interval between probes is the time since the datagrams failed,
+/// divided by this. So a short fault has a short aftermath, and a lasting one costs few packets.
+const PROBE_INTERVAL_DIVISOR: u32 = 16;
 
 /// Why the session needs answers from this path.
 #[derive(Clone, Copy)]
@@ -21,7 +22,13 @@ pub enum Probing {
     /// packet follows.
     InUse { has_packets_in_flight: bool },
     /// The stream is in use, and fails from `failure_time` on unless it makes progress.
-    Standby { is_preferred: bool, failure_time: Option<Duration> },
+    Standby {
+        failure_time: Option<Duration>,
+        /// Since when this path has not worked, unless it has shown that the peer is near.
+        fallback_time: Option<Duration>,
+        /// The end of a trial's run, and the longest interval between its packets.
+        trial_run: Option<(Duration, Duration)>,
+    },
 }
 
 #[derive(Default)]
@@ -35,7 +42,6 @@ pub struct DatagramPath {
     last_send_time: Option<Duration>,
     highest_acknowledged_number: u64,
     last_ack_time: Duration,
-    standby_probe_interval: Duration,
     /// The length of the longest packet that is known to pass.
     packet_len: usize,
     max_packet_len: usize,
@@ -56,7 +62,6 @@ impl DatagramPath {
     pub fn new(has_peer_address: bool, max_packet_len: usize) -> Self {
         Self {
             has_peer_address,
-            standby_probe_interval: 2 * ACK_SLACK,
             packet_len: MIN_PACKET_LEN,
             max_packet_len: max_packet_len.max(MIN_PACKET_LEN),
             long_probe_interval: KEEPALIVE_INTERVAL,
@@ -142,9 +147,9 @@ impl DatagramPath {
         (self.ack_time, self.unacknowledged_count, self.max_received_len) = (None, 0, 0);
     }
 
-    /// Returns the round trip that `ack` measures, unless it repeats an earlier acknowledgement, as
-    /// a peer does that no longer hears this side.
-    pub fn handle_ack(&mut self, now: Duration, ack: &Ack) -> Option<Duration> {
+    /// Returns the round trip that `ack` measures and the packets that it settles, unless it repeats
+    /// an earlier acknowledgement, as a peer does that no longer hears this side.
+    pub fn handle_ack(&mut self, now: Duration, ack: &Ack) -> Option<(Duration, PacketCounts)> {
         if ack.packet_number <= self.highest_acknowledged_number {
             return None;
         }
@@ -153,10 +158,13 @@ impl DatagramPath {
             .saturating_sub(Duration::from_micros(ack.packet_number.saturating_add(ack.delay_us)));
         self.round_trips.record_sample(now, round_trip);
         self.packet_len = ack.max_packet_len.clamp(self.packet_len, self.max_packet_len);
-        if let Some(extension) = &ack.extension {
-            self.loss.record_ack(now, ack.packet_number, extension.received_count);
-        }
-        Some(round_trip)
+        let counts = match &ack.extension {
+            Some(extension) => {
+                self.loss.record_ack(now, ack.packet_number, extension.received_count)
+            }
+            None => PacketCounts::default(),
+        };
+        Some((round_trip, counts))
     }
 
     /// Returns the number of the next packet, which is its send time in microseconds.
@@ -190,11 +198,7 @@ impl DatagramPath {
             return Some(self.max_packet_len);
         }
         self.get_short_probe_time(probing).filter(|time| *time <= now)?;
-        if let Probing::InUse { .. } = probing {
-            return Some(0);
-        }
-        self.standby_probe_interval = MAX_PROBE_INTERVAL.min(2 * self.standby_probe_interval);
-        Some(MIN_PACKET_LEN)
+        Some(if let Probing::InUse { .. } = probing { 0 } else { MIN_PACKET_LEN })
     }
 
     fn get_short_probe_time(&self, probing: Probing) -> Option<Duration> {
@@ -206,8 +210,14 @@ impl DatagramPath {
         match probing {
             Probing::InUse { has_packets_in_flight: true } => Some(overdue_time),
             Probing::InUse { .. } => Some(last_time + KEEPALIVE_INTERVAL),
-            Probing::Standby { is_preferred, failure_time } => {
-                let retry_time = is_preferred.then_some(last_time + self.standby_probe_interval);
+            Probing::Standby { failure_time, fallback_time, trial_run } => {
+                let retry_time = fallback_time.map(|time| match trial_run {
+                    Some((end_time, interval)) if last_time < end_time => last_time + interval,
+                    _ => {
+                        let interval = last_time.saturating_sub(time) / PROBE_INTERVAL_DIVISOR;
+                        last_time + interval.clamp(2 * ACK_SLACK, IDLE_INTERVAL)
+                    }
+                });
                 let test_time = failure_time.map(|time| time.max(last_time + KEEPALIVE_INTERVAL));
                 retry_time.into_iter().chain(test_time).min()
             }

@@ -13,6 +13,30 @@ const TOLERATED_BURST_COUNT: f64 = 50.0;
 const MAX_EXCESS_STEP: f64 = TOLERATED_BURST_COUNT / 4.0;
 const MAX_PENDING_COUNT: usize = 1 << 16;
 
+#[derive(Clone, Copy, Default)]
+pub struct PacketCounts {
+    sent_count: f64,
+    /// Negative if a reordered packet, which has counted as lost, has arrived.
+    lost_count: f64,
+}
+
+impl PacketCounts {
+    pub fn add_counts(&mut self, other: Self) {
+        self.sent_count += other.sent_count;
+        self.lost_count += other.lost_count;
+    }
+
+    /// Returns the packets lost beyond [`TOLERATED_LOSS`].
+    pub fn get_excess(&self) -> f64 {
+        self.lost_count - TOLERATED_LOSS * self.sent_count
+    }
+
+    /// Returns whether no single burst explains the excess.
+    pub fn is_excessive(&self) -> bool {
+        self.get_excess() > 2.0 * MAX_EXCESS_STEP
+    }
+}
+
 #[derive(Default)]
 pub struct LossMeter {
     /// The numbers of the packets after the highest acknowledged one.
@@ -39,19 +63,21 @@ impl LossMeter {
     }
 
     /// Records that the peer had received `received_count` packets, the highest being `number`.
-    pub fn record_ack(&mut self, now: Duration, number: u64, received_count: u64) {
+    /// Returns the packets that this settles.
+    pub fn record_ack(&mut self, now: Duration, number: u64, received_count: u64) -> PacketCounts {
         while self.pending_numbers.pop_front_if(|pending| *pending <= number).is_some() {
             self.settled_count += 1;
         }
         let sent_count = std::mem::take(&mut self.settled_count) as f64;
-        // Negative if a reordered packet, which has counted as lost, has arrived.
         let lost_count = sent_count - received_count.saturating_sub(self.received_count) as f64;
         let decay = (-(now - self.update_time).div_duration_f64(IDLE_INTERVAL)).exp();
         (self.received_count, self.update_time) = (received_count, now);
         self.recent_sent_count = decay * self.recent_sent_count + sent_count;
         self.recent_lost_count = (decay * self.recent_lost_count + lost_count).max(0.0);
-        let step = (lost_count - TOLERATED_LOSS * sent_count).min(MAX_EXCESS_STEP);
+        let counts = PacketCounts { sent_count, lost_count };
+        let step = counts.get_excess().min(MAX_EXCESS_STEP);
         self.excess_count = (self.excess_count + step).clamp(0.0, 2.0 * TOLERATED_BURST_COUNT);
+        counts
     }
 
     /// Returns the lost share of the packets of about the last [`IDLE_INTERVAL`]. A few packets

@@ -16,6 +16,7 @@ mod stream_path;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod trial;
 mod wire;
 
 use std::io;
@@ -234,6 +235,10 @@ impl Session {
                     MAX_RECORD_SEGMENT_LEN,
                 )
             {
+                if self.route.get_trial().get_run().is_some_and(|(end_time, _)| now < end_time) {
+                    let max_segment_len = self.datagrams.get_packet_len() - MAX_HEADER_LEN;
+                    self.senders[priority as usize].copy_segment(&segment, max_segment_len);
+                }
                 self.streams[kind as usize].write_data(now, priority, segment, output);
                 return true;
             }
@@ -261,7 +266,8 @@ impl Session {
                 self.datagrams.record_sent_ack(now);
             }
             output.extend_from_slice(&payload);
-            self.datagrams.record_sent_packet(now, true);
+            // A copy may be short, so it does not replace a probe of full length.
+            self.datagrams.record_sent_packet(now, self.uses_datagrams());
         } else {
             let probe_len = self.datagrams.poll_probe(now, self.get_probing());
             let is_ack_due = ack_time.is_some_and(|time| time <= now);
@@ -306,7 +312,9 @@ impl Session {
             Health::Degraded => Some(Duration::ZERO),
             _ => self.get_stream_stall_time(),
         };
-        Probing::Standby { is_preferred: self.get_path() == Path::FallbackStream, failure_time }
+        let (fallback_time, trial_run) =
+            (self.route.get_fallback_time(), self.route.get_trial().get_run());
+        Probing::Standby { failure_time, fallback_time, trial_run }
     }
 
     fn get_duty(&self, kind: StreamKind) -> Duty {
@@ -390,7 +398,7 @@ impl Session {
     }
 
     fn handle_packet_ack(&mut self, now: Duration, ack: &Ack) -> io::Result<()> {
-        let Some(round_trip) = self.datagrams.handle_ack(now, ack) else { return Ok(()) };
+        let Some((round_trip, counts)) = self.datagrams.handle_ack(now, ack) else { return Ok(()) };
         let sample = create_sample(now, round_trip, &self.datagrams.round_trips);
         let send_time = Duration::from_micros(ack.packet_number);
         let (mut delivered_len, mut has_loss) = (0, false);
@@ -406,8 +414,9 @@ impl Session {
         self.update_health(now, if used_datagrams { delivered_len } else { 0 });
         if round_trip < NEAR_ROUND_TRIP && !self.streams.iter().any(|path| path.is_stalled(now)) {
             self.route.record_near_answer(now);
-        } else if !used_datagrams && ack.max_packet_len >= MIN_PACKET_LEN {
-            self.route.record_datagram_answer(now);
+        } else if !used_datagrams {
+            let is_full_length = ack.max_packet_len >= MIN_PACKET_LEN;
+            self.route.record_datagram_answer(now, send_time, counts, is_full_length);
         }
         self.follow_route(now)
     }
@@ -431,7 +440,7 @@ impl Session {
             self.update_health(now, lens.iter().sum());
             // The control stream has no backlog, which would make a near peer seem far.
             if kind as usize == self.get_stream_index(Priority::Control) {
-                self.route.record_stream_round_trip(base_round_trip);
+                self.route.record_stream_round_trip(now, base_round_trip);
             }
         }
         Ok(())
@@ -484,21 +493,17 @@ impl Session {
     /// Moves each channel, with its unacknowledged segments, to the path that the route gives it.
     fn follow_route(&mut self, now: Duration) -> io::Result<()> {
         let uses_datagrams = self.uses_datagrams();
-        if !uses_datagrams && self.senders[LOG].uses_datagrams() {
+        if uses_datagrams != self.senders[LOG].uses_datagrams() {
             self.datagrams.reduce_packet_len(now);
             self.datagrams.loss.clear_excess();
         }
         for sender in &mut self.senders {
             let priority = sender.priority;
-            let takes_datagrams = match priority {
-                Priority::Control => self.route.allows_control_datagrams(now),
-                Priority::Log | Priority::Bulk => uses_datagrams,
-            };
-            if takes_datagrams && !sender.uses_datagrams() {
+            if uses_datagrams && !sender.uses_datagrams() {
                 let segments =
                     self.streams.iter_mut().flat_map(|path| path.take_segments(priority));
                 sender.move_to_datagrams(segments);
-            } else if !takes_datagrams && sender.uses_datagrams() {
+            } else if !uses_datagrams && sender.uses_datagrams() {
                 sender.move_to_stream();
             }
             sender.check_segment_len(self.datagrams.get_packet_len() - MAX_HEADER_LEN)?;

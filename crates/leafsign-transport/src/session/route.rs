@@ -2,21 +2,26 @@
 //!
 //! Each direction decides by itself, for as long as the session lives. Data prefers datagrams,
 //! unless the peer is near. It leaves a path that fails to deliver it once the other path answers
-//! tests, and returns after a penalty time, or earlier if the other path delivers less.
+//! tests. It returns to datagrams once they pass a [`Trial`], and to either path if the other
+//! delivers less.
 
 use std::time::Duration;
 
 use leafsign_protocol::links::Path;
 
+use super::loss::PacketCounts;
+use super::timing::IDLE_INTERVAL;
+use super::trial::Trial;
+
 /// Below this round trip, TCP repairs a loss faster than a block would, and costs less CPU.
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// After a partition either path may be first, so the other path must answer this often alone.
 const MIN_ANSWER_COUNT: u32 = 2;
-/// The first penalty of a path. Each further failure multiplies it by [`PENALTY_GAIN`].
-const MIN_PENALTY: Duration = Duration::from_secs(5);
+/// The first penalty of the stream. Each further failure multiplies it by [`PENALTY_GAIN`].
+const MIN_PENALTY: Duration = IDLE_INTERVAL.checked_div(2).unwrap();
 const PENALTY_GAIN: u32 = 4;
 const MAX_PENALTY: Duration = MIN_PENALTY.saturating_mul(PENALTY_GAIN.pow(3));
-/// A degraded path's rate is compared with a penalized path's only after this long.
+/// A degraded path's rate is compared with that of a path that has failed only after this long.
 const COMPARISON_TIME: Duration = MIN_PENALTY.checked_div(4).unwrap();
 
 /// How the path in use delivers data.
@@ -33,10 +38,12 @@ pub struct Route {
     path: Path,
     /// Of the path in use, unless its health is good.
     failure: Option<Failure>,
-    datagram_penalty: Option<Penalty>,
+    /// When datagrams were last left, until they are in use again or show that the peer is near.
+    fallback_time: Option<Duration>,
+    trial: Trial,
+    /// Bytes per second that datagrams delivered during the failure that started `trial`.
+    datagram_rate: f64,
     stream_penalty: Option<Penalty>,
-    /// While datagrams are retried after a penalty, the control channel stays on its stream.
-    probation_end_time: Duration,
 }
 
 struct Failure {
@@ -47,7 +54,8 @@ struct Failure {
     answer_count: u32,
 }
 
-/// What is remembered of a path that was left.
+/// What is remembered of a stream that was left. TCP has no trial, since its copies could not be
+/// dropped.
 #[derive(Clone, Copy)]
 struct Penalty {
     /// Bytes per second that it delivered while it failed.
@@ -61,9 +69,10 @@ impl Route {
         Self {
             path: Path::FallbackStream,
             failure: None,
-            datagram_penalty: None,
+            fallback_time: Some(Duration::ZERO),
+            trial: Trial::new(),
+            datagram_rate: 0.0,
             stream_penalty: None,
-            probation_end_time: Duration::ZERO,
         }
     }
 
@@ -76,9 +85,12 @@ impl Route {
         self.failure.as_ref().map_or(Health::Good, |failure| failure.health)
     }
 
-    /// Returns whether the control channel takes datagrams. A late heartbeat causes an election.
-    pub fn allows_control_datagrams(&self, now: Duration) -> bool {
-        self.path == Path::Datagrams && now >= self.probation_end_time
+    pub fn get_fallback_time(&self) -> Option<Duration> {
+        self.fallback_time
+    }
+
+    pub fn get_trial(&self) -> &Trial {
+        &self.trial
     }
 
     /// Records the `health` of the path in use, which has delivered `delivered_len` more bytes.
@@ -96,36 +108,48 @@ impl Route {
         }
     }
 
-    /// Takes the least recent round trip of the stream, while that is in use.
-    pub fn record_stream_round_trip(&mut self, base_round_trip: Duration) {
+    /// Takes the least recent round trip of the stream, while that is in use. Only the datagrams' own
+    /// round trip ends their probes, so that the path does not depend on which answer came first.
+    pub fn record_stream_round_trip(&mut self, now: Duration, base_round_trip: Duration) {
         if base_round_trip < NEAR_ROUND_TRIP {
             self.path = Path::NearStream;
         } else if base_round_trip > 2 * NEAR_ROUND_TRIP {
             self.path = Path::FallbackStream;
+            self.fallback_time.get_or_insert(now);
         }
     }
 
     /// Records that the peer answered a datagram in less than [`NEAR_ROUND_TRIP`], while the stream
     /// was not stalled.
     pub fn record_near_answer(&mut self, now: Duration) {
-        if self.path != Path::NearStream && get_active(self.stream_penalty, now).is_none() {
-            self.set_path(Path::NearStream);
+        if self.find_stream_rate(now).is_none() {
+            if self.path != Path::NearStream {
+                self.set_path(Path::NearStream);
+            }
+            self.end_fallback();
         }
     }
 
-    /// Records that a datagram of full length was answered while the stream is in use.
-    pub fn record_datagram_answer(&mut self, now: Duration) {
-        let penalty = get_active(self.datagram_penalty, now);
-        if self.path == Path::FallbackStream && penalty.is_none() {
-            if self.datagram_penalty.is_some() && self.get_health() != Health::Stalled {
-                self.probation_end_time = now + MIN_PENALTY;
-            }
-            self.set_path(Path::Datagrams);
-        } else if let Some(delivery_rate) = self.count_answer(now, penalty) {
-            self.stream_penalty = Some(Penalty::create(now, delivery_rate, self.stream_penalty));
-            self.probation_end_time = now;
-            self.set_path(Path::Datagrams);
+    /// Records that the datagram of `send_time` was answered while the stream is in use, and the
+    /// packets that the answer settles. With `is_full_length`, it shows that data would pass.
+    pub fn record_datagram_answer(
+        &mut self,
+        now: Duration,
+        send_time: Duration,
+        counts: PacketCounts,
+        is_full_length: bool,
+    ) {
+        self.trial.record_ack(now, send_time, counts);
+        if !is_full_length {
+            return;
         }
+        if self.fallback_time.is_none() || !self.trial.is_passed() {
+            let datagram_rate = (!self.trial.is_passed()).then_some(self.datagram_rate);
+            let Some(rate) = self.count_answer(now, datagram_rate) else { return };
+            self.stream_penalty = Some(Penalty::create(now, rate, self.stream_penalty));
+        }
+        self.set_path(Path::Datagrams);
+        self.end_fallback();
     }
 
     /// Records that a ping was answered while datagrams are in use. A ping that `is_late` needed
@@ -133,26 +157,39 @@ impl Route {
     pub fn record_stream_answer(&mut self, now: Duration, is_late: bool) {
         if is_late {
             self.failure.iter_mut().for_each(|failure| failure.answer_count = 0);
-        } else if let Some(rate) = self.count_answer(now, get_active(self.stream_penalty, now)) {
-            // Probes show when a blocked path opens again, but pass a policer.
+        } else if let Some(rate) = self.count_answer(now, self.find_stream_rate(now)) {
+            // One probe shows when a blocked path opens again.
             if self.get_health() == Health::Degraded {
-                self.datagram_penalty = Some(Penalty::create(now, rate, self.datagram_penalty));
+                self.trial.restart(now);
+                self.datagram_rate = rate;
             }
             self.set_path(Path::FallbackStream);
+            self.fallback_time = Some(now);
         }
     }
 
-    /// Returns the delivery rate of the path in use, if the path with `penalty` should replace it.
-    fn count_answer(&mut self, now: Duration, penalty: Option<Penalty>) -> Option<f64> {
+    /// Returns the stream's delivery rate, while it has a penalty.
+    fn find_stream_rate(&self, now: Duration) -> Option<f64> {
+        let penalty = self.stream_penalty.filter(|penalty| now < penalty.end_time)?;
+        Some(penalty.delivery_rate)
+    }
+
+    /// Returns the delivery rate of the path in use, if the other path should replace it. That has
+    /// `other_rate` if it has failed too.
+    fn count_answer(&mut self, now: Duration, other_rate: Option<f64>) -> Option<f64> {
         let failure = self.failure.as_mut()?;
         failure.answer_count += 1;
         let duration = now - failure.start_time;
         let rate = failure.delivered_len as f64 / duration.max(NEAR_ROUND_TRIP).as_secs_f64();
-        let is_other_better = penalty.is_none_or(|penalty| {
-            failure.health == Health::Stalled
-                || duration >= COMPARISON_TIME && penalty.delivery_rate > rate
+        let is_other_better = other_rate.is_none_or(|other_rate| {
+            failure.health == Health::Stalled || duration >= COMPARISON_TIME && other_rate > rate
         });
         (failure.answer_count >= MIN_ANSWER_COUNT && is_other_better).then_some(rate)
+    }
+
+    fn end_fallback(&mut self) {
+        self.fallback_time = None;
+        self.trial.cancel();
     }
 
     fn set_path(&mut self, path: Path) {
@@ -170,8 +207,4 @@ impl Penalty {
         };
         Self { delivery_rate, duration, end_time: now + duration }
     }
-}
-
-fn get_active(penalty: Option<Penalty>, now: Duration) -> Option<Penalty> {
-    penalty.filter(|penalty| now < penalty.end_time)
 }

@@ -42,6 +42,8 @@ pub struct Sender {
     block: Vec<Segment>,
     block_end_time: Duration,
     repairs: VecDeque<(Body, Bytes)>,
+    /// Segments that the stream carries, to be sent once as datagrams too.
+    copies: VecDeque<Segment>,
     controller: Controller,
 }
 
@@ -75,6 +77,7 @@ impl Sender {
             block: Vec::new(),
             block_end_time: Duration::ZERO,
             repairs: VecDeque::new(),
+            copies: VecDeque::new(),
             controller: Controller::new(priority),
         }
     }
@@ -123,7 +126,7 @@ impl Sender {
     /// Returns when [`Self::poll_packet`] has a packet, unless an acknowledgement must come first.
     pub fn get_packet_time(&self) -> Option<Duration> {
         let block_end_time = (!self.block.is_empty()).then_some(self.block_end_time);
-        let repair_time = (!self.repairs.is_empty()).then_some(Duration::ZERO);
+        let repair_time = (self.repairs.len() + self.copies.len() > 0).then_some(Duration::ZERO);
         let send_time = self.get_send_time().filter(|_| self.uses_datagrams);
         [block_end_time, repair_time, send_time].into_iter().flatten().min()
     }
@@ -143,8 +146,13 @@ impl Sender {
         if let Some(repair) = self.repairs.pop_front() {
             return Some(repair);
         }
-        self.get_send_time().filter(|time| self.uses_datagrams && *time <= now)?;
-        let (segment, loss_count) = self.take_segment(now, max_segment_len);
+        let (segment, loss_count) = match self.copies.pop_front() {
+            Some(copy) => (copy, 0),
+            None => {
+                self.get_send_time().filter(|time| self.uses_datagrams && *time <= now)?;
+                self.take_segment(now, max_segment_len)
+            }
+        };
         let body = Body::Data {
             channel: self.priority as u8,
             transmission: self.get_next_transmission(),
@@ -158,8 +166,26 @@ impl Sender {
             self.block.push(segment.clone());
         }
         let payload = segment.payload.clone();
-        self.in_flight.push_back(Some(Transmission { segment, loss_count, send_time }));
+        match self.uses_datagrams {
+            true => self.in_flight.push_back(Some(Transmission { segment, loss_count, send_time })),
+            false => self.first_transmission += 1,
+        }
         Some((body, payload))
+    }
+
+    /// Queues a copy of `segment`, which the stream carries, for a trial of the datagrams. Bulk would
+    /// only test the bandwidth, and version 3 cannot split a segment.
+    pub fn copy_segment(
+        &mut self,
+        Segment { sequence, payload }: &Segment,
+        max_segment_len: usize,
+    ) {
+        if self.priority != Priority::Bulk && self.format != Format::Version3 {
+            let parts = (*sequence..).step_by(max_segment_len).zip(payload.chunks(max_segment_len));
+            let create_copy =
+                |(sequence, part)| Segment { sequence, payload: payload.slice_ref(part) };
+            self.copies.extend(parts.map(create_copy));
+        }
     }
 
     /// Returns when [`Self::poll_record`] has a segment, unless an acknowledgement must come first.
@@ -253,6 +279,7 @@ impl Sender {
     pub fn move_to_datagrams(&mut self, unacknowledged: impl Iterator<Item = Segment>) {
         self.lost.extend(unacknowledged.map(|segment| (segment.sequence, (segment.payload, 0))));
         self.controller.forget_losses();
+        self.copies.clear();
         (self.uses_datagrams, self.in_flight_len) = (true, 0);
     }
 

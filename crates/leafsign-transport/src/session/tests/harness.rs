@@ -174,6 +174,10 @@ impl Harness {
                 peer.packets.insert(position, (time, number, packet.clone()));
             }
         }
+        assert!(
+            end.session.get_packet_time().is_none_or(|time| time > local_time),
+            "the driver would spin"
+        );
         for (kind, stream) in STREAM_KINDS.into_iter().zip(&mut end.streams) {
             let is_due = end.session.get_record_time(kind) <= local_time;
             while stream.is_writable() && end.session.poll_record(local_time, kind, &mut output) {
@@ -186,10 +190,6 @@ impl Harness {
             assert!(is_waiting, "the driver would spin on a stream");
             stream.send_segments(now, conditions, &mut end.bottleneck);
         }
-        assert!(
-            end.session.get_packet_time().is_none_or(|time| time > local_time),
-            "the driver would spin"
-        );
         Ok(())
     }
 

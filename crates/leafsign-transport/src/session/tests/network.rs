@@ -11,7 +11,6 @@ const PACKET_OVERHEAD_LEN: usize = 60;
 const TCP_SEGMENT_LEN: usize = 1440;
 /// What a socket accepts beyond its window.
 const MAX_UNSENT_LEN: usize = 128 << 10;
-const POLICER_BURST_TIME: Duration = Duration::from_millis(50);
 
 /// Both directions have the same conditions, and a queue each.
 #[derive(Clone)]
@@ -31,7 +30,11 @@ pub struct Conditions {
     /// Bytes and packets per second above which UDP is dropped, without a queue.
     pub policed_byte_rate: f64,
     pub policed_packet_rate: f64,
+    /// The size of the policer's bucket.
+    pub policer_burst_time: Duration,
     pub tcp_loss: f64,
+    /// Replaces `delay` for TCP.
+    pub tcp_delay: Option<Duration>,
     /// Longer TCP segments are dropped.
     pub max_tcp_segment_len: usize,
     /// Drops everything.
@@ -76,7 +79,9 @@ impl Conditions {
             max_packet_len: 1440,
             policed_byte_rate: f64::INFINITY,
             policed_packet_rate: f64::INFINITY,
+            policer_burst_time: 50 * MS,
             tcp_loss: 0.0,
+            tcp_delay: None,
             max_tcp_segment_len: TCP_SEGMENT_LEN,
             is_cut: false,
         }
@@ -100,7 +105,7 @@ impl Bottleneck {
         if self.burst_count == 0 && self.rng.f64() * f64::from(path.burst_count) < path.loss {
             self.burst_count = path.burst_count;
         }
-        let is_lost = self.burst_count > 0 || self.policer_end > now + POLICER_BURST_TIME;
+        let is_lost = self.burst_count > 0 || self.policer_end > now + path.policer_burst_time;
         self.burst_count = self.burst_count.saturating_sub(1);
         if is_lost || len > path.max_packet_len {
             return Vec::new();
@@ -152,6 +157,7 @@ impl TcpFlow {
     }
 
     pub fn send_segments(&mut self, now: Duration, path: &Conditions, bottleneck: &mut Bottleneck) {
+        let path = &Conditions { delay: path.tcp_delay.unwrap_or(path.delay), ..*path };
         while let Some((_, lost)) = self.in_flight.pop_front_if(|(time, _)| *time <= now) {
             let is_new = self.reduction.is_none_or(|(time, _)| now > time + 4 * path.delay);
             if lost.is_some() && is_new {

@@ -58,14 +58,46 @@ fn takes_the_stream_while_datagrams_are_policed_or_often_lost() {
         harness.conditions = fault;
         assert_at_most(measure_longest_delay(&mut harness, 3000, WEEKDAY), 1500 * MS);
         assert_eq!(get_client_path(&harness), Path::FallbackStream);
-        // Two retries of the datagrams delay the log again, but no control frame.
+        // The trials of the datagrams delay no frame.
         harness.take_extra_delay(Control, 1.0);
-        assert_at_most(measure_longest_delay(&mut harness, 40_000, WEEKDAY), 1500 * MS);
+        assert_at_most(measure_longest_delay(&mut harness, 40_000, WEEKDAY), 10 * MS);
         assert_at_most(harness.take_extra_delay(Control, 1.0), 10 * MS);
         harness.conditions = healthy.clone();
-        harness.run_load(90_000, IDLE);
+        harness.run_load(5000, IDLE);
         assert_eq!(get_client_path(&harness), Path::Datagrams);
     }
+}
+
+#[test]
+fn returns_to_datagrams_with_tolerable_loss_within_three_seconds() {
+    for seed in 0..8 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let load = rng.choice([WEEKDAY, Load([0, 20_000, 0])]).unwrap();
+        // Behind a proxy for TCP, the stream can seem near while datagrams are not.
+        let tcp_delay = rng.choice([None, Some(Duration::ZERO)]).unwrap();
+        let healthy = Conditions { tcp_delay, ..Conditions::new(rng.choice([8, 80]).unwrap()) };
+        let mut harness = Harness::start(healthy.clone(), seed);
+        for (failing_loss, tolerable_loss) in [(0.4, 0.05), (1.0, 0.1), (0.4, 0.1)] {
+            harness.conditions.loss = failing_loss;
+            harness.run_load(6000, load);
+            assert_ne!(get_client_path(&harness), Path::Datagrams, "seed {seed}");
+            harness.conditions.loss = tolerable_loss;
+            harness.run_load(3000, load);
+            for _ in 0..3 {
+                assert_eq!(get_client_path(&harness), Path::Datagrams, "seed {seed}");
+                harness.run_load(1000, load);
+            }
+        }
+    }
+}
+
+#[test]
+fn trials_outlast_the_large_bucket_of_a_policer() {
+    let mut harness = Harness::start(Conditions::new(80), 30);
+    (harness.conditions.policed_byte_rate, harness.conditions.policer_burst_time) =
+        (250e3, 3000 * MS);
+    assert_at_most(measure_longest_delay(&mut harness, 30_000, WEEKDAY), 1500 * MS);
+    assert_at_most(measure_longest_delay(&mut harness, 60_000, WEEKDAY), 10 * MS);
 }
 
 #[test]

@@ -44,9 +44,10 @@ fn ends_when_the_frame_of_a_reverted_sender_is_dropped_as_a_duplicate() {
 
 #[test]
 fn ends_when_the_payload_of_a_reverted_sender_is_read_as_a_header() {
-    // The receiver skips the 25 bytes of the lost frame, and takes the next 4 for a length of 65,793.
-    let frame = [&[0; 18][..], &[1; 100]].concat();
-    assert_session_ends(run_revert(CLIENT, 17, frame), IDLE, "the peer received");
+    // The lost frame covers the new one and the next header, so the length is read as 65,793.
+    let mut harness = run_revert(CLIENT, 17, vec![0; 9]);
+    harness.ends[CLIENT].session.push_frame([&[0][..], &[1; 100]].concat().into(), Log);
+    assert_session_ends(harness, IDLE, "the peer received");
 }
 
 #[test]
