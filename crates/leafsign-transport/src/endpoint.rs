@@ -170,11 +170,20 @@ impl Shared {
         let mut buffers: Vec<_> = storage.chunks_mut(1 << 16).map(IoSliceMut::new).collect();
         let mut metadata = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
         loop {
-            let receive = || self.state.recv((&self.socket).into(), &mut buffers, &mut metadata);
-            // An error concerns one earlier datagram, which the session treats as lost.
-            let Ok(count) = self.socket.async_io(Interest::READABLE, receive).await else {
-                continue;
+            let mut count = 0;
+            let receive = || {
+                count = self.state.recv((&self.socket).into(), &mut buffers, &mut metadata)?;
+                // A short batch has emptied the socket, so a second call would only confirm that.
+                if count < RECEIVE_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE) {
+                    Err(io::ErrorKind::WouldBlock.into())
+                } else {
+                    Ok(())
+                }
             };
+            tokio::task::coop::consume_budget().await;
+            let _ = self.socket.readable().await;
+            // Any other error concerns one earlier datagram, which the session treats as lost.
+            let _ = self.socket.try_io(Interest::READABLE, receive);
             let inboxes = self.inboxes.read();
             for (buffer, meta) in buffers.iter_mut().zip(&metadata[..count]) {
                 let addresses = Addresses { remote: meta.addr, local_ip: meta.dst_ip };

@@ -15,6 +15,16 @@ const MAX_UNACKNOWLEDGED_COUNT: u32 = 32;
 /// divided by this. So a short fault has a short aftermath, and a lasting one costs few packets.
 const PROBE_INTERVAL_DIVISOR: u32 = 16;
 
+/// How soon a packet must be acknowledged.
+#[derive(Clone, Copy)]
+pub enum Urgency {
+    Immediate,
+    /// The peer waits, to move its window or to retransmit.
+    Prompt,
+    /// The acknowledgement waits longer for data to travel with, but not until it is overdue.
+    Lazy,
+}
+
 /// Why the session needs answers from this path.
 #[derive(Clone, Copy)]
 pub enum Probing {
@@ -108,12 +118,17 @@ impl DatagramPath {
         is_highest
     }
 
-    pub fn schedule_ack(&mut self, now: Duration, is_urgent: bool) {
+    pub fn schedule_ack(&mut self, now: Duration, urgency: Urgency) {
         self.unacknowledged_count += 1;
-        let ack_time = self.ack_time.get_or_insert(now + MAX_ACK_DELAY);
-        if is_urgent || self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT {
-            *ack_time = now;
-        }
+        let delay = match urgency {
+            _ if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT => Duration::ZERO,
+            Urgency::Immediate => Duration::ZERO,
+            Urgency::Prompt => MAX_ACK_DELAY,
+            Urgency::Lazy => {
+                (self.round_trips.get_base() / 4).clamp(MAX_ACK_DELAY, ACK_SLACK - MAX_ACK_DELAY)
+            }
+        };
+        self.ack_time = Some(self.ack_time.unwrap_or(Duration::MAX).min(now + delay));
     }
 
     pub fn get_ack_time(&self) -> Option<Duration> {

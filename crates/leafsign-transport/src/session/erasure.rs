@@ -13,6 +13,11 @@ use super::wire::{Block, Segment, create_data_error};
 /// A block ends this long after its first segment, which bounds the delay that a loss adds.
 pub const MAX_BLOCK_TIME: Duration = Duration::from_millis(8);
 pub const MAX_BLOCK_SEGMENT_COUNT: usize = 32;
+/// Of the blocks; each that cannot be recovered stalls its channel for a round trip. A plain second
+/// copy at 1% loss would leave this share of the *packets*.
+const MAX_FAILURE_SHARE: f64 = 1e-4;
+/// A path that has lost nothing lately still gets protection against this.
+const MIN_ASSUMED_LOSS: f64 = 0.001;
 const SHARD_HEADER_LEN: usize = 10;
 /// Blocks that a receiver can still complete; more than one only matters after reordering.
 const KEPT_BLOCK_COUNT: usize = 4;
@@ -26,10 +31,23 @@ pub struct Decoder {
     recovery_shards: BTreeMap<u64, BTreeMap<usize, Bytes>>,
 }
 
-/// At 1% loss, fewer than 1 in 10,000 blocks lose more packets than this. A plain second copy would
-/// leave 1 in 10,000 *packets*, each of which stalls the channel for a round trip.
+/// The code's parameter, which meets [`MAX_FAILURE_SHARE`] at 1% loss.
 fn count_recovery_shards(segment_count: usize) -> usize {
     2 + segment_count / 8
+}
+
+/// Returns how many of a block's recovery shards are worth sending on a path with `loss`.
+pub fn count_needed_shards(segment_count: usize, loss: f64) -> usize {
+    // A bound on the probability that more than `shard_count` packets of the block are lost.
+    let estimate_failure_share = |shard_count: usize| -> f64 {
+        let factors =
+            (0..=shard_count).map(|index| (segment_count + index) as f64 / (index + 1) as f64);
+        factors.map(|factor| factor * loss.max(MIN_ASSUMED_LOSS)).product()
+    };
+    let max_count = count_recovery_shards(segment_count);
+    (1..max_count)
+        .find(|count| estimate_failure_share(*count) <= MAX_FAILURE_SHARE)
+        .unwrap_or(max_count)
 }
 
 /// Returns the recovery shards of the block of `segments`.
@@ -112,6 +130,14 @@ fn parse_shard(mut shard: Bytes) -> Option<Segment> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sends_more_shards_for_longer_blocks_and_more_loss() {
+        let count_shards = |loss| [1, 4, 16, 32].map(|count| count_needed_shards(count, loss));
+        assert_eq!(count_shards(0.0), [1, 1, 2, 2]);
+        assert_eq!(count_shards(0.01), [1, 2, 3, 4]);
+        assert_eq!(count_shards(0.05), [2, 2, 4, 6]);
+    }
 
     #[test]
     fn recovers_as_many_segments_as_there_are_recovery_shards() {

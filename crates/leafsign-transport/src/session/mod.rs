@@ -27,7 +27,7 @@ use leafsign_protocol::Priority;
 use leafsign_protocol::links::{Measurements, Path};
 
 use self::congestion::Sample;
-use self::datagram_path::{DatagramPath, Probing};
+use self::datagram_path::{DatagramPath, Probing, Urgency};
 use self::receiver::Receiver;
 use self::route::{Health, NEAR_ROUND_TRIP, Route};
 use self::sender::Sender;
@@ -195,22 +195,24 @@ impl Session {
             self.check_ack(&ack)?;
             self.handle_packet_ack(now, &ack)?;
         }
-        let needs_ack = match body {
-            Body::Empty => false,
-            Body::Probe => is_highest,
+        let urgency = match body {
+            Body::Empty => None,
+            Body::Probe => is_highest.then_some(Urgency::Immediate),
             Body::Data { channel, transmission, pending_count, sequence } => {
                 let receiver = self.get_receiver(channel)?;
                 receiver.forget_transmissions(transmission.saturating_sub(pending_count.into()));
                 let segment = Segment { sequence, payload };
                 receiver.handle_transmission(transmission, segment, on_frame)?;
-                true
+                let is_awaited = channel == Priority::Bulk as u8 || receiver.has_gap();
+                Some(if is_awaited { Urgency::Prompt } else { Urgency::Lazy })
             }
             Body::Repair { channel, block, index } => {
-                self.get_receiver(channel)?.handle_repair(block, index, payload, on_frame)?
+                let receiver = self.get_receiver(channel)?;
+                receiver.handle_repair(block, index, payload, on_frame)?.then_some(Urgency::Lazy)
             }
         };
-        if needs_ack {
-            self.datagrams.schedule_ack(now, matches!(body, Body::Probe));
+        if let Some(urgency) = urgency {
+            self.datagrams.schedule_ack(now, urgency);
         }
         Ok(is_highest)
     }
@@ -251,9 +253,10 @@ impl Session {
         let (number, start) = (self.datagrams.get_next_number(now), output.len());
         let (send_time, packet_len) =
             (Duration::from_micros(number), self.datagrams.get_packet_len());
-        let ack_time = self.datagrams.get_ack_time();
-        let poll_data =
-            |sender: &mut Sender| sender.poll_packet(now, send_time, packet_len - MAX_HEADER_LEN);
+        let (ack_time, loss) = (self.datagrams.get_ack_time(), self.datagrams.loss.get_loss());
+        let poll_data = |sender: &mut Sender| {
+            sender.poll_packet(now, send_time, packet_len - MAX_HEADER_LEN, loss)
+        };
         if let Some((body, payload)) = self.senders.iter_mut().find_map(poll_data) {
             let needs_ack = ack_time.is_some() || self.datagrams.are_positions_due(now);
             let header =

@@ -47,6 +47,11 @@ impl Receiver {
         self.ranges.clone()
     }
 
+    /// Returns whether segments wait for an earlier one.
+    pub fn has_gap(&self) -> bool {
+        !self.buffered.is_empty()
+    }
+
     pub fn get_next_sequence(&self) -> u64 {
         self.next_sequence
     }

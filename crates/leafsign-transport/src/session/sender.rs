@@ -9,7 +9,7 @@ use bytes::Bytes;
 use leafsign_protocol::Priority;
 
 use super::congestion::{Controller, Feedback, Sample};
-use super::erasure::{MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_TIME, encode_block};
+use super::erasure::{MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_TIME, count_needed_shards, encode_block};
 use super::frames::FrameWriter;
 use super::wire::{Block, Body, Format, Segment};
 
@@ -131,17 +131,19 @@ impl Sender {
         [block_end_time, repair_time, send_time].into_iter().flatten().min()
     }
 
-    /// Returns the next packet that is due. `send_time` is `now` as the packet's number gives it.
+    /// Returns the next packet that is due. `send_time` is `now` as the packet's number gives it, and
+    /// `loss` is the share of the packets that the path drops.
     pub fn poll_packet(
         &mut self,
         now: Duration,
         send_time: Duration,
         max_segment_len: usize,
+        loss: f64,
     ) -> Option<(Body, Bytes)> {
         if self.block.len() == MAX_BLOCK_SEGMENT_COUNT
             || !self.block.is_empty() && now >= self.block_end_time
         {
-            self.end_block();
+            self.end_block(loss);
         }
         if let Some(repair) = self.repairs.pop_front() {
             return Some(repair);
@@ -337,14 +339,17 @@ impl Sender {
         (segment, loss_count)
     }
 
-    fn end_block(&mut self) {
+    fn end_block(&mut self, loss: f64) {
         // On a full path, redundancy would only take bandwidth from the data.
         if !self.controller.is_path_full(self.in_flight_len) {
             let block = Block {
                 first_transmission: self.get_next_transmission() - self.block.len() as u64,
                 segment_count: self.block.len() as u8,
             };
-            for (index, shard) in (0..).zip(encode_block(&self.block)) {
+            // A peer of version 3 reports no loss.
+            let loss = if self.format == Format::Version3 { 1.0 } else { loss };
+            let shard_count = count_needed_shards(self.block.len(), loss) as u8;
+            for (index, shard) in (0..shard_count).zip(encode_block(&self.block)) {
                 let body = Body::Repair { channel: self.priority as u8, block, index };
                 self.repairs.push_back((body, shard.into()));
             }

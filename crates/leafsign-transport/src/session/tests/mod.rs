@@ -2,6 +2,7 @@
 
 mod harness;
 mod network;
+mod packets;
 mod paths;
 mod reverts;
 
@@ -129,7 +130,7 @@ fn adapts_to_a_longer_path() {
 }
 
 #[test]
-fn heartbeat_takes_three_packets_and_one_acknowledgement() {
+fn heartbeat_takes_two_packets_and_one_acknowledgement() {
     let mut harness = Harness::start(Conditions::new(140), 14);
     harness.ends.iter_mut().for_each(|end| end.packet_count = 0);
     for _ in 0..100 {
@@ -137,7 +138,7 @@ fn heartbeat_takes_three_packets_and_one_acknowledgement() {
         harness.run_load(100, IDLE);
     }
     // The server also sends a keepalive every 200 ms, which the client acknowledges.
-    assert_at_most(harness.ends[0].packet_count, 300 + 50);
+    assert_at_most(harness.ends[0].packet_count, 200 + 50);
     assert_at_most(harness.ends[1].packet_count, 100 + 50);
 }
 
