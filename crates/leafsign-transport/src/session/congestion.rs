@@ -393,7 +393,11 @@ impl Controller {
     fn grow_window(&mut self, delivery_rate: f64) -> f64 {
         let (base, target) = (self.base_round_trip.as_secs_f64(), self.target_delay.as_secs_f64());
         self.uncongested_round_count = self.uncongested_round_count.saturating_add(1);
-        let step_count = self.uncongested_round_count.saturating_sub(CAUTIOUS_ROUND_COUNT).max(1);
+        let step_count = match self.queues[1] {
+            // The path is already full, and a step shows only two rounds later.
+            Queue::Standing if self.is_background => 1,
+            _ => self.uncongested_round_count.saturating_sub(CAUTIOUS_ROUND_COUNT).max(1),
+        };
         // After a delay, each round adds a third of the target to the queue.
         let step = if self.was_lossy { LOSS_GROWTH_STEP } else { target / (3.0 * base) };
         let gain = PROBE_GAIN.min(1.0 + f64::from(step_count) * step);
