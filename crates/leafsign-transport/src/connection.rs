@@ -26,8 +26,6 @@ use crate::{Credentials, Role, versions};
 
 /// Time allowed for the TCP and TLS handshakes and the server's first record together.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A link that uses the fallback this long after its start, and hears its peer, says so once.
-const FALLBACK_WARNING_DELAY: Duration = Duration::from_secs(3);
 /// Datagrams to take before the other work gets a turn.
 const BATCH_DATAGRAM_COUNT: usize = 32;
 const MAX_DATAGRAM_LEN: usize = 16 << 10;
@@ -47,7 +45,7 @@ pub(crate) struct Connection {
     port: Port,
     /// Where datagrams go: the source of the highest packet, and at first the stream's server.
     addresses: Option<Addresses>,
-    /// `None` on a server, and after the warning.
+    /// A client warns once if UDP needs longer to start than a handshake may take.
     fallback_warning_time: Option<Duration>,
     bbr_restart_time: Duration,
     packets: Vec<Packet>,
@@ -85,7 +83,7 @@ impl Connection {
             liveness: Liveness::default(),
             start_time: Instant::now(),
             port: endpoint.open_port(opener),
-            fallback_warning_time: addresses.map(|_| FALLBACK_WARNING_DELAY),
+            fallback_warning_time: addresses.map(|_| HANDSHAKE_TIMEOUT),
             datagrams: Vec::new(),
             datagram_lens: Vec::new(),
             streams: vec![(StreamKind::Main, Stream::new(stream))],

@@ -10,13 +10,15 @@
 //! | Log | yes | its own queue of 40 ms |
 //! | Bulk | no | any queue of 10 ms, or an overflow |
 //!
-//! - **Loss.** The packets of each 8 ms get 2 to 6 Reed-Solomon packets; further losses are
-//!   retransmitted.
+//! - **Loss.** The packets of each 8 ms get 1 to 6 Reed-Solomon packets, by the measured loss;
+//!   further losses are retransmitted.
 //! - **Path.** The peer acknowledges data on both UDP and TCP. When one path stalls, loses 20% or is
-//!   policed, its data moves to the other, in shorter packets if long ones are dropped. A failed path
-//!   is retried after 5 to 320 s.
+//!   policed, its data moves to the other, in shorter packets if long ones are dropped. Data returns
+//!   to UDP once a copy of it has passed there for 1 s.
 //! - **Failure.** After 0.6 s without progress in either direction, the link dials a replacement. It
 //!   closes after 2 s if only small messages pass, and after 10 s if nothing does.
+//! - **Snapshots.** Both paths use AES-GCM-SIV, which tolerates a repeated nonce. A link resets when
+//!   its ends disagree about what a channel has delivered.
 
 #![forbid(unsafe_code)]
 

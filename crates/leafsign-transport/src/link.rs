@@ -22,16 +22,15 @@ use tokio_rustls::client::TlsStream;
 use crate::connection::{Connection, HANDSHAKE_TIMEOUT};
 use crate::endpoint::Endpoint;
 use crate::queue::SendQueue;
+use crate::session::ACK_TIMEOUT;
 use crate::socket::connect_link;
 use crate::{ConnectionStatus, Credentials, Role, versions};
 
+/// Between attempts while one is unanswered, since TCP waits 1 s to resend a SYN; after a TLS or
+/// framing error, which an immediate retry would only repeat; and between DNS queries.
+const ATTEMPT_INTERVAL: Duration = ACK_TIMEOUT;
 /// Delay after a refused or closed connection; it bounds the time to reach a restarted peer.
-const RETRY_DELAY: Duration = Duration::from_millis(40);
-/// Delay after a TLS or framing error, which an immediate retry would only repeat.
-const REJECTION_DELAY: Duration = Duration::from_millis(500);
-/// An unanswered attempt is joined by another after this long, since TCP waits 1 s to resend a SYN.
-const PARALLEL_ATTEMPT_DELAY: Duration = Duration::from_millis(350);
-const DNS_CACHE_TIME: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = ATTEMPT_INTERVAL.checked_div(10).unwrap();
 
 /// Sends frames to one replica and receives its replies. Dropping it closes the connection.
 pub struct Link {
@@ -207,7 +206,7 @@ impl Shared {
                     let shared = self.clone();
                     attempts.spawn(async move { timeout(HANDSHAKE_TIMEOUT, shared.dial(attempt_index)).await? });
                     attempt_index += 1;
-                    next_attempt_time = Instant::now() + PARALLEL_ATTEMPT_DELAY;
+                    next_attempt_time = Instant::now() + ATTEMPT_INTERVAL;
                 }
                 Some(Ok(result)) = attempts.join_next() => match result {
                     Ok(connection) => return connection,
@@ -303,7 +302,7 @@ impl Shared {
 
     async fn resolve_address(&self) -> io::Result<Vec<SocketAddr>> {
         let cached = self.dns_cache.lock().clone();
-        if let Some((_, addresses)) = cached.filter(|(time, _)| time.elapsed() < DNS_CACHE_TIME) {
+        if let Some((_, addresses)) = cached.filter(|(time, _)| time.elapsed() < ATTEMPT_INTERVAL) {
             return Ok(addresses);
         }
         let address = self.address.lock().clone();
@@ -322,6 +321,6 @@ impl Shared {
             let address = self.address.lock().clone();
             tracing::info!(peer = %self.slot, address, error = text, "link is down");
         }
-        if error.kind() == io::ErrorKind::InvalidData { REJECTION_DELAY } else { RETRY_DELAY }
+        if error.kind() == io::ErrorKind::InvalidData { ATTEMPT_INTERVAL } else { RETRY_DELAY }
     }
 }

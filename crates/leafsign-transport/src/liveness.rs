@@ -3,15 +3,16 @@
 use std::io;
 use std::time::Duration;
 
-use crate::session::KEEPALIVE_INTERVAL;
+use crate::session::{IDLE_INTERVAL, KEEPALIVE_INTERVAL};
 
 /// A connection without progress for this long is silent, and its client dials a replacement.
 const SILENCE_THRESHOLD: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
 /// A silent connection is closed once its peer has been heard for this long. Its heartbeats would
 /// otherwise prevent a failover, while its log does not arrive.
 const STALL_TIMEOUT: Duration = SILENCE_THRESHOLD.saturating_mul(2);
-/// A connection whose peer is not heard may only be slow, so it is closed much later.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection whose peer is not heard may only be slow, so it is closed only once even an unused
+/// stream was due a keepalive.
+const SILENCE_TIMEOUT: Duration = IDLE_INTERVAL;
 
 #[derive(Default)]
 pub(crate) struct Liveness {

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use leafsign_protocol::Priority;
 
-use super::timing::{IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY};
+use super::erasure::MAX_BLOCK_TIME;
+use super::timing::{IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, VERDICT_LIFETIME};
 
 const MIN_WINDOW_LEN: f64 = 2400.0;
 const MAX_WINDOW_LEN: f64 = (32 << 20) as f64;
@@ -47,10 +48,8 @@ const MAX_JITTER: Duration = MAX_ACK_DELAY.saturating_mul(8);
 const RANDOM_LOSS_PACKET_COUNT: f64 = 4000.0;
 /// Losses beyond three times that rate's share of a round, which prove that a queue is short.
 const MIN_OVERFLOW_COUNT: f64 = 4.0;
-/// How long a verdict about the bottleneck's queue holds without new evidence.
-const VERDICT_LIFETIME: Duration = IDLE_INTERVAL.saturating_mul(6);
 /// A channel that was idle, or whose timer was late, sends this much time's share at once.
-const MAX_BURST_TIME: Duration = Duration::from_millis(4);
+const MAX_BURST_TIME: Duration = MAX_BLOCK_TIME.checked_div(2).unwrap();
 
 pub struct Controller {
     /// The queueing delay above which the path counts as congested.

@@ -32,8 +32,8 @@ use self::receiver::Receiver;
 use self::route::{Health, NEAR_ROUND_TRIP, Route};
 use self::sender::Sender;
 use self::stream_path::{Duty, MAX_RECORD_SEGMENT_LEN, StreamPath};
-pub(crate) use self::timing::KEEPALIVE_INTERVAL;
-use self::timing::{ACK_SLACK, ACK_TIMEOUT, RoundTrips};
+use self::timing::{ACK_SLACK, RoundTrips};
+pub(crate) use self::timing::{ACK_TIMEOUT, IDLE_INTERVAL, KEEPALIVE_INTERVAL};
 use self::wire::{
     Ack, Body, ChannelPosition, Format, MAX_HEADER_LEN, MIN_PACKET_LEN, PacketHeader, Positions,
     RecordHeader, Segment, StreamAck, split_header,

@@ -1,4 +1,4 @@
-//! Which path a session's data takes. See journal/link-paths.md.
+//! Which path a session's data takes. See journal/link-paths.md and journal/link-trials.md.
 //!
 //! Each direction decides by itself, for as long as the session lives. Data prefers datagrams,
 //! unless the peer is near. It leaves a path that fails to deliver it once the other path answers
@@ -10,7 +10,7 @@ use std::time::Duration;
 use leafsign_protocol::links::Path;
 
 use super::loss::PacketCounts;
-use super::timing::IDLE_INTERVAL;
+use super::timing::{IDLE_INTERVAL, JUDGEMENT_TIME, VERDICT_LIFETIME};
 use super::trial::Trial;
 
 /// Below this round trip, TCP repairs a loss faster than a block would, and costs less CPU.
@@ -20,9 +20,6 @@ const MIN_ANSWER_COUNT: u32 = 2;
 /// The first penalty of the stream. Each further failure multiplies it by [`PENALTY_GAIN`].
 const MIN_PENALTY: Duration = IDLE_INTERVAL.checked_div(2).unwrap();
 const PENALTY_GAIN: u32 = 4;
-const MAX_PENALTY: Duration = MIN_PENALTY.saturating_mul(PENALTY_GAIN.pow(3));
-/// A degraded path's rate is compared with that of a path that has failed only after this long.
-const COMPARISON_TIME: Duration = MIN_PENALTY.checked_div(4).unwrap();
 
 /// How the path in use delivers data.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -182,7 +179,7 @@ impl Route {
         let duration = now - failure.start_time;
         let rate = failure.delivered_len as f64 / duration.max(NEAR_ROUND_TRIP).as_secs_f64();
         let is_other_better = other_rate.is_none_or(|other_rate| {
-            failure.health == Health::Stalled || duration >= COMPARISON_TIME && other_rate > rate
+            failure.health == Health::Stalled || duration >= JUDGEMENT_TIME && other_rate > rate
         });
         (failure.answer_count >= MIN_ANSWER_COUNT && is_other_better).then_some(rate)
     }
@@ -200,8 +197,8 @@ impl Route {
 impl Penalty {
     fn create(now: Duration, delivery_rate: f64, previous: Option<Self>) -> Self {
         let duration = match previous {
-            Some(previous) if now < previous.end_time + MAX_PENALTY => {
-                MAX_PENALTY.min(PENALTY_GAIN * previous.duration)
+            Some(previous) if now < previous.end_time + VERDICT_LIFETIME => {
+                VERDICT_LIFETIME.min(PENALTY_GAIN * previous.duration)
             }
             _ => MIN_PENALTY,
         };

@@ -11,8 +11,12 @@ pub const MAX_ACK_DELAY: Duration = Duration::from_millis(5);
 /// An acknowledgement is overdue this long after the round trip.
 pub const ACK_SLACK: Duration = MAX_ACK_DELAY.saturating_mul(4);
 /// On the stream while datagrams are in use, so that no firewall forgets the connection. Also the
-/// longest interval between probes for long packets, and the memory of the loss rate.
+/// longest interval between probes, and the memory of the loss rate.
 pub const IDLE_INTERVAL: Duration = Duration::from_secs(10);
+/// A path is judged by what it delivers in at least this time.
+pub const JUDGEMENT_TIME: Duration = KEEPALIVE_INTERVAL.saturating_mul(5);
+/// How long a verdict about a path holds without new evidence.
+pub const VERDICT_LIFETIME: Duration = IDLE_INTERVAL.saturating_mul(6);
 /// The base round trip is the least of the last one or two such periods.
 const BASE_PERIOD: Duration = Duration::from_millis(1500);
 

@@ -1,4 +1,4 @@
-//! The trial that datagrams must pass before they carry data again. See journal/link-reverts.md.
+//! The trial that datagrams must pass before they carry data again. See journal/link-trials.md.
 //!
 //! A policer passes probes, so only the real load shows whether it is gone. During a run of the
 //! trial, the stream still delivers the data, and datagrams carry copies. A failed run delays nothing.
@@ -6,10 +6,8 @@
 use std::time::Duration;
 
 use super::loss::PacketCounts;
-use super::timing::{IDLE_INTERVAL, KEEPALIVE_INTERVAL};
+use super::timing::{JUDGEMENT_TIME, VERDICT_LIFETIME};
 
-const MIN_DURATION: Duration = KEEPALIVE_INTERVAL.saturating_mul(5);
-const MAX_DURATION: Duration = IDLE_INTERVAL.saturating_mul(6);
 /// A run has at least this many packets, so that it tells a loss of 10% from one of 40%.
 const MIN_PACKET_COUNT: u32 = 100;
 /// A trial was too short if datagrams fail again within this many of its durations.
@@ -45,7 +43,8 @@ impl Trial {
             State::Passed(time) => now < time + RELAPSE_DURATION_COUNT * self.duration,
             _ => false,
         };
-        self.duration = if is_relapse { MAX_DURATION.min(2 * self.duration) } else { MIN_DURATION };
+        self.duration =
+            if is_relapse { VERDICT_LIFETIME.min(2 * self.duration) } else { JUDGEMENT_TIME };
         self.state = State::Waiting(now);
     }
 
@@ -63,7 +62,7 @@ impl Trial {
     /// Returns the end of the current run, and the longest interval between its packets.
     pub fn get_run(&self) -> Option<(Duration, Duration)> {
         let State::Running { end_time, .. } = self.state else { return None };
-        Some((end_time, MIN_DURATION / MIN_PACKET_COUNT))
+        Some((end_time, JUDGEMENT_TIME / MIN_PACKET_COUNT))
     }
 
     /// Takes an acknowledgement of the packet of `send_time`, and the packets that it settles.
