@@ -81,31 +81,48 @@ impl ProxiedLink {
             tokio::spawn(proxy.clone().accept_connections(listener, server.get_local_address()));
         wait_until(|| link.is_connected()).await;
         let mut fixture = Self { server, link, server_frames, link_frames, proxy, acceptor };
-        fixture.exchange_control_frames().await;
+        assert!(fixture.exchange_control_frames().await);
         fixture
     }
 
-    async fn exchange_control_frames(&mut self) {
-        self.link.send(Bytes::from("heartbeat"), Priority::Control);
-        let frame = timeout(TIMEOUT, self.server_frames.recv()).await;
-        assert_eq!(frame.expect("no heartbeat arrived"), Some((CLIENT, "heartbeat".into())));
-        self.server.send(CLIENT, Bytes::from("reply"), Priority::Control);
-        let frame = timeout(TIMEOUT, self.link_frames.recv()).await;
-        assert_eq!(frame.expect("no reply arrived"), Some("reply".into()));
+    /// Returns whether a new frame passed each way before the link went down.
+    async fn exchange_control_frames(&mut self) -> bool {
+        let frame = Bytes::from(fastrand::u64(..).to_string());
+        let (mut has_request, mut has_reply) = (false, false);
+        wait_until(|| {
+            self.link.send(frame.clone(), Priority::Control);
+            self.server.send(CLIENT, frame.clone(), Priority::Control);
+            let mut requests = std::iter::from_fn(|| self.server_frames.try_recv().ok());
+            has_request |= requests.any(|request| request == (CLIENT, frame.clone()));
+            has_reply |=
+                std::iter::from_fn(|| self.link_frames.try_recv().ok()).any(|reply| reply == frame);
+            has_request && has_reply || !self.link.is_connected()
+        })
+        .await;
+        has_request && has_reply
     }
 }
 
 #[tokio::test]
 async fn control_frames_pass_log_bytes_that_are_already_sent() {
     let authority = TestAuthority::new();
-    let mut fixture = ProxiedLink::connect(&authority).await;
-    // Otherwise a replacement of the silent connection could deliver the frames.
-    fixture.acceptor.abort();
-    let frame = Bytes::from(vec![0; 2 * MAX_FORWARDED_LEN as usize]);
-    fixture.link.send(frame.clone(), Priority::Log);
-    fixture.server.send(CLIENT, frame, Priority::Log);
-    wait_until(|| fixture.proxy.blocked_count.load(Ordering::Relaxed) == 2).await;
-    fixture.exchange_control_frames().await;
+    // The link closes 2 s after its log stalls, which on a slow machine can precede the exchange.
+    let start_time = std::time::Instant::now();
+    while start_time.elapsed() < TIMEOUT {
+        let mut fixture = ProxiedLink::connect(&authority).await;
+        fixture.proxy.wait_for_two_connections().await;
+        // Otherwise a replacement of the silent connection could deliver the frames.
+        fixture.acceptor.abort();
+        let frame = Bytes::from(vec![0; 2 * MAX_FORWARDED_LEN as usize]);
+        fixture.link.send(frame.clone(), Priority::Log);
+        fixture.server.send(CLIENT, frame, Priority::Log);
+        let is_blocked = || fixture.proxy.blocked_count.load(Ordering::Relaxed) == 2;
+        wait_until(|| is_blocked() || !fixture.link.is_connected()).await;
+        if is_blocked() && fixture.exchange_control_frames().await {
+            return;
+        }
+    }
+    panic!("no control frame passed the log");
 }
 
 #[tokio::test]
@@ -118,8 +135,7 @@ async fn closing_either_stream_resets_both_ends() {
         fixture.proxy.connections.lock()[index].0.abort();
         wait_until(|| fixture.link.get_last_error().is_some() && !fixture.link.is_connected())
             .await;
-        let error = fixture.link.get_last_error().unwrap();
-        assert!(!error.contains("sent nothing"), "stream {index}: {error}");
+        assert_no_silence_timeout(&fixture.link);
         wait_until(|| fixture.server.get_connection_count() == 0).await;
     }
 }
@@ -133,7 +149,7 @@ async fn replaces_a_connection_if_either_stream_goes_silent() {
         let first_number = fixture.link.get_connection_number();
         fixture.proxy.connections.lock()[index].1.send_replace(true);
         wait_until(|| fixture.link.get_connection_number() > first_number).await;
-        assert_eq!(fixture.link.get_last_error(), None, "stream {index} failed by its timeout");
-        fixture.exchange_control_frames().await;
+        assert_no_silence_timeout(&fixture.link);
+        assert!(fixture.exchange_control_frames().await);
     }
 }

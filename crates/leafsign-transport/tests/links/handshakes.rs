@@ -4,7 +4,7 @@ use leafsign_protocol::{MIN_WIRE_VERSION, WIRE_VERSION};
 use rustls::crypto::aws_lc_rs::{self, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::client::TlsStream;
 
 use super::*;
@@ -52,6 +52,22 @@ async fn requires_the_post_quantum_key_exchange() {
     let config = create_client_config(&files, kx_group::X25519, &[&name]);
     let error = perform_handshake(&server, config).await.unwrap_err();
     assert_eq!(error.to_string(), "received fatal alert: HandshakeFailure");
+}
+
+#[tokio::test]
+async fn two_nodes_negotiate_the_suite_that_tolerates_repeated_nonces() {
+    let authority = TestAuthority::new();
+    let (server, _) = start_server(authority.load_credentials(REPLICA_0));
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _link = start_link(proxy.local_addr().unwrap(), authority.load_credentials(Role::Signer));
+    let (mut client, _) = proxy.accept().await.unwrap();
+    let upstream = TcpStream::connect(server.get_local_address()).await.unwrap();
+    let (mut reader, mut writer) = upstream.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut client, &mut writer).await });
+    // The ServerHello's two headers, version, random and session ID precede its cipher suite.
+    let mut hello = [0; 5 + 4 + 2 + 32 + 33 + 2];
+    timeout(TIMEOUT, reader.read_exact(&mut hello)).await.unwrap().unwrap();
+    assert_eq!(hello.last_chunk(), Some(&[0xff, 0x01]));
 }
 
 /// Collects the log of the process.

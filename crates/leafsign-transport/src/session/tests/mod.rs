@@ -143,6 +143,19 @@ fn heartbeat_takes_two_packets_and_one_acknowledgement() {
 }
 
 #[test]
+fn higher_priorities_pass_a_backlog() {
+    for round_trip_ms in [1, 80] {
+        let mut harness = Harness::start(Conditions::new(round_trip_ms), 15);
+        for (priority, len) in [(Bulk, 100_000), (Log, 100_000), (Control, 100)] {
+            harness.send_frame(0, priority, len);
+        }
+        harness.drain_frames(1000);
+        let delays = PRIORITIES.map(|priority| harness.take_extra_delay(priority, 1.0));
+        assert!(delays.is_sorted_by(|left, right| left < right), "{delays:?}");
+    }
+}
+
+#[test]
 fn near_peers_use_only_the_stream() {
     let mut harness = Harness::start(Conditions::new(1), 7);
     let byte_counts = harness.ends.each_ref().map(|end| end.packet_byte_count);
