@@ -19,8 +19,7 @@ use crate::{
 /// The delay to which signers let a backlog grow. It is half of a caller's timeout.
 pub const CONGESTION_DELAY: Duration = Duration::from_millis(250);
 
-/// The `job_capacity` of a signer whose requests wait for its cores. It gets only the slices that
-/// other signers have left.
+/// The `job_capacity` of a signer whose requests wait for its cores. It gets only urgent slices.
 pub const BUSY_JOB_CAPACITY: u32 = 1;
 
 /// Whether the ledger stores the leaf hashes of a signing tree, so that no signer recomputes a
@@ -311,7 +310,7 @@ pub struct TreeJob {
     pub job_id: TreeJobId,
     pub subtree_count: u32,
     pub seed: TreeSeed,
-    /// Whether requests are waiting for this tree, or will within seconds.
+    /// Whether requests would wait for this tree if a backlog deferred the job.
     pub is_urgent: bool,
 }
 

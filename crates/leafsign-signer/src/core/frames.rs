@@ -68,7 +68,7 @@ impl Core {
             self.session.handle_hint(now, reply.is_session_open);
         }
         if self.service == Service::Serving {
-            self.tree_jobs.accept_jobs(now, slot, reply.new_jobs);
+            self.tree_jobs.accept_jobs(slot, reply.new_jobs);
         }
     }
 }

@@ -285,8 +285,8 @@ impl Core {
             self.check_timeouts(context);
         }
         if now >= self.next_heartbeat_at {
-            self.tree_jobs.decay_rate();
             self.send_heartbeats(context);
+            self.tree_jobs.start_period();
         }
         if self.replicas.get_home().is_some() {
             self.last_home_at = now;
@@ -461,7 +461,7 @@ impl Core {
             counter: self.replicas.record_heartbeat(now, self.evidence.saved.mark),
             evidence: self.get_evidence(context.time),
             jobs: self.tree_jobs.list_job_ids(),
-            job_capacity: if is_serving { self.tree_jobs.get_capacity(now) } else { 0 },
+            job_capacity: if is_serving { self.tree_jobs.get_capacity() } else { 0 },
             key_creations: self.submissions.list_key_creations(),
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),

@@ -150,7 +150,7 @@ impl Core {
         let has_backlog = !self.signing.stage.queue.is_empty();
         self.signing.rate.record_work(context.time.monotonic, 0, has_backlog);
         if has_backlog {
-            self.tree_jobs.record_backlog(context.time.monotonic);
+            self.tree_jobs.record_backlog();
         }
     }
 

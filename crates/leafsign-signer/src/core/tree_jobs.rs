@@ -1,7 +1,6 @@
 //! Tree jobs from the leader, cut into slices of a few milliseconds.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use leafsign_lms::{TreeParams, TreeSecret};
 use leafsign_protocol::Slot;
@@ -16,21 +15,21 @@ const SLICE_HASH_COUNT: u32 = 32 * 34 * 256;
 const WINDOW_LEN_PER_THREAD: usize = 2;
 /// Leaves per thread that the signer queues before it knows its own rate.
 const MIN_QUEUE_LEN_PER_THREAD: u32 = 2048;
-/// The leader waits for a job that it has issued, so urgent jobs overtake it for only this long.
-const ESCALATION_AGE: Duration = Duration::from_secs(2);
-/// A signer counts as busy for this long after a backlog, which is about the time of its longest job.
-const BUSY_DURATION: Duration = ESCALATION_AGE;
+/// The leader waits for a job that it has issued, so urgent jobs and backlogs defer it for only this
+/// many heartbeats. Unlike time, they do not pass while the process is paused.
+const MAX_DEFERRAL_COUNT: u32 = 20;
 
 #[derive(Clone)]
 pub(super) struct TreeJobs {
-    /// In order of `urgent_at`.
+    /// In order of `deferral_count`.
     jobs: Vec<ActiveJob>,
     thread_count: usize,
     /// Slices without an output.
     outstanding_count: usize,
     /// Leaves built in about the last second.
     recent_leaf_count: u32,
-    busy_until: Duration,
+    /// Whether requests have waited for the cores since the last heartbeat.
+    is_busy: bool,
     pub built_leaf_count: u64,
 }
 
@@ -45,7 +44,8 @@ struct ActiveJob {
     slice_nodes: Vec<Option<Vec<u8>>>,
     issued_slice_count: usize,
     finished_subtree_count: u32,
-    urgent_at: Duration,
+    /// The heartbeats until it is urgent.
+    deferral_count: u32,
 }
 
 impl TreeJobs {
@@ -55,7 +55,7 @@ impl TreeJobs {
             thread_count,
             outstanding_count: 0,
             recent_leaf_count: 0,
-            busy_until: Duration::ZERO,
+            is_busy: false,
             built_leaf_count: 0,
         }
     }
@@ -65,27 +65,27 @@ impl TreeJobs {
     }
 
     /// Records that bound requests wait for the cores. A job costs as much as the signatures that it
-    /// supplies, so a slow machine keeps up only if it leaves the building to others.
-    pub fn record_backlog(&mut self, now: Duration) {
-        self.busy_until = now + BUSY_DURATION;
+    /// supplies, so without building, a backlog drains at up to twice the rate.
+    pub fn record_backlog(&mut self) {
+        self.is_busy = true;
     }
 
     /// Returns the further leaves that would make the queue about one second long.
-    pub fn get_capacity(&self, now: Duration) -> u32 {
+    pub fn get_capacity(&self) -> u32 {
         let queued_len = self.jobs.iter().map(|job| {
             (job.subtree_count - job.finished_subtree_count) * job.get_params().subtree_leaf_count()
         });
         let min_queue_len = MIN_QUEUE_LEN_PER_THREAD * self.thread_count as u32;
         let capacity = self.recent_leaf_count.max(min_queue_len).saturating_sub(queued_len.sum());
-        if now < self.busy_until { capacity.min(BUSY_JOB_CAPACITY) } else { capacity }
+        if self.is_busy { capacity.min(BUSY_JOB_CAPACITY) } else { capacity }
     }
 
-    pub fn accept_jobs(&mut self, now: Duration, issuer: Slot, new_jobs: Vec<TreeJob>) {
+    pub fn accept_jobs(&mut self, issuer: Slot, new_jobs: Vec<TreeJob>) {
         for new_job in new_jobs {
-            let urgent_at = if new_job.is_urgent { now } else { now + ESCALATION_AGE };
+            let deferral_count = if new_job.is_urgent { 0 } else { MAX_DEFERRAL_COUNT };
             if let Some(job) = self.jobs.iter_mut().find(|job| job.id == new_job.job_id) {
                 job.issuer = issuer;
-                job.urgent_at = job.urgent_at.min(urgent_at);
+                job.deferral_count = job.deferral_count.min(deferral_count);
                 continue;
             }
             let secret = Arc::new(TreeSecret::from(&new_job.seed));
@@ -105,10 +105,10 @@ impl TreeJobs {
                 ],
                 issued_slice_count: 0,
                 finished_subtree_count: 0,
-                urgent_at,
+                deferral_count,
             });
         }
-        self.jobs.sort_by_key(|job| job.urgent_at);
+        self.jobs.sort_by_key(|job| job.deferral_count);
     }
 
     /// Drops every job. The leader issues them again once a heartbeat no longer lists them.
@@ -118,7 +118,7 @@ impl TreeJobs {
 
     pub fn issue_slices(&mut self, context: &mut Context<'_>) {
         let window_len = WINDOW_LEN_PER_THREAD * self.thread_count;
-        for job in &mut self.jobs {
+        for job in self.jobs.iter_mut().filter(|job| job.deferral_count == 0 || !self.is_busy) {
             while job.issued_slice_count < job.slice_nodes.len()
                 && self.outstanding_count < window_len
             {
@@ -150,8 +150,12 @@ impl TreeJobs {
         }
     }
 
-    /// Called once per heartbeat.
-    pub fn decay_rate(&mut self) {
+    /// Call it after each heartbeat.
+    pub fn start_period(&mut self) {
+        self.is_busy = false;
+        self.jobs
+            .iter_mut()
+            .for_each(|job| job.deferral_count = job.deferral_count.saturating_sub(1));
         self.recent_leaf_count -= self.recent_leaf_count.div_ceil(10);
     }
 }

@@ -17,21 +17,20 @@ use crate::state::{Decision, Key, KeyIndex, LedgerState, SliceLayout, TreeUpload
 use crate::work::AppliedSummary;
 use crate::{KeyEncryptionKey, ReplicaError};
 
-/// Lower trees are built for this much traffic beyond the frontier, and at least one tree.
-const BUILD_AHEAD_SECONDS: u64 = 6;
-/// A busy signer builds only what is needed this soon, so idle ones have had time to take it.
-const BUSY_AHEAD_SECONDS: u64 = BUILD_AHEAD_SECONDS - 1;
+/// Idle cores build one tree and this much traffic beyond the frontier. What is not urgent of that
+/// is the reserve that lets signers drain a backlog without building.
+const BUILD_AHEAD_SECONDS: u64 = 8;
+/// The time for a busy signer to build a slice, and for the ledger to log and certify it.
+const LEAD_SECONDS: u64 = 2;
 const MIN_BUILD_AHEAD_LEAVES: u64 = 1024;
 const MAX_TREES_AHEAD: u64 = 1024;
 /// A job that no heartbeat lists for this long, and that has no result, goes to another signer.
 const JOB_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A saturated signer gives urgent jobs half its time; two cores then need about 5 s for a tree.
-const URGENT_SECONDS: u64 = 10;
 /// Each loss of a slice doubles the signers that build it next, up to this many. A tree is useless
 /// without its last slice, and only a few losses in a row fit into the time before it is needed.
 const MAX_BUILDER_COUNT: u32 = 8;
 const MAX_JOBS_PER_HEARTBEAT: usize = 256;
-/// Bytes of results that may be outstanding. Trees that nobody needs yet must not delay urgent ones.
+/// Bytes of results that may be outstanding. Trees of idle keys must not delay the others.
 const MAX_CLAIMED_BYTES: usize = 2 << 20;
 const MAX_URGENT_CLAIMED_BYTES: usize = 16 << 20;
 
@@ -42,13 +41,23 @@ pub(super) struct TreeWork {
     lost_slices: BTreeMap<TreeJobId, (u32, u32)>,
     /// The total length of the results of `claims`.
     claimed_bytes: usize,
-    /// Unbuilt trees with the seconds until each is needed, most urgent first.
-    queue: Vec<(u64, KeyIndex, u32)>,
+    /// In the order in which they are needed.
+    queue: Vec<UnbuiltTree>,
     /// The keys that were used since the last plan, or that had an unbuilt tree then. No other key
     /// needs one, so idle keys cost nothing.
     active_keys: BTreeSet<KeyIndex>,
     /// The keys from this index on have not been planned yet.
     planned_key_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+struct UnbuiltTree {
+    /// Until the frontier reaches it.
+    seconds: u64,
+    key_index: KeyIndex,
+    tree_index: u32,
+    /// Its first slices, which even a signer with a backlog builds.
+    urgent_slice_count: u32,
 }
 
 /// A slice that a signer is building, or whose result is on its way into the log.
@@ -95,17 +104,17 @@ impl TreeWork {
             claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
         }
         let mut jobs = Vec::new();
-        let max_seconds = if capacity == BUSY_JOB_CAPACITY { BUSY_AHEAD_SECONDS } else { u64::MAX };
-        for &(seconds, key_index, tree_index) in
-            queue.iter().take_while(|tree| tree.0 < max_seconds)
-        {
+        let is_busy = capacity == BUSY_JOB_CAPACITY;
+        for &UnbuiltTree { seconds, key_index, tree_index, urgent_slice_count } in queue.iter() {
             let key = state.get_key(key_index);
-            let (layout, is_urgent) = (key.get_layout(), seconds < URGENT_SECONDS);
+            let (layout, is_near) =
+                (key.get_layout(), seconds <= BUILD_AHEAD_SECONDS + LEAD_SECONDS);
             let max_claimed_bytes =
-                if is_urgent { MAX_URGENT_CLAIMED_BYTES } else { MAX_CLAIMED_BYTES };
+                if is_near { MAX_URGENT_CLAIMED_BYTES } else { MAX_CLAIMED_BYTES };
             let (tree_id, subtree_count) =
                 (TreeId { key_id: key.identity.id, tree_index }, layout.get_subtrees_per_slice());
-            for slice_index in 0..layout.get_slice_count() {
+            let slice_count = if is_busy { urgent_slice_count } else { layout.get_slice_count() };
+            for slice_index in 0..slice_count {
                 if capacity == 0
                     || jobs.len() >= MAX_JOBS_PER_HEARTBEAT
                     || *claimed_bytes >= max_claimed_bytes
@@ -124,7 +133,7 @@ impl TreeWork {
                 let secret = key_encryption_key.derive_signing_tree(&key.identity, tree_index)?;
                 let claim = claims.entry(job_id).or_insert_with(|| {
                     *claimed_bytes += layout.get_nodes_len();
-                    let lost_slice = lost_slices.get(&job_id).filter(|_| is_urgent);
+                    let lost_slice = lost_slices.get(&job_id).filter(|_| is_near);
                     Claim {
                         key_index,
                         layout,
@@ -138,6 +147,7 @@ impl TreeWork {
                 });
                 claim.missing_builder_count -= 1;
                 capacity = capacity.saturating_sub(subtree_count * layout.0.subtree_leaf_count());
+                let is_urgent = slice_index < urgent_slice_count;
                 jobs.push(TreeJob { job_id, subtree_count, seed: (&secret).into(), is_urgent });
             }
         }
@@ -174,8 +184,8 @@ impl TreeWork {
             let (key, earlier_len) = (state.get_key(key_index), queue.len());
             // A job carries a seed, which only an applied key gives (D3).
             if (key_index.0 as usize) < summary.key_count {
-                let trees = list_unbuilt_trees(key, summary.rates.get_peak_rate(key_index, key));
-                queue.extend(trees.map(|(tree_index, seconds)| (seconds, key_index, tree_index)));
+                let rate = summary.rates.get_peak_rate(key_index, key);
+                queue.extend(list_unbuilt_trees(key_index, key, rate));
             }
             queue.len() > earlier_len
         });
@@ -211,14 +221,29 @@ pub fn skip_leaves(entry: &mut EntryBuilder, tree_id: TreeId, leaves: Range<u32>
     }
 }
 
-/// Returns each lower tree that should be built now, and the seconds until it is needed.
-fn list_unbuilt_trees(key: &Key, rate: u64) -> impl Iterator<Item = (u32, u64)> {
+/// Returns each lower tree that should be built now.
+fn list_unbuilt_trees(
+    key_index: KeyIndex,
+    key: &Key,
+    rate: u64,
+) -> impl Iterator<Item = UnbuiltTree> {
     let (tree_len, frontier) = (key.get_tree_len(), key.leaves.frontier);
-    let lookahead = (rate * BUILD_AHEAD_SECONDS)
+    let lookahead = (tree_len + rate * BUILD_AHEAD_SECONDS)
         .max(MIN_BUILD_AHEAD_LEAVES)
-        .clamp(tree_len, MAX_TREES_AHEAD * tree_len);
+        .min(MAX_TREES_AHEAD * tree_len);
     let end = (frontier + lookahead + 1).min(key.leaves.capacity).div_ceil(tree_len);
-    (key.first_uncertified..end)
-        .filter(|index| !key.trees.contains_key(&(*index as u32)))
-        .map(move |index| (index as u32, (index * tree_len).saturating_sub(frontier) / rate.max(1)))
+    // Saturated signers build about as fast as they sign, and a tree is usable only as a whole. So
+    // they must stay one tree ahead.
+    let lead = rate * LEAD_SECONDS;
+    let urgent_end = frontier + tree_len.max(lead) + lead;
+    let slice_len = tree_len / u64::from(key.get_layout().get_slice_count());
+    let indexes =
+        (key.first_uncertified..end).filter(|index| !key.trees.contains_key(&(*index as u32)));
+    indexes.map(move |index| UnbuiltTree {
+        seconds: (index * tree_len).saturating_sub(frontier) / rate.max(1),
+        key_index,
+        tree_index: index as u32,
+        urgent_slice_count: (urgent_end.saturating_sub(index * tree_len).min(tree_len) / slice_len)
+            as u32,
+    })
 }
