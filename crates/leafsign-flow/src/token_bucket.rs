@@ -22,6 +22,15 @@ impl TokenBucket {
         self.full_at.saturating_sub(self.interval * (self.capacity - 1))
     }
 
+    /// Takes the next token ahead of its time, unless another one is already borrowed.
+    pub fn borrow_token(&mut self, now: Duration) -> bool {
+        let can_borrow = now + self.interval >= self.get_next_token_time();
+        if can_borrow {
+            self.full_at = self.full_at.max(now) + self.interval;
+        }
+        can_borrow
+    }
+
     /// Takes a token. If there is none, the next one comes `interval` after `now`.
     pub fn take_token(&mut self, now: Duration) {
         self.full_at =

@@ -107,15 +107,11 @@ impl Admission {
         self.admitted_count
     }
 
-    /// Returns the number of clients with such requests.
-    pub fn get_client_count(&self) -> usize {
-        self.known_budget.held.len() + self.unknown_budget.held.len()
-    }
-
-    /// Returns the number of such requests of `client`.
-    pub fn get_request_count(&self, client: Client) -> usize {
-        let held = self.known_budget.held.get(&client).or(self.unknown_budget.held.get(&client));
-        held.map_or(0, |&count| count as usize)
+    /// Returns whether `client` has one such request, or at most an equal share of `total_count`.
+    pub fn is_within_share(&self, client: Client, total_count: usize) -> bool {
+        let (known, unknown) = (&self.known_budget.held, &self.unknown_budget.held);
+        let count = known.get(&client).or(unknown.get(&client)).map_or(0, |&count| count as usize);
+        count <= 1 || count * (known.len() + unknown.len()) <= total_count
     }
 
     pub fn remember_token(&mut self, now: Duration, hash: TokenHash, team_id: Option<TeamId>) {

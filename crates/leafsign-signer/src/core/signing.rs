@@ -11,7 +11,7 @@ use leafsign_protocol::{TeamId, TreeId};
 
 use super::submissions::PendingRequest;
 use super::{
-    Action, Binding, Context, Core, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Service,
+    Action, Binding, Client, Context, Core, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Service,
     create_unavailable_problem,
 };
 use crate::jobs::{JobOutput, Output, SignJob, SignJobError, SignReceipt, SubtreeId, Tree};
@@ -24,6 +24,8 @@ const MIN_WINDOW_PER_THREAD: usize = 32;
 const MAX_WINDOW_PER_THREAD: usize = 128;
 /// Signatures per second that a thread is presumed to compute until a backlog shows its rate.
 const MAX_RATE_PER_THREAD: f64 = 10_000.0;
+/// The requests that light clients share.
+const MAX_LIGHT_COUNT: usize = 16;
 /// The computation of a subtree counts as this many signatures.
 const SUBTREE_COST: usize = 32;
 
@@ -129,18 +131,30 @@ impl SigningQueue {
 }
 
 impl Core {
+    /// Returns whether `client` has so few requests that they need not wait for a turn.
+    pub(super) fn is_light(&self, client: Client) -> bool {
+        self.admission.is_within_share(client, MAX_LIGHT_COUNT)
+    }
+
     pub(super) fn accept_binding(
         &mut self,
-        now: Duration,
         mut pending: PendingRequest,
         binding: Binding,
+        context: &mut Context<'_>,
     ) {
+        let now = context.time.monotonic;
         if !binding.get_leaf().is_replayed {
             self.trees.count_request(binding.get_leaf().tree_id.key_id);
         }
         pending.may_be_bound = true;
         pending.expires_at = pending.expires_at.max(now + LEDGER_TIMEOUT);
-        self.signing.queue_request(BoundRequest { pending, binding, is_costly: false }, false);
+        let is_light = self.is_light(pending.call.client);
+        let bound = BoundRequest { pending, binding, is_costly: false };
+        if is_light {
+            self.dispatch_request(bound, context);
+        } else {
+            self.signing.queue_request(bound, false);
+        }
     }
 
     pub(super) fn dispatch_bound_requests(&mut self, context: &mut Context<'_>) {

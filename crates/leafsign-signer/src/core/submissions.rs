@@ -23,12 +23,10 @@ mod held;
 mod in_flight;
 mod intake;
 mod outcomes;
-mod refused;
 
 use admin_queue::AdminQueue;
 use held::HeldRequests;
 use in_flight::{InFlight, Payload};
-use refused::RefusedClients;
 
 /// The smallest window, about 36 requests.
 const MIN_WINDOW_BYTES: usize = 4096;
@@ -48,9 +46,10 @@ pub(super) struct Submissions {
     /// Its unit is bytes of requests.
     stage: Stage<Client, PendingRequest>,
     batch_tokens: TokenBucket,
+    /// Whether the current input has queued a light client's request.
+    has_light_request: bool,
     pub held: HeldRequests,
     admin_queue: AdminQueue,
-    refused: RefusedClients,
     /// Unanswered submissions by sequence number.
     in_flight: BTreeMap<u64, InFlight>,
     /// Whether some entry of `in_flight` may need a copy.
@@ -81,9 +80,9 @@ impl Submissions {
                 MIN_WINDOW_BYTES..=MAX_WINDOW_BYTES,
             )),
             batch_tokens: TokenBucket::new(config.batch_interval, BATCH_BURST_COUNT),
+            has_light_request: false,
             held: HeldRequests::default(),
             admin_queue: AdminQueue::default(),
-            refused: RefusedClients::default(),
             in_flight: BTreeMap::new(),
             must_check_copies: false,
             next_sequence: first_sequence,
@@ -188,18 +187,19 @@ impl Core {
         }
     }
 
-    /// A lone request leaves at once. Under load, `batch_interval` bounds the message rate.
+    /// A lone request leaves at once. Under load each batch takes a token, which bounds the rate of
+    /// messages and of bytes. A light client may borrow the next one from a flood that uses them all.
     fn form_batches(&mut self, now: Duration, fencing_token: FencingToken) {
-        let submissions = &mut self.submissions;
-        let is_due = now >= submissions.batch_tokens.get_next_token_time()
-            || submissions.in_flight.is_empty();
-        if !is_due || submissions.stage.queue.is_empty() || submissions.get_max_batch_bytes() == 0 {
-            return;
-        }
-        submissions.batch_tokens.take_token(now);
-        submissions.refused.retain_clients(|client| self.admission.get_request_count(client) > 0);
-        submissions.refused.count_in_flight(submissions.in_flight.values());
-        loop {
+        let mut may_borrow = std::mem::take(&mut self.submissions.has_light_request);
+        while !self.submissions.stage.queue.is_empty() && self.submissions.get_max_batch_bytes() > 0
+        {
+            let Submissions { batch_tokens, in_flight, .. } = &mut self.submissions;
+            if now >= batch_tokens.get_next_token_time() || in_flight.is_empty() {
+                batch_tokens.take_token(now);
+            } else if !may_borrow || !batch_tokens.borrow_token(now) {
+                return;
+            }
+            may_borrow = false;
             let requests = self.take_batch(now);
             let Some(expires_at) = requests.iter().map(|pending| pending.expires_at).max() else {
                 return;
@@ -217,19 +217,14 @@ impl Core {
     fn take_batch(&mut self, now: Duration) -> Vec<PendingRequest> {
         let (submissions, admission) = (&mut self.submissions, &self.admission);
         let capacity = self.signing.estimate_capacity(submissions.stage.window.get_target_delay());
-        let share = capacity / admission.get_client_count().max(1);
         let unqueued_count = admission.get_admitted_count() - submissions.held.count_requests();
         let (max_byte_count, queue) =
             (submissions.get_max_batch_bytes(), &mut submissions.stage.queue);
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < max_byte_count && batch.len() < MAX_BATCH_COUNT {
             let has_capacity = unqueued_count - queue.len() < capacity;
-            let is_eligible = |client| {
-                (has_capacity || admission.get_request_count(client) <= share.max(1))
-                    && submissions.refused.has_room(client)
-            };
+            let is_eligible = |client| has_capacity || admission.is_within_share(client, capacity);
             let Some(pending) = queue.pop_item(now, is_eligible) else { break };
-            submissions.refused.add_bytes(pending.call.client, || pending.count_bytes());
             byte_count += pending.count_bytes();
             batch.push(pending);
         }

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 
 use super::budgets::BodyBudgets;
 use super::id_tokens::IssuerKeys;
-use super::page_queue::PageQueue;
 use crate::SignerConfig;
 use crate::engine::Engine;
 use crate::metrics::Metrics;
@@ -21,7 +20,6 @@ pub(crate) struct Api {
     /// Names of the keys known to have one level, which `format=lms` requires.
     pub(super) one_level_keys: Mutex<HashSet<String>>,
     pub(super) issuer_keys: IssuerKeys,
-    pub(super) pages: PageQueue,
     pub(super) is_draining: AtomicBool,
 }
 
@@ -33,7 +31,6 @@ impl Api {
             budgets: BodyBudgets::new(config),
             one_level_keys: Mutex::default(),
             issuer_keys: IssuerKeys::new(config.oidc_ca_file.clone()),
-            pages: PageQueue::new(),
             is_draining: AtomicBool::new(false),
         }
     }

@@ -76,22 +76,7 @@ impl Caller {
     }
 
     pub async fn request_admin(&self, request: AdminRequest) -> ApiResult<AdminReply> {
-        let is_list = matches!(
-            request,
-            AdminRequest::ListKeys { limit: 2.., .. }
-                | AdminRequest::ListTeams { .. }
-                | AdminRequest::ListTokens { .. }
-        );
-        let permit = match is_list {
-            true => Some(self.api.pages.acquire_permit(self.client).await?),
-            false => None,
-        };
-        let engine = &self.api.engine;
-        let reply = engine.request_admin(self.connection.number, self.token_hash, request).await?;
-        if let Some(permit) = permit {
-            permit.complete();
-        }
-        Ok(reply)
+        Ok(self.api.engine.request_admin(self.connection.number, self.token_hash, request).await?)
     }
 
     /// Runs `work`, which makes a pass over `byte_count` bytes, off the sockets' threads and in this

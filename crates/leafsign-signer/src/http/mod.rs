@@ -17,7 +17,6 @@ mod linger;
 mod listener;
 mod login;
 mod openapi;
-mod page_queue;
 mod pages;
 mod problem;
 mod refusals;

@@ -181,28 +181,56 @@ fn sends_a_quiet_client_s_list_ahead_of_another_s_backlog() {
 }
 
 #[test]
-fn sends_few_bytes_of_a_client_that_the_ledger_refuses() {
-    let mut harness = Harness::start();
+fn paces_the_bytes_of_a_flood_and_lets_a_light_team_pass_them() {
+    let mut harness = Harness::start_with_capacity(8192);
     let annotations: Attributes = [("file", "x".repeat(2000).as_str())].into_iter().collect();
-    harness.sign_once(1, 1000);
-    harness.request(1, 0..1);
-    let refused = harness.take_batch();
-    harness.request(1, 1..2);
-    let accepted = harness.take_batch();
-    harness.refuse(&refused, &Refusal::KeyExhausted);
     let create_call = |id| {
         (
             CallId(id),
             signer::SignRequest { annotations: annotations.clone(), ..create_request(1, id) },
         )
     };
-    harness
-        .handle_input(Input::Sign { connection_id: 1, calls: (2..102).map(create_call).collect() });
-    let count_sent = |harness: &mut Harness| {
-        harness.advance_ms(10);
-        harness.take_batches().iter().map(|batch| batch.requests.len()).sum::<usize>()
+    harness.handle_input(Input::Sign {
+        connection_id: 1,
+        calls: (0..1000).map(create_call).collect(),
+    });
+    let list_lens = |harness: &mut Harness| {
+        Vec::from_iter(harness.take_batches().iter().map(|batch| batch.requests.len()))
     };
-    assert_eq!(count_sent(&mut harness), 60);
-    harness.bind(&accepted);
-    assert_eq!(count_sent(&mut harness), 40);
+    assert_eq!(list_lens(&mut harness), [30; 16]);
+    harness.request(2, 1000..1001);
+    assert_eq!(harness.take_batch().requests[0], create_request(2, 1000));
+    harness.request(3, 1001..1002);
+    harness.advance_ms(7);
+    assert_eq!(list_lens(&mut harness), [0; 0], "the borrowed token is repaid first");
+    harness.advance_ms(5);
+    assert_eq!(list_lens(&mut harness), [31, 30]);
+}
+
+#[test]
+fn starts_a_light_team_s_signature_while_a_flood_fills_the_window() {
+    let mut harness = Harness::start();
+    harness.request(1, 0..400);
+    let flood = harness.take_batch();
+    harness.bind(&flood);
+    harness.run_tree_work();
+    let job_count = harness.sign_jobs.len();
+    harness.request(2, 400..401);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    harness.run_tree_work();
+    assert!(job_count < 400);
+    assert_eq!(harness.sign_jobs.get(job_count).map(SignJob::get_call_id), Some(CallId(400)));
+}
+
+#[test]
+fn keeps_a_sent_list_in_the_window_after_its_caller_has_gone() {
+    let mut harness = Harness::start();
+    for call_id in (0..100).map(CallId) {
+        let (token_hash, request) =
+            (TokenHash([1; 32]), admin::AdminRequest::ListKeys { after: None, limit: 1000 });
+        harness.handle_input(Input::Admin { connection_id: 1, call_id, token_hash, request });
+        harness.handle_input(Input::Abandon([call_id].into()));
+    }
+    assert_eq!(harness.take_commands().len(), 4);
 }

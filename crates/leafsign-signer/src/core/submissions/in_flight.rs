@@ -81,8 +81,13 @@ impl Submissions {
         self.in_flight.values().filter_map(get_operation_id).collect()
     }
 
+    /// A call that was sent keeps its part of the window until its reply, which the replica sends
+    /// in any case. Only a key creation ends when heartbeats no longer list it.
     pub fn remove_admin_calls(&mut self, call_ids: &BTreeSet<CallId>) -> Vec<Call> {
-        let is_removed = |_: &u64, entry: &mut InFlight| matches!(&entry.payload, Payload::Admin { call, .. } if call_ids.contains(&call.id));
+        let is_removed = |_: &u64, entry: &mut InFlight| {
+            entry.payload.is_costly()
+                && entry.payload.list_calls().iter().any(|call| call_ids.contains(&call.id))
+        };
         let queued = self.remove_queued_admin_calls(|call, _| call_ids.contains(&call.id));
         let removed = self.in_flight.extract_if(.., is_removed);
         removed.flat_map(|(_, entry)| entry.payload.list_calls()).chain(queued).collect()

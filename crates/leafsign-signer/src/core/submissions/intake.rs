@@ -34,6 +34,7 @@ impl Core {
         };
         let requests = calls.into_iter().filter_map(admit).collect();
         self.submissions.queue_call(requests);
+        self.submissions.has_light_request = self.is_light(client);
     }
 
     pub(in crate::core) fn admit_admin_call(

@@ -106,14 +106,11 @@ impl Core {
                     self.submissions.queue_request(released);
                 }
             }
-            self.submissions
-                .refused
-                .record_answer(pending.call.client, answer.is_err() && !must_hold);
             match answer {
                 Ok(binding) => {
                     let team_id = Some(binding.get_leaf().team_id);
                     self.admission.remember_token(now, request.token_hash, team_id);
-                    self.accept_binding(now, pending, binding);
+                    self.accept_binding(pending, binding, context);
                 }
                 Err(_) if must_hold => self.submissions.held.hold_request(pending),
                 Err(refusal) => self.refuse_sign_request(&pending, &refusal, context),
