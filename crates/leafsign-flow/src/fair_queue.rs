@@ -111,6 +111,11 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         self.next_group_id += 1;
     }
 
+    /// Returns whether [`Self::pop_item`] would return an item.
+    pub fn has_item(&self, is_eligible: impl Fn(K) -> bool) -> bool {
+        self.queues.keys().any(|key| is_eligible(*key))
+    }
+
     /// Removes the next item of a key that `is_eligible`. The other keys keep their turns.
     pub fn pop_item(&mut self, now: Duration, is_eligible: impl Fn(K) -> bool) -> Option<T> {
         let (turn_time, key) = *self.turns.iter().find(|(_, key)| is_eligible(*key))?;

@@ -22,8 +22,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::SignerConfig;
 use crate::budget::Reservation;
 use crate::core::{
-    Action, CallId, Client, Context, Core, Input, Priority, SavedState, Time,
-    create_unavailable_problem,
+    Action, CallId, Client, Context, Core, Input, SavedState, Time, create_unavailable_problem,
 };
 use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 use crate::page_thread::PageThread;
@@ -278,11 +277,7 @@ impl Engine {
             (Action::Run { job, priority }, _) => {
                 let (engine, cost) = (self.clone_handle(), job.estimate_cost());
                 let closure = Box::new(move || engine.handle_input(Input::JobFinished(job.run())));
-                match priority {
-                    Priority::Demand => self.pool.push_closure(None, cost, closure),
-                    Priority::Prefetch => self.pool.push_prefetch(closure),
-                    Priority::Build => self.pool.push_slice(cost, closure),
-                }
+                self.pool.push_job(priority, cost, closure);
             }
             (Action::Warn(text), _) => tracing::warn!("{text}"),
             (Action::Sign(job), Some(Caller::Sign(caller))) => {

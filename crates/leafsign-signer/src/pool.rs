@@ -2,36 +2,27 @@
 //!
 //! Half of the cores run the runtime's threads, which serve sockets and compute short batches of
 //! signatures in between, so a request needs no other thread. The other half run the pool's threads,
-//! which build trees and take what the runtime leaves. See journal/signer-admission.md.
+//! which build trees and take what the runtime leaves. See journal/signer-pool.md.
 //!
-//! Work that a request waits for is in one fair queue, which counts its cost. A tree's slice runs
-//! ahead of that work only as far as signatures have earned credit for it, so a saturated signer
-//! builds a little more than it spends.
+//! All work is in one fair queue, which counts its cost. The core withholds the slices that should
+//! yield to a backlog of signatures.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use leafsign_flow::FairQueue;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
-use crate::core::Client;
+use crate::core::{Client, Priority};
 
 /// Costs are SHA-256 compressions in the chain kernel, about 50 per microsecond.
 /// A byte that is hashed or parsed alone, not in a lane of that kernel, costs about this much.
 const BYTES_PER_COMPRESSION: usize = 32;
-/// A thread of the runtime serves no socket during a batch. This one has 8 W8 signatures.
-const RUNTIME_BATCH_COST: usize = 8 * 34 * 256;
-const THREAD_BATCH_COST: usize = 4 * RUNTIME_BATCH_COST;
-/// Credit per cost of a signature. The excess makes up for the pauses between tree jobs.
-const CREDIT_RATIO: f64 = 1.125;
-/// Bounds the credit either way, and so the burst of building that can delay requests.
-const MAX_CREDIT_PER_CORE: f64 = 4.0 * THREAD_BATCH_COST as f64;
-
-/// Half of a signature's hashing is building, which can wait while trees are ahead. So the first
-/// 4,096 W8 signatures per core of a backlog earn no credit, and a burst drains at twice the rate.
-/// The excess credit of the signatures outside backlogs renews this allowance.
-const MAX_BURST_COST_PER_CORE: usize = 128 * THREAD_BATCH_COST;
+/// 8 W8 signatures. A thread of the runtime serves no socket during a batch.
+const BATCH_COST: usize = 8 * 34 * 256;
+/// While handshakes wait, the runtime leaves this much to the pool's threads. It is less than the
+/// core's smallest window.
+const RESERVED_COST: usize = 3 * BATCH_COST;
 
 /// `T` is a signature to compute.
 pub(crate) struct Pool<T> {
@@ -46,24 +37,20 @@ struct State<T> {
     queue: FairQueue<Flow, Item<T>>,
     /// The cost of the signatures in `queue`.
     signature_cost: usize,
-    prefetches: VecDeque<Closure>,
-    /// Each with its cost.
-    slices: VecDeque<(Closure, usize)>,
     /// Tasks of the runtime that take batches of signatures.
     consumer_count: usize,
     /// Threads of the pool that run something.
     busy_count: usize,
-    credit: f64,
-    burst_allowance: usize,
     are_handshakes_waiting: bool,
     is_stopped: bool,
 }
 
+/// Only the pool's threads run closures and jobs, which can take long.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Flow {
     Signatures(Client),
-    /// They can take long, so only the pool's threads run them. `None` serves any client.
-    Closures(Option<Client>),
+    Closures(Client),
+    Jobs(Priority),
 }
 
 enum Item<T> {
@@ -92,12 +79,8 @@ impl<T> Pool<T> {
         let state = State {
             queue: FairQueue::default(),
             signature_cost: 0,
-            prefetches: VecDeque::new(),
-            slices: VecDeque::new(),
             consumer_count: 0,
             busy_count: 0,
-            credit: 0.0,
-            burst_allowance: MAX_BURST_COST_PER_CORE * core_count,
             are_handshakes_waiting: false,
             is_stopped: false,
         };
@@ -107,28 +90,27 @@ impl<T> Pool<T> {
     /// Queues signatures with their clients and costs. Returns how many consumers the caller must
     /// start on the runtime. Each calls [`Self::take_batch`] until it returns `None`.
     pub fn push_signatures(&self, tasks: impl Iterator<Item = (Client, usize, T)>) -> usize {
-        let state = &mut *self.state.lock();
-        for (client, cost, task) in tasks {
-            state.push_item(Flow::Signatures(client), cost, Item::Signature(task, cost));
-            state.signature_cost += cost;
-        }
-        let batch_count = state.get_runtime_cost().div_ceil(RUNTIME_BATCH_COST);
-        let needed_count = batch_count.min(count_runtime_threads(self.core_count));
-        let new_count = needed_count.saturating_sub(state.consumer_count);
-        state.consumer_count += new_count;
-        self.wake_thread(state);
-        new_count
+        self.update_state(|state| {
+            for (client, cost, task) in tasks {
+                state.push_item(Flow::Signatures(client), cost, Item::Signature(task, cost));
+                state.signature_cost += cost;
+            }
+            let batch_count = state.get_runtime_cost().div_ceil(BATCH_COST);
+            let needed_count = batch_count.min(count_runtime_threads(self.core_count));
+            let new_count = needed_count.saturating_sub(state.consumer_count);
+            state.consumer_count += new_count;
+            new_count
+        })
     }
 
     /// Also returns whether signatures remain. It never waits for a batch to fill: batches form from
     /// what arrives while the threads are busy.
     pub fn take_batch(&self) -> Option<(Vec<T>, bool)> {
-        let state = &mut *self.state.lock();
-        let max_cost = state.get_runtime_cost().min(RUNTIME_BATCH_COST);
-        let batch = self.pop_signatures(state, None, max_cost);
-        state.consumer_count -= usize::from(batch.is_empty());
-        self.wake_thread(state);
-        (!batch.is_empty()).then_some((batch, state.get_runtime_cost() > 0))
+        self.update_state(|state| {
+            let batch = state.pop_signatures(None, state.get_runtime_cost().min(BATCH_COST));
+            state.consumer_count -= usize::from(batch.is_empty());
+            (!batch.is_empty()).then_some((batch, state.get_runtime_cost() > 0))
+        })
     }
 
     /// Runs `work` on a thread of the pool, in `client`'s turn. Dropping the future cancels it.
@@ -139,31 +121,20 @@ impl<T> Pool<T> {
         work: F,
     ) -> impl Future<Output = R> + use<T, R, F> {
         let (sender, receiver) = oneshot::channel();
-        let closure = move || {
+        let item = Item::Closure(Box::new(move || {
             if !sender.is_closed() {
                 drop(sender.send(work()));
             }
-        };
-        self.push_closure(Some(client), cost, Box::new(closure));
+        }));
+        self.update_state(|state| state.push_item(Flow::Closures(client), cost, item));
         async { receiver.await.expect("the pool keeps each closure until it has run") }
     }
 
-    /// Queues work that a request of `client`, or of any client, waits for.
-    pub fn push_closure(&self, client: Option<Client>, cost: usize, closure: Closure) {
-        self.update_state(|state| {
-            state.push_item(Flow::Closures(client), cost, Item::Closure(closure));
-        });
+    /// Queues a job of the core.
+    pub fn push_job(&self, priority: Priority, cost: usize, job: Closure) {
+        self.update_state(|state| state.push_item(Flow::Jobs(priority), cost, Item::Closure(job)));
     }
 
-    pub fn push_prefetch(&self, closure: Closure) {
-        self.update_state(|state| state.prefetches.push_back(closure));
-    }
-
-    pub fn push_slice(&self, cost: usize, closure: Closure) {
-        self.update_state(|state| state.slices.push_back((closure, cost)));
-    }
-
-    /// While handshakes wait for the runtime, no core is idle, so only slices with credit run.
     pub fn set_handshakes_waiting(&self, are_waiting: bool) {
         self.update_state(|state| state.are_handshakes_waiting = are_waiting);
     }
@@ -191,113 +162,70 @@ impl<T> Pool<T> {
         self.wakeup.notify_all();
     }
 
-    fn update_state(&self, update: impl FnOnce(&mut State<T>)) {
+    fn update_state<R>(&self, update: impl FnOnce(&mut State<T>) -> R) -> R {
         let state = &mut *self.state.lock();
-        update(state);
+        let output = update(state);
         self.wake_thread(state);
+        output
     }
 
     fn wake_thread(&self, state: &State<T>) {
-        if self.find_source(state).is_some() {
+        if state.queue.has_item(self.create_flow_filter(state)) {
             self.wakeup.notify_one();
         }
     }
 
-    /// Returns where a thread of the pool takes its next work from.
-    fn find_source(&self, state: &State<T>) -> Option<Source> {
+    /// Returns a test of whether a further thread of the pool may take from a flow.
+    fn create_flow_filter(&self, state: &State<T>) -> impl Fn(Flow) -> bool + use<T> {
         let has_core = state.busy_count < self.core_count.div_ceil(2);
-        let has_slice = has_core && !state.slices.is_empty();
-        // A closure needs no free core, since a long one would hold up all others.
-        let has_closure = state.queue.get_queued_cost() > state.signature_cost;
-        let has_backlog = state.signature_cost > state.consumer_count * RUNTIME_BATCH_COST;
-        [
-            (Source::Slices, has_slice && state.credit > 0.0),
-            (Source::Queue, has_closure || (has_core && has_backlog)),
-            (Source::Prefetches, has_core && !state.prefetches.is_empty()),
-            (Source::Slices, has_slice && !state.are_handshakes_waiting),
-        ]
-        .into_iter()
-        .find_map(|(source, has_work)| has_work.then_some(source))
+        let has_backlog = state.signature_cost > state.consumer_count * BATCH_COST;
+        // Building needs almost half of the cores, so it cannot take turns with every client.
+        let must_build = state.consumer_count > 0
+            && state.queue.get_backlog_cost(Flow::Jobs(Priority::Build)) > 0;
+        move |flow| match flow {
+            // They need no free core, since a long one would hold up all others.
+            Flow::Closures(_) | Flow::Jobs(Priority::Demand) => true,
+            Flow::Jobs(Priority::Prefetch | Priority::Build) => has_core,
+            Flow::Signatures(_) => has_core && has_backlog && !must_build,
+        }
     }
 
     fn start_work(&self, state: &mut State<T>) -> Option<Work<T>> {
-        let work = match self.find_source(state)? {
-            Source::Slices => {
-                let (closure, cost) = state.slices.pop_front()?;
-                self.add_credit(state, -(cost as f64));
-                Work::Closure(closure)
-            }
-            Source::Prefetches => Work::Closure(state.prefetches.pop_front()?),
-            Source::Queue => match state.queue.pop_item(Duration::ZERO, |_| true)? {
-                Item::Closure(closure) => Work::Closure(closure),
-                signature => {
-                    let share = state.signature_cost / self.core_count;
-                    let max_cost = share.clamp(RUNTIME_BATCH_COST, THREAD_BATCH_COST);
-                    Work::Signatures(self.pop_signatures(state, Some(signature), max_cost))
-                }
-            },
-        };
+        let item = state.queue.pop_item(Duration::ZERO, self.create_flow_filter(state))?;
         state.busy_count += 1;
-        Some(work)
+        Some(match item {
+            Item::Closure(closure) => Work::Closure(closure),
+            signature => Work::Signatures(state.pop_signatures(Some(signature), BATCH_COST)),
+        })
     }
-
-    /// Returns `first` and further signatures, until their cost reaches `max_cost`.
-    fn pop_signatures(
-        &self,
-        state: &mut State<T>,
-        mut first: Option<Item<T>>,
-        max_cost: usize,
-    ) -> Vec<T> {
-        let (mut batch, mut batch_cost) = (Vec::new(), 0);
-        let has_signatures = |flow| matches!(flow, Flow::Signatures(_));
-        while batch_cost < max_cost
-            && let Some(Item::Signature(task, cost)) =
-                first.take().or_else(|| state.queue.pop_item(Duration::ZERO, has_signatures))
-        {
-            batch.push(task);
-            batch_cost += cost;
-        }
-        state.signature_cost -= batch_cost;
-        self.record_signatures(state, batch_cost);
-        batch
-    }
-
-    fn record_signatures(&self, state: &mut State<T>, cost: usize) {
-        let mut exempt_cost = 0;
-        if state.signature_cost > RUNTIME_BATCH_COST {
-            exempt_cost = cost.min(state.burst_allowance);
-            state.burst_allowance -= exempt_cost;
-        } else {
-            let allowance = state.burst_allowance + ((CREDIT_RATIO - 1.0) * cost as f64) as usize;
-            state.burst_allowance = allowance.min(MAX_BURST_COST_PER_CORE * self.core_count);
-        }
-        self.add_credit(state, CREDIT_RATIO * (cost - exempt_cost) as f64);
-    }
-
-    fn add_credit(&self, state: &mut State<T>, cost: f64) {
-        let max_credit = MAX_CREDIT_PER_CORE * self.core_count as f64;
-        state.credit = (state.credit + cost).clamp(-max_credit, max_credit);
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Source {
-    Queue,
-    Prefetches,
-    Slices,
 }
 
 impl<T> State<T> {
     /// Returns the cost of the signatures that the runtime may take. Only it can run handshakes, so
     /// while some wait, it signs only if the pool's threads fall behind.
     fn get_runtime_cost(&self) -> usize {
-        let reserved_cost = if self.are_handshakes_waiting { 2 * THREAD_BATCH_COST } else { 0 };
+        let reserved_cost = if self.are_handshakes_waiting { RESERVED_COST } else { 0 };
         self.signature_cost.saturating_sub(reserved_cost)
     }
 
     /// Deadlines have had their effect in the core's stages, so each flow is first-in, first-out.
     fn push_item(&mut self, flow: Flow, cost: usize, item: Item<T>) {
         self.queue.push_group(flow, Duration::MAX, cost, [item]);
+    }
+
+    /// Returns `first` and further signatures, until their cost reaches `max_cost`.
+    fn pop_signatures(&mut self, mut first: Option<Item<T>>, max_cost: usize) -> Vec<T> {
+        let (mut batch, mut batch_cost) = (Vec::new(), 0);
+        let has_signatures = |flow| matches!(flow, Flow::Signatures(_));
+        while batch_cost < max_cost
+            && let Some(Item::Signature(task, cost)) =
+                first.take().or_else(|| self.queue.pop_item(Duration::ZERO, has_signatures))
+        {
+            batch.push(task);
+            batch_cost += cost;
+        }
+        self.signature_cost -= batch_cost;
+        batch
     }
 }
 
@@ -307,7 +235,7 @@ mod tests {
 
     use super::*;
 
-    const SIGNATURE_COST: usize = RUNTIME_BATCH_COST / 8;
+    const SIGNATURE_COST: usize = BATCH_COST / 8;
     const SLICE_COST: usize = 32 * SIGNATURE_COST;
 
     /// Each closure sends its name when it runs.
@@ -329,7 +257,9 @@ mod tests {
         }
 
         fn push_slices(&self, count: usize) {
-            (0..count).for_each(|_| self.pool.push_slice(SLICE_COST, self.create_closure("slice")));
+            (0..count).for_each(|_| {
+                self.pool.push_job(Priority::Build, SLICE_COST, self.create_closure("slice"))
+            });
         }
 
         fn push_signatures(&self, client_id: u64, count: usize, cost: usize) -> usize {
@@ -364,7 +294,7 @@ mod tests {
         assert_eq!(fixture.run_round(), ["signatures"; 2]);
 
         let batches: Vec<_> = std::iter::from_fn(|| fixture.pool.take_batch()).collect();
-        assert_eq!(batches.iter().map(|(batch, _)| batch.len()).sum::<usize>(), 1016 - 2 * 32);
+        assert_eq!(batches.iter().map(|(batch, _)| batch.len()).sum::<usize>(), 1016 - 2 * 8);
         assert_eq!(fixture.push_signatures(7, 1, 1), 0, "the second consumer has not ended");
         assert_eq!(fixture.pool.take_batch(), Some((vec![7], false)));
         assert_eq!(fixture.pool.take_batch(), None);
@@ -377,7 +307,7 @@ mod tests {
         fixture.pool.set_handshakes_waiting(true);
         assert_eq!(fixture.push_signatures(1, 1, SIGNATURE_COST), 0);
         assert_eq!(fixture.run_round(), ["signatures"]);
-        assert_eq!(fixture.push_signatures(1, 65, SIGNATURE_COST), 1);
+        assert_eq!(fixture.push_signatures(1, 25, SIGNATURE_COST), 1);
         assert_eq!(fixture.pool.take_batch(), Some((vec![1], false)));
         assert_eq!(fixture.pool.take_batch(), None);
         while !fixture.run_round().is_empty() {}
@@ -387,38 +317,47 @@ mod tests {
     #[test]
     fn cheap_signatures_pass_the_costly_ones_of_another_client() {
         let fixture = Fixture::new(2);
-        fixture.push_signatures(1, 100, RUNTIME_BATCH_COST);
+        fixture.push_signatures(1, 100, BATCH_COST);
         fixture.push_signatures(2, 3, SIGNATURE_COST);
         assert_eq!(fixture.pool.take_batch(), Some((vec![2, 2, 2, 1], true)));
     }
 
     #[test]
-    fn builds_on_half_of_the_cores_unless_handshakes_wait() {
+    fn builds_on_half_of_the_cores_and_runs_demanded_jobs_on_the_others() {
         for (core_count, expected_slice_count) in [(1, 0), (2, 0), (3, 1), (8, 3)] {
             let fixture = Fixture::new(core_count);
             fixture.push_slices(10);
-            fixture.pool.push_prefetch(fixture.create_closure("prefetch"));
-            let expected = [vec!["prefetch"], vec!["slice"; expected_slice_count]].concat();
-            assert_eq!(fixture.run_round(), expected);
-            fixture.pool.set_handshakes_waiting(true);
-            fixture.pool.push_closure(None, 1, fixture.create_closure("demand"));
-            assert_eq!(fixture.run_round(), ["demand"]);
+            fixture.pool.push_job(Priority::Prefetch, 1, fixture.create_closure("prefetch"));
+            fixture.pool.push_job(
+                Priority::Demand,
+                99 * SLICE_COST,
+                fixture.create_closure("demand"),
+            );
+            let slices = vec!["slice"; expected_slice_count];
+            assert_eq!(fixture.run_round(), [vec!["prefetch"], slices, vec!["demand"]].concat());
         }
     }
 
     #[test]
-    fn drains_a_burst_and_then_builds_a_little_more_than_it_signs() {
-        for core_count in [1, 2, 24] {
+    fn builds_ahead_of_the_backlogs_of_many_clients() {
+        for (core_count, thread_count) in [(1, 1), (2, 1), (24, 12)] {
             let fixture = Fixture::new(core_count);
-            fixture.push_slices(10_000);
-            fixture.push_signatures(1, 300_000, SIGNATURE_COST);
-            while fixture.pool.state.lock().burst_allowance > 0 {
-                assert!(!fixture.run_round().contains(&"slice"));
+            fixture.push_slices(3 * thread_count);
+            (0..300)
+                .for_each(|client_id| _ = fixture.push_signatures(client_id, 9, SIGNATURE_COST));
+            for expected in ["slice", "slice", "slice", "signatures"] {
+                assert_eq!(fixture.run_round(), vec![expected; thread_count]);
             }
-            let names: Vec<_> = (0..400).flat_map(|_| fixture.run_round()).collect();
-            let [signed_count, built_count] = ["signatures", "slice"]
-                .map(|expected| names.iter().filter(|&&name| name == expected).count());
-            assert!(built_count.abs_diff(signed_count * 9 / 8) <= 2, "{built_count} slices");
         }
+    }
+
+    #[test]
+    fn building_strands_no_signature_that_the_runtime_has_left() {
+        let fixture = Fixture::new(2);
+        fixture.push_slices(100);
+        fixture.pool.set_handshakes_waiting(true);
+        assert_eq!(fixture.push_signatures(1, 1, SIGNATURE_COST), 0);
+        fixture.pool.set_handshakes_waiting(false);
+        assert_eq!([fixture.run_round(), fixture.run_round()], [["signatures"], ["slice"]]);
     }
 }
