@@ -24,6 +24,10 @@ const BATCH_COST: usize = 8 * 34 * 256;
 /// core's smallest window.
 const RESERVED_COST: usize = 3 * BATCH_COST;
 
+/// `simple`: only the pool's threads sign, on all cores. `cap`: closures need a free core.
+static MODE: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("LEAFSIGN_POOL").unwrap_or_default());
+
 /// `T` is a signature to compute.
 pub(crate) struct Pool<T> {
     core_count: usize,
@@ -183,6 +187,8 @@ impl<T> Pool<T> {
         let must_build = state.consumer_count > 0
             && state.queue.get_backlog_cost(Flow::Jobs(Priority::Build)) > 0;
         move |flow| match flow {
+            _ if *MODE == "simple" => true,
+            Flow::Closures(_) if *MODE == "cap" => has_core,
             // They need no free core, since a long one would hold up all others.
             Flow::Closures(_) | Flow::Jobs(Priority::Demand) => true,
             Flow::Jobs(Priority::Prefetch | Priority::Build) => has_core,
@@ -204,6 +210,9 @@ impl<T> State<T> {
     /// Returns the cost of the signatures that the runtime may take. Only it can run handshakes, so
     /// while some wait, it signs only if the pool's threads fall behind.
     fn get_runtime_cost(&self) -> usize {
+        if *MODE == "simple" {
+            return 0;
+        }
         let reserved_cost = if self.are_handshakes_waiting { RESERVED_COST } else { 0 };
         self.signature_cost.saturating_sub(reserved_cost)
     }
