@@ -24,10 +24,6 @@ const BATCH_COST: usize = 8 * 34 * 256;
 /// core's smallest window.
 const RESERVED_COST: usize = 3 * BATCH_COST;
 
-/// `simple`: only the pool's threads sign, on all cores. `cap`: closures need a free core.
-static MODE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("LEAFSIGN_POOL").unwrap_or_default());
-
 /// `T` is a signature to compute.
 pub(crate) struct Pool<T> {
     core_count: usize,
@@ -53,7 +49,11 @@ struct State<T> {
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Flow {
     Signatures(Client),
-    Closures(Client),
+    /// A long one costs more than a batch.
+    Closures {
+        client: Client,
+        is_long: bool,
+    },
     Jobs(Priority),
 }
 
@@ -130,7 +130,8 @@ impl<T> Pool<T> {
                 drop(sender.send(work()));
             }
         }));
-        self.update_state(|state| state.push_item(Flow::Closures(client), cost, item));
+        let flow = Flow::Closures { client, is_long: cost > BATCH_COST };
+        self.update_state(|state| state.push_item(flow, cost, item));
         async { receiver.await.expect("the pool keeps each closure until it has run") }
     }
 
@@ -187,11 +188,9 @@ impl<T> Pool<T> {
         let must_build = state.consumer_count > 0
             && state.queue.get_backlog_cost(Flow::Jobs(Priority::Build)) > 0;
         move |flow| match flow {
-            _ if *MODE == "simple" => true,
-            Flow::Closures(_) if *MODE == "cap" => has_core,
-            // They need no free core, since a long one would hold up all others.
-            Flow::Closures(_) | Flow::Jobs(Priority::Demand) => true,
-            Flow::Jobs(Priority::Prefetch | Priority::Build) => has_core,
+            // These may displace a thread of the runtime, rather than wait for long work.
+            Flow::Closures { is_long: false, .. } | Flow::Jobs(Priority::Demand) => true,
+            Flow::Closures { .. } | Flow::Jobs(_) => has_core,
             Flow::Signatures(_) => has_core && has_backlog && !must_build,
         }
     }
@@ -210,9 +209,6 @@ impl<T> State<T> {
     /// Returns the cost of the signatures that the runtime may take. Only it can run handshakes, so
     /// while some wait, it signs only if the pool's threads fall behind.
     fn get_runtime_cost(&self) -> usize {
-        if *MODE == "simple" {
-            return 0;
-        }
         let reserved_cost = if self.are_handshakes_waiting { RESERVED_COST } else { 0 };
         self.signature_cost.saturating_sub(reserved_cost)
     }
@@ -344,6 +340,22 @@ mod tests {
             );
             let slices = vec!["slice"; expected_slice_count];
             assert_eq!(fixture.run_round(), [vec!["prefetch"], slices, vec!["demand"]].concat());
+        }
+    }
+
+    #[test]
+    fn only_short_closures_run_beyond_half_of_the_cores() {
+        for (cost, expected_count) in [(BATCH_COST, 3), (BATCH_COST + 1, 2)] {
+            let fixture = Fixture::new(4);
+            let push_closure = |_| {
+                fixture.pool.run_closure(
+                    Client::Connection(1),
+                    cost,
+                    fixture.create_closure("closure"),
+                )
+            };
+            let _results: Vec<_> = (0..3).map(push_closure).collect();
+            assert_eq!(fixture.run_round(), vec!["closure"; expected_count]);
         }
     }
 
