@@ -4,9 +4,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::poll_queue::Flow;
 use crate::budget::Reservation;
+use crate::core::Client;
 
 /// Above this total, the connections that hold the most are closed.
 pub(super) const MAX_TOTAL_BYTES: u64 = 256 << 20;
@@ -28,6 +31,7 @@ pub(super) struct Account {
     /// Set once a team has paid for a wide HTTP/2 receive window. A window that was granted cannot
     /// be taken back, so this lasts as long as the connection.
     pub wide_window: OnceLock<Reservation>,
+    flow: Mutex<Flow>,
     total: Arc<TotalMemory>,
     held_bytes: AtomicU64,
     /// Bytes of all replies so far, and those of them that were written or discarded.
@@ -60,11 +64,22 @@ impl Account {
         Self {
             number,
             wide_window: OnceLock::new(),
+            flow: Flow::NewConnections.into(),
             total,
             held_bytes,
             queued_bytes,
             written_bytes,
         }
+    }
+
+    /// Returns who pays for the connection's polls.
+    pub fn get_flow(&self) -> Flow {
+        *self.flow.lock()
+    }
+
+    /// Records the client of a request, which is `None` for an unknown token.
+    pub fn set_client(&self, client: Option<Client>) {
+        *self.flow.lock() = client.map_or(Flow::UnknownClients, Flow::Client);
     }
 
     pub fn create_charge(self: &Arc<Self>, len: u64) -> Charge {

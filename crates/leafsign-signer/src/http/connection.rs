@@ -22,6 +22,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::body::{BODY_TIMEOUT, MIN_BYTES_PER_SECOND};
 use super::http2::serve_http2;
+use super::metered_socket::MeteredSocket;
 use super::requests::{Connection, MAX_HEADER_BYTES};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -96,17 +97,20 @@ impl Acceptor {
     }
 }
 
-async fn accept_tls(tls: TlsAcceptor, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+async fn accept_tls(
+    tls: TlsAcceptor,
+    socket: TcpStream,
+) -> io::Result<TlsStream<MeteredSocket<TcpStream>>> {
     // After a pause, most queued sockets hold the hello of a client that has timed out.
     if socket.ready(Interest::READABLE).await?.is_read_closed() {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    tls.accept(socket).await
+    tls.accept(MeteredSocket(socket)).await
 }
 
 async fn serve_http1(
     connection: &Connection,
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<MeteredSocket<TcpStream>>,
     shutdown: impl Future<Output = ()>,
 ) -> hyper::Result<()> {
     let service = service_fn(|request| {

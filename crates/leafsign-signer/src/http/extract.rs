@@ -58,6 +58,7 @@ impl Caller {
         let known_client = api.engine.read_core(|core| {
             core.check_accepting().map(|()| token_hash.and_then(|hash| core.find_client(&hash)))
         })?;
+        connection.set_client(known_client);
         let token_hash = token_hash.ok_or_else(|| {
             Problem::new(
                 ErrorCode::Unauthenticated,
@@ -98,6 +99,7 @@ impl Caller {
         self.request_admin(request).await?;
         let client = self.api.engine.read_core(|core| core.find_client(&self.token_hash));
         self.client = client.unwrap_or(Client::Token(self.token_hash));
+        self.connection.set_client(Some(self.client));
         Ok(())
     }
 }

@@ -31,6 +31,8 @@ const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// A client flushes each frame, so the default of 16 KiB slows an upload. See journal/client-stack.md.
 const MAX_FRAME_BYTES: u32 = INITIAL_WINDOW_BYTES / 2;
 const MAX_STREAM_COUNT: u32 = 4096;
+/// Requests that one poll starts, in about one time slice of the poll queue.
+const MAX_POLL_REQUEST_COUNT: usize = 16;
 /// Stream errors in the life of a connection, after which it is closed with all its requests.
 /// Frames of cancelled streams count, so an ordinary client causes thousands in one failover.
 const MAX_ERROR_RESET_COUNT: usize = 1 << 20;
@@ -80,11 +82,16 @@ async fn serve_streams(
             protocol.graceful_shutdown();
         }
         ready!(refusals.poll_refusals(context));
+        let mut request_count = 0;
         loop {
             while let Poll::Ready(Some(_)) = streams.poll_next_unpin(context) {}
             if !is_window_wide && connection.account.wide_window.get().is_some() {
                 is_window_wide = true;
                 protocol.set_target_window_size(WIDE_WINDOW_BYTES);
+            }
+            if request_count == MAX_POLL_REQUEST_COUNT {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
             }
             // This also writes what the streams have queued.
             let (mut request, sender) = match protocol.poll_accept(context) {
@@ -100,6 +107,7 @@ async fn serve_streams(
                 refusals.push_stream(sender);
                 continue;
             }
+            request_count += 1;
             let announced_len = request.headers().get(CONTENT_LENGTH);
             let remaining_len = announced_len.and_then(|value| value.to_str().ok()?.parse().ok());
             let request = request.map(|stream| StreamBody { stream, remaining_len });

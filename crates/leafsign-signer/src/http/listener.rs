@@ -19,9 +19,9 @@ use tokio::net::{TcpListener, TcpStream};
 use super::account::TotalMemory;
 use super::api::Api;
 use super::connection::Acceptor;
+use super::poll_queue::{Flow, PollQueue};
 use super::registry::Registry;
 use super::requests::{Connection, Server};
-use super::self_wake::absorb_self_wakes;
 use crate::core::HEARTBEAT_INTERVAL;
 
 /// The time in which the runtime should serve all sockets once. The window holds the handshakes
@@ -54,6 +54,7 @@ struct Listener {
     started_at: Instant,
     connection_count: u64,
     registry: Registry,
+    polls: PollQueue,
     memory: Arc<TotalMemory>,
     acceptor: Acceptor,
     server: Arc<Server>,
@@ -95,6 +96,7 @@ pub(crate) async fn serve_connections(
         started_at: Instant::now(),
         connection_count: 0,
         registry: Registry::default(),
+        polls: PollQueue::new(thread_count),
         memory: Arc::default(),
         acceptor: Acceptor::new(credentials),
         server: Server::new(api).into(),
@@ -133,8 +135,9 @@ impl Listener {
             if std::mem::replace(&mut were_handshakes_waiting, are_waiting) != are_waiting {
                 self.server.api.engine.pool.set_handshakes_waiting(are_waiting);
             }
-            // This resumes once the runtime has polled the sockets, and has served the ready ones.
+            // This resumes once the runtime has polled the sockets, and has served the new ones.
             tokio::task::yield_now().await;
+            self.polls.wait_for_flow(Flow::NewConnections).await;
             self.stage.window.complete(self.started_at.elapsed(), permit);
         }
     }
@@ -230,8 +233,10 @@ impl Listener {
             Connection::new(self.server.clone(), self.connection_count, self.memory.clone());
         let connection = Arc::new(connection);
         let serve = self.acceptor.serve_socket(connection.clone(), socket);
-        self.registry
-            .spawn_connection(connection, async move { absorb_self_wakes(pin!(serve)).await });
+        let (polls, account) = (self.polls.clone(), connection.account.clone());
+        self.registry.spawn_connection(connection, async move {
+            polls.run_future(pin!(serve), || account.get_flow()).await
+        });
     }
 
     async fn drain_connections(mut self) {

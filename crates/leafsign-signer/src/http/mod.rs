@@ -16,14 +16,15 @@ mod keys;
 mod linger;
 mod listener;
 mod login;
+mod metered_socket;
 mod openapi;
 mod pages;
+mod poll_queue;
 mod problem;
 mod refusals;
 mod registry;
 mod requests;
 mod router;
-mod self_wake;
 mod signatures;
 mod teams;
 

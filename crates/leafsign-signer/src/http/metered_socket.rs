@@ -1,0 +1,115 @@
+//! A socket that moves at most [`MAX_POLL_BYTES`] each way in one poll of its connection.
+//!
+//! One poll of an upload or of a long reply would otherwise move megabytes, in which the thread
+//! serves no other connection.
+
+use std::cell::Cell;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::thread::LocalKey;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// With TLS and the kernel's copy, these take about one time slice of the poll queue.
+const MAX_POLL_BYTES: usize = 128 << 10;
+
+// Each direction has its own count, so that neither can starve the other.
+thread_local! {
+    static READ_BYTES: Cell<usize> = const { Cell::new(0) };
+    static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+pub(super) struct MeteredSocket<S>(pub S);
+
+/// Call it before each poll of a future that uses a [`MeteredSocket`].
+pub(super) fn reset_byte_counts() {
+    READ_BYTES.set(0);
+    WRITTEN_BYTES.set(0);
+}
+
+/// `operation` returns its count of bytes. It runs unless `total_bytes` has reached the limit.
+fn poll_metered(
+    total_bytes: &'static LocalKey<Cell<usize>>,
+    context: &mut Context<'_>,
+    operation: impl FnOnce(&mut Context<'_>) -> Poll<io::Result<usize>>,
+) -> Poll<io::Result<usize>> {
+    if total_bytes.get() >= MAX_POLL_BYTES {
+        context.waker().wake_by_ref();
+        return Poll::Pending;
+    }
+    let poll = operation(context);
+    if let Poll::Ready(Ok(byte_count)) = poll {
+        total_bytes.set(total_bytes.get() + byte_count);
+    }
+    poll
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let (Self(socket), earlier_bytes) = (self.get_mut(), buffer.filled().len());
+        let read = |context: &mut Context<'_>| {
+            let poll = Pin::new(socket).poll_read(context, buffer);
+            poll.map_ok(|()| buffer.filled().len() - earlier_bytes)
+        };
+        poll_metered(&READ_BYTES, context, read).map_ok(drop)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let Self(socket) = self.get_mut();
+        poll_metered(&WRITTEN_BYTES, context, |context| Pin::new(socket).poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self(socket) = self.get_mut();
+        poll_metered(&WRITTEN_BYTES, context, |context| {
+            Pin::new(socket).poll_write_vectored(context, slices)
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, join, repeat};
+
+    use super::*;
+
+    #[test]
+    fn limits_each_direction_until_the_next_poll() {
+        let (mut socket, mut buffer) = (MeteredSocket(join(repeat(1), Vec::new())), [0; 1024]);
+        for _ in 0..2 {
+            reset_byte_counts();
+            let read = || socket.read(&mut buffer).now_or_never();
+            assert_eq!(std::iter::from_fn(read).take(1000).count(), MAX_POLL_BYTES / 1024);
+            let write = || socket.write(&buffer).now_or_never();
+            assert_eq!(std::iter::from_fn(write).take(1000).count(), MAX_POLL_BYTES / 1024);
+        }
+    }
+}
