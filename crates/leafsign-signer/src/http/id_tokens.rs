@@ -53,7 +53,7 @@ struct Issuer {
 
 struct Fetch {
     started_at: Instant,
-    result: Result<Arc<[Jwk]>, String>,
+    result: Result<(), String>,
 }
 
 impl UnverifiedToken {
@@ -158,34 +158,25 @@ impl IssuerKeys {
         }
     }
 
-    /// Sends requests to the token's issuer, so a login rule must name it.
-    pub async fn verify_with_current_keys(
-        &self,
-        token: &UnverifiedToken,
-    ) -> Result<VerifiedToken, Problem> {
+    /// Replaces the cached keys of the token's issuer. It sends requests there, so a login rule must
+    /// name that issuer.
+    pub async fn refresh_keys(&self, token: &UnverifiedToken) -> Result<(), Problem> {
         let issuer = self.issuers.lock().entry(token.issuer.clone()).or_default().clone();
         // Other callers share the fetch, so it must outlive one that disconnects.
         let (name, ca_file) = (token.issuer.clone(), self.ca_file.clone());
         let fetch = tokio::spawn(async move { issuer.refresh_keys(&name, ca_file).await });
-        let keys = fetch.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| {
+        fetch.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| {
             create_unavailable_problem(format!(
                 "cannot fetch the keys of issuer {}: {cause}",
                 token.issuer
             ))
-        })?;
-        token
-            .verify(&keys)?
-            .ok_or_else(|| refuse_token("is not signed by a current key of its issuer"))
+        })
     }
 }
 
 impl Issuer {
     /// Returns the result of a fetch that began after this call. Waiting calls share one.
-    async fn refresh_keys(
-        &self,
-        issuer: &str,
-        ca_file: Option<PathBuf>,
-    ) -> Result<Arc<[Jwk]>, String> {
+    async fn refresh_keys(&self, issuer: &str, ca_file: Option<PathBuf>) -> Result<(), String> {
         let called_at = Instant::now();
         let mut last_fetch = self.last_fetch.lock().await;
         if let Some(Fetch { started_at, result }) = &*last_fetch {
@@ -197,12 +188,11 @@ impl Issuer {
         let started_at = Instant::now();
         let result = tokio::time::timeout(FETCH_TIMEOUT, fetch_keys(issuer, ca_file)).await;
         let result = result.unwrap_or_else(|_| Err(format!("no answer within {FETCH_TIMEOUT:?}")));
-        let fetch = last_fetch.insert(Fetch { started_at, result });
-        match &fetch.result {
-            Ok(keys) => *self.keys.lock() = Some((started_at, keys.clone())),
-            Err(cause) => tracing::warn!(issuer, cause, "cannot fetch the keys of an OIDC issuer"),
+        let result = result.map(|keys| *self.keys.lock() = Some((started_at, keys)));
+        if let Err(cause) = &result {
+            tracing::warn!(issuer, cause, "cannot fetch the keys of an OIDC issuer");
         }
-        fetch.result.clone()
+        last_fetch.insert(Fetch { started_at, result }).result.clone()
     }
 }
 

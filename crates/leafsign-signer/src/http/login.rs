@@ -99,20 +99,29 @@ async fn delete_login_rule(caller: Caller, Path(name): Path<String>) -> ApiResul
 
 /// A caller chooses the issuer's URL, so the ledger must know it before any request goes there.
 async fn verify_id_token(caller: &Caller, token: &UnverifiedToken) -> ApiResult<VerifiedToken> {
-    let issuer_keys = &caller.api.issuer_keys;
-    let (api, owned_token) = (caller.api.clone(), token.clone());
-    let verify_token = move || api.issuer_keys.verify_with_cached_keys(&owned_token);
-    let client = Client::Token(caller.token_hash);
-    let verification = caller.api.engine.pool.run_closure(client, VERIFICATION_COST, verify_token);
-    if let Some(verified) = verification.await? {
+    if let Some(verified) = verify_with_cached_keys(caller, token).await? {
         return Ok(verified);
     }
     match caller.request_admin(AdminRequest::CheckIssuer { issuer: token.issuer.clone() }).await {
-        Ok(_) => Ok(issuer_keys.verify_with_current_keys(token).await?),
-        Err(ApiError(problem)) if problem.code == ErrorCode::Unauthenticated => Err(refuse_token(
-            format_args!("has the issuer {:?}, which no login rule names", token.issuer),
-        )
-        .into()),
-        Err(error) => Err(error),
+        Ok(_) => caller.api.issuer_keys.refresh_keys(token).await?,
+        Err(ApiError(problem)) if problem.code == ErrorCode::Unauthenticated => {
+            let issuer = &token.issuer;
+            let cause = format!("has the issuer {issuer:?}, which no login rule names");
+            return Err(refuse_token(cause).into());
+        }
+        Err(error) => return Err(error),
     }
+    let verified = verify_with_cached_keys(caller, token).await?;
+    Ok(verified.ok_or_else(|| refuse_token("is not signed by a current key of its issuer"))?)
+}
+
+/// Runs on the pool, since anybody can send forged tokens.
+async fn verify_with_cached_keys(
+    caller: &Caller,
+    token: &UnverifiedToken,
+) -> ApiResult<Option<VerifiedToken>> {
+    let (api, token, client) =
+        (caller.api.clone(), token.clone(), Client::Token(caller.token_hash));
+    let verify_token = move || api.issuer_keys.verify_with_cached_keys(&token);
+    Ok(caller.api.engine.pool.run_closure(client, VERIFICATION_COST, verify_token).await?)
 }
