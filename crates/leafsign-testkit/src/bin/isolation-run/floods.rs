@@ -14,6 +14,7 @@ use reqwest::{Certificate, Client, Method, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
 
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
+const CANCELLATION_DELAY: Duration = Duration::from_millis(30);
 const BATCH_ITEM_COUNT: u32 = 1000;
 
 static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(0);
@@ -22,12 +23,22 @@ static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(0);
 pub enum Flood {
     /// 200 connections read one key's status
     KeyStatus,
+    /// 1 connection reads it on 2,000 streams
+    Streams,
     /// 200 connections list 1,000 keys
     KeyLists,
     /// 200 teams list 1,000 keys each
     TeamsKeyLists,
     /// 8 admins list the teams
     TeamLists,
+    /// 8 admins list all teams without naming a page
+    WholeLists,
+    /// 200 connections ask for the longest audit page, and cancel after 30 ms
+    Cancellations,
+    /// 64 connections of a team that is no admin send changes of 1 MB
+    Changes,
+    /// 200 connections log in with a forged ID token
+    ForgedLogins,
     /// 200 connections log in to one team, past its limit
     Logins,
     /// 200 connections search the audit log
@@ -67,7 +78,11 @@ impl Flood {
             Self::KeyStatus => (200, 200, "keys/key-00000", Bytes::new()),
             Self::KeyLists | Self::TeamsKeyLists => (200, 200, "keys", Bytes::new()),
             Self::TeamLists => (8, 8, "teams?limit=1000", Bytes::new()),
-            Self::Logins => (200, 200, "login", "{}".into()),
+            Self::Streams => (1, 2000, "keys/key-00000", Bytes::new()),
+            Self::WholeLists => (8, 8, "teams", Bytes::new()),
+            Self::Cancellations => (200, 200, "audit?limit=20000", Bytes::new()),
+            Self::Changes => (64, 64, "teams", create_large_team()),
+            Self::Logins | Self::ForgedLogins => (200, 200, "login", "{}".into()),
             Self::Searches => (200, 200, "audit", Bytes::new()),
             Self::Refusals => (8, 8, "keys/key-00000/sign-batch", create_batch(16)),
             Self::Signatures => (16, 1024, "keys/heavy/sign", "message".into()),
@@ -80,6 +95,15 @@ impl Flood {
             Value::from_iter(pairs).to_string()
         });
         FloodCalls { connection_count, call_count, path, body, annotations }
+    }
+
+    fn is_status_expected(self, status: StatusCode) -> bool {
+        match self {
+            Self::Changes => status == StatusCode::FORBIDDEN,
+            Self::ForgedLogins => status == StatusCode::UNAUTHORIZED,
+            Self::Logins => status.is_success() || status == StatusCode::FORBIDDEN,
+            _ => status.is_success(),
+        }
     }
 
     /// Never returns. `answer_count` counts the replies that no overload caused.
@@ -95,6 +119,9 @@ impl Flood {
             if let Some(annotations) = &calls.annotations {
                 request = request.header("leafsign-annotations", annotations);
             }
+            if self == Self::Cancellations {
+                request = request.timeout(CANCELLATION_DELAY);
+            }
             let response = request.send().await.ok();
             let Some(mut response) =
                 response.filter(|response| response.status() != StatusCode::SERVICE_UNAVAILABLE)
@@ -104,7 +131,7 @@ impl Flood {
             };
             let status = response.status();
             assert!(
-                status.is_success() || (self == Self::Logins && status == StatusCode::FORBIDDEN),
+                self.is_status_expected(status),
                 "{self:?} got {status}: {:?}",
                 response.text().await
             );
@@ -146,4 +173,8 @@ fn create_batch(message_bytes: usize) -> Bytes {
         json!({ "message": BASE64.encode(message) })
     };
     json!({ "requests": Vec::from_iter((0..BATCH_ITEM_COUNT).map(create_item)) }).to_string().into()
+}
+
+fn create_large_team() -> Bytes {
+    json!({ "name": "large", "keys": vec!["k".repeat(60); 16_000] }).to_string().into()
 }

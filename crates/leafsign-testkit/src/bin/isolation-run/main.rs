@@ -211,12 +211,21 @@ impl Bench {
     ) -> Result<JoinSet<()>> {
         let (id_token, calls) =
             (self.issuer.issue_token("team-0/boot")?, Arc::new(flood.describe_calls()));
+        let (signed_part, _) = id_token.rsplit_once('.').context("a JWT has a signature")?;
+        let other_token = self.issuer.issue_token("other")?;
+        let forged_token =
+            format!("{signed_part}.{}", other_token.rsplit('.').next().unwrap_or_default());
         let create_caller = |index: usize| {
             let token = match flood {
-                Flood::TeamLists | Flood::Searches => self.cluster.admin_token(),
+                Flood::TeamLists | Flood::WholeLists | Flood::Searches | Flood::Cancellations => {
+                    self.cluster.admin_token()
+                }
                 Flood::Logins => &id_token,
+                Flood::ForgedLogins => &forged_token,
                 Flood::TeamsKeyLists => &tokens.teams[index % tokens.teams.len()],
-                Flood::KeyStatus | Flood::KeyLists | Flood::Refusals => &tokens.teams[0],
+                Flood::KeyStatus | Flood::Streams | Flood::KeyLists | Flood::Refusals => {
+                    &tokens.teams[0]
+                }
                 _ => &tokens.heavy,
             };
             Caller::new(&self.cluster, token)
