@@ -62,7 +62,7 @@ impl SendQueue {
         Self {
             state: Mutex::new(State { status, frames: Vec::new(), failure: None, waker: None }),
             max_frame_len: get_max_frame_len(sender),
-            max_queued_len: if receiver == Role::Signer { 16 << 20 } else { 64 << 20 },
+            max_queued_len: if receiver == Role::Signer { 32 << 20 } else { 64 << 20 },
         }
     }
 

@@ -112,7 +112,7 @@ impl Server {
     }
 
     /// Queues `frame` without blocking. It is dropped if `to` is gone. If the frame is too long, or
-    /// 64 MiB of its priority are queued (16 MiB for a signer), the connection ends.
+    /// 64 MiB of its priority are queued (32 MiB for a signer), the connection ends.
     pub fn send(&self, to: Address, frame: Bytes, priority: Priority) {
         if let Some(queue) = self.shared.queues.read().get(&to).and_then(|queues| queues.last()) {
             queue.push_frame(frame, priority);

@@ -7,7 +7,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::{ErrorCode, TokenHash};
+use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash};
 use serde::de::DeserializeOwned;
 
 use super::account::Account;
@@ -90,6 +90,11 @@ impl Caller {
         self.api.engine.pool.run_closure(self.client, estimate_pass_cost(byte_count), work)
     }
 
+    /// Has the ledger check that the token is one of the team `admin`.
+    pub async fn check_admin_team(&self) -> ApiResult<()> {
+        self.request_admin(AdminRequest::GetTeam { name: ADMIN_TEAM.into() }).await.map(drop)
+    }
+
     /// Has the ledger check the token, and its grant for `key_name` if there is one.
     pub async fn check_token(&mut self, key_name: Option<&str>) -> ApiResult<()> {
         let request = match key_name {
@@ -97,10 +102,15 @@ impl Caller {
             None => AdminRequest::ListKeys { after: None, limit: 1 },
         };
         self.request_admin(request).await?;
-        let client = self.api.engine.read_core(|core| core.find_client(&self.token_hash));
-        self.client = client.unwrap_or(Client::Token(self.token_hash));
+        self.client = self.find_client();
         self.connection.set_client(Some(self.client));
         Ok(())
+    }
+
+    /// Returns the client that pays for the work after the ledger has accepted the token.
+    pub fn find_client(&self) -> Client {
+        let client = self.api.engine.read_core(|core| core.find_client(&self.token_hash));
+        client.unwrap_or(Client::Token(self.token_hash))
     }
 }
 

@@ -1,14 +1,20 @@
 //! The parameters and the replies of lists.
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use leafsign_protocol::admin::PageRequest;
+use leafsign_protocol::admin::{Page, PageRequest};
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use super::extract::Caller;
 use super::problem::{ApiResult, create_invalid_request_error};
+
+/// The JSON of a list whose caller names no page. It is within one client's share of the memory.
+const MAX_WHOLE_LIST_BYTES: usize = 64 << 20;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -48,4 +54,55 @@ pub(super) async fn encode_page(
     let encode = move || serde_json::to_vec(&page).expect("a page has only string keys");
     let body = caller.api.engine.page_thread.run_closure(encode).await;
     ([(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+/// Returns `{"FIELD":[...]}` with the items of all pages, for a caller that names no page.
+///
+/// As one frame, a list of thousands of teams would fill the link to the ledger and reset it.
+pub(super) async fn fetch_whole_list<T: Serialize + Send + 'static, F>(
+    caller: &Caller,
+    field: &str,
+    fetch_page: impl Fn(PageRequest) -> F,
+) -> ApiResult<Response>
+where
+    F: Future<Output = ApiResult<Page<T>>>,
+{
+    let client = caller.find_client();
+    let mut reservation = caller.api.budgets.known_memory.create_reservation(client);
+    let (mut body, mut after) = (format!("{{\"{field}\":[").into_bytes(), None);
+    loop {
+        let Page { items, next } =
+            fetch_page(PageRequest { after, limit: MAX_PAGE_ITEM_COUNT }).await?;
+        let is_last = next.0.is_none();
+        let append_page = move || append_items(body, &items, is_last);
+        body = caller.api.engine.page_thread.run_closure(append_page).await;
+        if body.len() > MAX_WHOLE_LIST_BYTES {
+            return Err(create_invalid_request_error(format_args!(
+                "the list exceeds {MAX_WHOLE_LIST_BYTES} bytes: read it in pages, with `limit` and \
+                 `after`"
+            )));
+        }
+        reservation.grow_to(body.capacity() as u64)?;
+        if is_last {
+            // The connection holds the reservation until the client has read the reply.
+            let headers = [(CONTENT_TYPE, "application/json")];
+            return Ok((headers, Extension(Arc::new(reservation)), body).into_response());
+        }
+        after = next.0;
+    }
+}
+
+/// Appends `items` to the open array at the end of `body`, and closes the document if `is_last`.
+fn append_items(mut body: Vec<u8>, items: &[impl Serialize], is_last: bool) -> Vec<u8> {
+    for item in items {
+        if body.last() != Some(&b'[') {
+            body.push(b',');
+        }
+        serde_json::to_writer(&mut body, item).expect("an item has only string keys");
+    }
+    if is_last {
+        body.extend_from_slice(b"]}");
+    }
+    body.shrink_to_fit();
+    body
 }

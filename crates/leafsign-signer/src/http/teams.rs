@@ -7,7 +7,9 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::{IntoResponse, Response};
-use leafsign_protocol::admin::{AdminRequest, Page, TeamSpec, TeamStatus, TeamUpdate};
+use leafsign_protocol::admin::{
+    AdminRequest, Page, PageRequest, TeamSpec, TeamStatus, TeamUpdate, TokenStatus,
+};
 use leafsign_protocol::http::{CreateTokenBody, NewToken, TeamList, TokenList, decode_secret};
 use leafsign_protocol::{Appended, TokenHash, format_token};
 use utoipa_axum::router::OpenApiRouter;
@@ -16,7 +18,7 @@ use utoipa_axum::routes;
 use super::api::Api;
 use super::body::receive_json;
 use super::extract::{Caller, Path, Query, call_ledger};
-use super::pages::{PageQuery, encode_page};
+use super::pages::{PageQuery, encode_page, fetch_whole_list};
 use super::problem::{ApiError, ApiResult};
 use crate::engine::generate_random_bytes;
 
@@ -48,7 +50,12 @@ async fn create_team(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, J
     responses((status = OK, description = "One page, or without `after` and `limit` every team", body = TeamList), ApiError)
 )]
 async fn list_teams(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<Response> {
-    request_teams(caller, AdminRequest::ListTeams { page: Appended(query.into_request()?) }).await
+    let fetch_page =
+        |page| fetch_teams(&caller, AdminRequest::ListTeams { page: Appended(Some(page)) });
+    match query.into_request()? {
+        Some(page) => Ok(encode_teams(&caller, fetch_page(page).await?).await),
+        None => fetch_whole_list(&caller, "teams", fetch_page).await,
+    }
 }
 
 /// Get a team
@@ -145,8 +152,11 @@ async fn list_tokens(
     Path(team): Path<String>,
     Query(query): Query<PageQuery>,
 ) -> ApiResult<Response> {
-    let request = AdminRequest::ListTokens { team, page: Appended(query.into_request()?) };
-    let Page { items: tokens, next: Appended(next) } = call_ledger!(caller, request, Tokens);
+    let fetch_page = |page| fetch_tokens(&caller, team.clone(), page);
+    let Some(page) = query.into_request()? else {
+        return fetch_whole_list(&caller, "tokens", fetch_page).await;
+    };
+    let Page { items: tokens, next: Appended(next) } = fetch_page(page).await?;
     Ok(encode_page(&caller, TokenList { tokens, next }).await)
 }
 
@@ -169,10 +179,22 @@ async fn set_suspended(
     name: Option<String>,
     is_suspended: bool,
 ) -> ApiResult<Response> {
-    request_teams(caller, AdminRequest::SetTeamSuspended { name, is_suspended }).await
+    let page = fetch_teams(&caller, AdminRequest::SetTeamSuspended { name, is_suspended }).await?;
+    Ok(encode_teams(&caller, page).await)
 }
 
-async fn request_teams(caller: Caller, request: AdminRequest) -> ApiResult<Response> {
-    let Page { items: teams, next: Appended(next) } = call_ledger!(caller, request, Teams);
-    Ok(encode_page(&caller, TeamList { teams, next }).await)
+async fn fetch_teams(caller: &Caller, request: AdminRequest) -> ApiResult<Page<TeamStatus>> {
+    Ok(call_ledger!(caller, request, Teams))
+}
+
+async fn fetch_tokens(
+    caller: &Caller,
+    team: String,
+    page: PageRequest,
+) -> ApiResult<Page<TokenStatus>> {
+    Ok(call_ledger!(caller, AdminRequest::ListTokens { team, page: Appended(Some(page)) }, Tokens))
+}
+
+async fn encode_teams(caller: &Caller, page: Page<TeamStatus>) -> Response {
+    encode_page(caller, TeamList { teams: page.items, next: page.next.0 }).await
 }
