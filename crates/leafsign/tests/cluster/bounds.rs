@@ -4,7 +4,9 @@ use futures_util::future::try_join_all;
 use leafsign_protocol::admin::TeamSpec;
 use leafsign_protocol::http::TeamList;
 use leafsign_testkit::cluster::{Cluster, wait_until};
+use serde_json::json;
 
+use crate::api_fixture::{expect_json, expect_problem, start_cluster};
 use crate::signing_fixture::{Fixture, create_builder};
 
 fn list_key_builds(cluster: &Cluster) -> Vec<String> {
@@ -90,4 +92,24 @@ fn lists_teams_and_tokens_in_pages_and_whole() {
     assert_eq!(get_teams(""), TeamList { teams: teams.clone(), next: None });
     let expected = TeamList { teams: teams[8..10].to_vec(), next: Some("team-0009".into()) };
     assert_eq!(get_teams("?after=team-0007&limit=2"), expected);
+}
+
+#[test]
+fn lists_no_team_and_a_few_tokens_whole() {
+    let (_cluster, admin) = start_cluster("");
+    assert_eq!(expect_json(admin.get("/v1/teams"), 200), json!({"teams": []}));
+    expect_json(admin.post("/v1/teams/admin/tokens"), 201);
+    let tokens = expect_json(admin.get("/v1/teams/admin/tokens"), 200);
+    assert_eq!(tokens["tokens"].as_array().unwrap().len(), 2);
+    assert_eq!(tokens, expect_json(admin.get("/v1/teams/admin/tokens?limit=5"), 200));
+}
+
+/// The body is no JSON, so a 403 shows that the signer sent none of it to the ledger.
+#[test]
+fn refuses_a_teams_long_change_before_parsing_it() {
+    let (_cluster, admin) = start_cluster("");
+    let (team, body) = (admin.create_team(json!({"name": "team"})), "x".repeat(20_000));
+    let detail = expect_problem(team.post("/v1/teams").body(body.clone()), 403, "forbidden");
+    assert!(detail.contains("needs an admin token"), "{detail}");
+    expect_problem(admin.post("/v1/teams").body(body), 400, "invalid_request");
 }

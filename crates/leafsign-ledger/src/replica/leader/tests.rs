@@ -274,6 +274,35 @@ fn refuses_changes_by_a_team() {
 }
 
 #[test]
+fn logs_only_the_refusal_of_a_teams_large_change() {
+    let mut harness = Harness::with_team(None, None);
+    let spec = TeamSpec { keys: vec!["k".repeat(64); 16_000], ..TeamSpec::default() };
+    assert!(harness.run_admin(TEAM_TOKEN, AdminRequest::CreateTeam(spec)).is_err());
+    let byte_count = harness.applied.entries.last().unwrap().bytes.len();
+    assert!(byte_count < 200, "the entry has {byte_count} bytes");
+}
+
+#[test]
+fn removes_tokens_an_hour_after_their_expiry_in_bounded_entries() {
+    const TOKEN_COUNT: u16 = 600;
+    let mut harness = Harness::with_team(None, None);
+    for index in 1..TOKEN_COUNT {
+        let token_hash = TokenHash::from_token(&index.to_string());
+        harness.run_admin(ADMIN_TOKEN, create_token_request("camera", token_hash)).unwrap();
+    }
+    let mut count_tokens_after = |duration_ms| {
+        harness.advance_time(duration_ms);
+        maintenance::remove_expired_tokens(&mut harness.leader.entry);
+        harness.commit();
+        let state = &harness.applied.state;
+        state.tokens.list_for_team(state.teams.find_team("camera").unwrap(), None).count()
+    };
+    let counts = [3_600_000, 61_000, 0, 0].map(&mut count_tokens_after);
+    assert_eq!(counts, [600, 344, 88, 0]);
+    assert!(harness.applied.state.authenticate_admin(&ADMIN_TOKEN).is_ok());
+}
+
+#[test]
 fn revokes_the_last_admin_token_without_an_expiry() {
     let mut harness = Harness::with_team(None, None);
     harness.run_admin(ADMIN_TOKEN, create_token_request(ADMIN_TEAM, TokenHash([3; 32]))).unwrap();
