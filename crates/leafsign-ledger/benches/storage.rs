@@ -109,6 +109,9 @@ fn main() -> Result<()> {
         measure_cold(name, directory.path(), || operation(fastrand::u64(..binding_count)))
     };
     measure("retry", &|number| check_retry(&archive, number))?;
+    for (name, reads_ahead) in [("500 retries, in turn", false), ("500 retries", true)] {
+        measure(name, &|_| check_retries(&archive, binding_count, reads_ahead))?;
+    }
     for (name, create_filter) in SEARCHES {
         measure(name, &|number| check_search(&archive, &create_filter(create_binding(number))))?;
     }
@@ -170,6 +173,17 @@ fn check_retry(archive: &Archive, number: u64) -> Result<()> {
     let found = archive.find_binding(binding.team_id, binding.key_id, &binding.request_id)?;
     ensure!(found.as_ref() == Some(&binding), "expected {binding:?}, found {found:?}");
     Ok(())
+}
+
+/// Looks up as many random requests as one submission of a signer holds.
+fn check_retries(archive: &Archive, binding_count: u64, reads_ahead: bool) -> Result<()> {
+    let numbers = Vec::from_iter((0..500).map(|_| fastrand::u64(..binding_count)));
+    let bindings = Vec::from_iter(numbers.iter().map(|&number| create_binding(number)));
+    archive.prefetch_bindings(bindings.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)));
+    if reads_ahead {
+        archive.read_bindings_ahead();
+    }
+    numbers.into_iter().try_for_each(|number| check_retry(archive, number))
 }
 
 fn measure_cold(name: &str, directory: &Path, operation: impl Fn() -> Result<()>) -> Result<()> {

@@ -20,7 +20,7 @@ use crate::consensus::Entry;
 use crate::disk::read_checkpoint;
 use crate::state::{
     Answer, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply,
-    SignBatch, Verdict,
+    SignBatch, SignItem, Verdict,
 };
 use crate::storage::{Archive, FileSystem, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
@@ -316,22 +316,30 @@ impl Applier {
         for decision in &batch.decisions {
             let Decision::Sign(SignBatch { origin, items, .. }) = decision else { continue };
             self.archive.index_all_records()?;
-            let records = Records::Archive(&mut self.archive);
-            for item in items {
-                let is_replied =
-                    matches!(item.verdict, Verdict::Replay) && origin.slot == self.slot;
-                if is_replied || matches!(item.verdict, Verdict::Rebind(_)) {
-                    self.state.look_up(item, &records)?;
-                }
+            let needs_record = |item: &&SignItem| match item.verdict {
+                Verdict::Replay => origin.slot == self.slot,
+                Verdict::Rebind(_) => true,
+                _ => false,
+            };
+            let retries = Vec::from_iter(items.iter().filter(needs_record));
+            if !retries.is_empty() {
+                self.look_up_items(retries.into_iter())?;
             }
         }
         Ok(())
     }
 
     fn look_up(&mut self, batches: &[SignBatch]) -> Result<Vec<Lookup>, StorageError> {
+        self.look_up_items(batches.iter().flat_map(|batch| &batch.items))
+    }
+
+    fn look_up_items<'a>(
+        &mut self,
+        items: impl Iterator<Item = &'a SignItem> + Clone,
+    ) -> Result<Vec<Lookup>, StorageError> {
+        self.state.prefetch_items(items.clone(), &Records::Archive(&mut self.archive));
+        self.archive.read_bindings_ahead();
         let records = Records::Archive(&mut self.archive);
-        let items = batches.iter().flat_map(|batch| &batch.items);
-        self.state.prefetch_items(items.clone(), &records);
         items
             .map(|item| match item.verdict {
                 Verdict::Refuse(_) => Ok(Lookup::Unbound),

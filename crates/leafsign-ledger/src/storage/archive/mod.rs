@@ -113,6 +113,12 @@ impl Archive {
         self.index.lock().prefetch_requests(requests);
     }
 
+    /// Overlaps the disk reads that lookups of the requests of the last
+    /// [`Self::prefetch_bindings`] need.
+    pub fn read_bindings_ahead(&self) {
+        self.index.lock().read_ahead();
+    }
+
     /// Call it periodically for a key that binds no more leaves. After a period with few lookups it
     /// frees the key's filters. Lookups then read the index files, until there are many again.
     pub fn retire_key(&mut self, key_id: u64) {

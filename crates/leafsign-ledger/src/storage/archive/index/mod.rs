@@ -11,6 +11,7 @@ mod filter;
 mod memory;
 mod memtable;
 mod offset_cache;
+mod read_ahead;
 mod recent;
 mod run;
 mod run_file;
@@ -65,6 +66,8 @@ pub struct RequestIndex {
     version: u64,
     /// A direct-mapped cache of `(term, key_id)` pairs that no closed chunk contains.
     absent_requests: Vec<(u64, u64)>,
+    /// The other pairs of the last `prefetch_requests`.
+    possible_retries: Vec<(u64, u64)>,
     /// The lookups of each retired key since it was last retired.
     retired_keys: HashMap<u64, u32>,
     /// The closed chunks after `runs`, oldest first.
@@ -89,6 +92,8 @@ struct RunView {
     start: u64,
     /// By key ID; `None` if the run has no binding of the key.
     filters: HashMap<u64, Option<Filter>>,
+    /// What the last `read_ahead` has found, by term and key ID.
+    found_offsets: HashMap<(u64, u64), Vec<u64>>,
 }
 
 impl RequestIndex {
@@ -106,6 +111,7 @@ impl RequestIndex {
             runs: runs.into_iter().map(RunView::new).collect(),
             version: catalog.get_version(),
             absent_requests: Vec::new(),
+            possible_retries: Vec::new(),
             retired_keys: HashMap::default(),
             closed_memtables: VecDeque::new(),
             open_memtable: Memtable::new(offset, catalog.segments.get_chunk_len()),
@@ -164,6 +170,7 @@ impl RequestIndex {
     pub fn prefetch_requests<'a>(&mut self, requests: impl IntoIterator<Item = Request<'a>>) {
         self.update_view();
         self.absent_requests.resize(ABSENT_CACHE_COUNT, (END_TERM, 0));
+        self.possible_retries.clear();
         let compute_term = |(team_id, key_id, request_id): Request| {
             (self.hasher.compute_request_term(team_id, request_id), key_id)
         };
@@ -340,7 +347,7 @@ impl RequestIndex {
                 return Ok(Some(found));
             }
         }
-        for index in (0..self.runs.partition_point(|view| view.start < search_end)).rev() {
+        for index in (0..self.count_searched_runs(hash)).rev() {
             let offsets = self.find_run_offsets(index, term, key_id)?;
             if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
                 return Ok(Some(found));
@@ -349,8 +356,28 @@ impl RequestIndex {
         Ok(None)
     }
 
+    /// Returns how many of the oldest runs may contain the request with `hash`.
+    fn count_searched_runs(&self, hash: u64) -> usize {
+        let search_end = self.recent_filter.get_search_end(hash);
+        self.runs.partition_point(|view| view.start < search_end)
+    }
+
     /// Returns the offsets of the bindings of `key_id` with `term` in the run at `index`.
     fn find_run_offsets(&mut self, index: usize, term: u64, key_id: u64) -> Result<Vec<u64>> {
+        if !self.may_run_contain(index, term, key_id)? {
+            return Ok(Vec::new());
+        }
+        let RunView { run, found_offsets, .. } = &mut self.runs[index];
+        if let Some(offsets) = found_offsets.remove(&(term, key_id)) {
+            return Ok(offsets);
+        }
+        let key_index = run.find_key(key_id).map(|index| index as u64);
+        let entries = run.find_entries(Table::Request, term..=term)?.into_iter();
+        Ok(entries.filter(|entry| Some(entry.qualifier) == key_index).map(|e| e.offset).collect())
+    }
+
+    /// Asks the filter of the run at `index`, and returns true while that is not in memory.
+    fn may_run_contain(&mut self, index: usize, term: u64, key_id: u64) -> Result<bool> {
         let lookup_count = self.retired_keys.get(&key_id);
         let is_unfiltered = lookup_count.is_some_and(|count| *count < MIN_FILTERED_LOOKUP_COUNT)
             && !self.catalog.is_key_active(key_id);
@@ -365,12 +392,7 @@ impl RequestIndex {
                 }
             },
         };
-        if filter.is_some_and(|filter| filter.as_ref().is_none_or(|f| !f.contains(term))) {
-            return Ok(Vec::new());
-        }
-        let key_index = run.find_key(key_id).map(|index| index as u64);
-        let entries = run.find_entries(Table::Request, term..=term)?.into_iter();
-        Ok(entries.filter(|entry| Some(entry.qualifier) == key_index).map(|e| e.offset).collect())
+        Ok(filter.is_none_or(|filter| filter.as_ref().is_some_and(|f| f.contains(term))))
     }
 
     /// Returns the last binding of `request` among the bindings at `offsets`, which the index
@@ -422,8 +444,13 @@ impl RequestIndex {
             }
         }
         Filter::probe_batch(&probes, &mut may_be_present);
-        for index in (0..requests.len()).filter(|&index| !may_be_present[index]) {
-            self.absent_requests[hashes[index] as usize % ABSENT_CACHE_COUNT] = requests[index];
+        for (index, &request) in requests.iter().enumerate() {
+            match may_be_present[index] {
+                true => self.possible_retries.push(request),
+                false => {
+                    self.absent_requests[hashes[index] as usize % ABSENT_CACHE_COUNT] = request
+                }
+            }
         }
     }
 }
@@ -436,7 +463,12 @@ impl Drop for RequestIndex {
 
 impl RunView {
     fn new(run: Arc<Run>) -> Self {
-        Self { start: run.get_coverage().range.start, run, filters: HashMap::default() }
+        Self {
+            start: run.get_coverage().range.start,
+            run,
+            filters: HashMap::default(),
+            found_offsets: HashMap::default(),
+        }
     }
 }
 

@@ -100,6 +100,20 @@ impl Run {
         TableCursor::seek(&self.file, &self.footer.tables[table as usize], (term, offset))
     }
 
+    /// Starts the first disk read of a seek to `term`.
+    pub fn prefetch_fences(&self, table: Table, term: u64) {
+        if let Some(position) = self.footer.tables[table as usize].find_fence_page((term, 0)) {
+            self.file.prefetch_frame(position);
+        }
+    }
+
+    /// Completes the first disk read of a seek to `term`, and starts the second.
+    pub fn prefetch_entries(&self, table: Table, term: u64) -> Result<()> {
+        let position = self.footer.tables[table as usize].find_entry_page(&self.file, (term, 0))?;
+        self.file.prefetch_frame(position);
+        Ok(())
+    }
+
     pub fn find_entries(&self, table: Table, terms: RangeInclusive<u64>) -> Result<Vec<Entry>> {
         let (mut cursor, mut entries) = (self.seek(table, *terms.start(), 0)?, Vec::new());
         while terms.contains(&cursor.get_entry().term) {

@@ -68,11 +68,16 @@ impl RunFile {
         Ok((file, footer))
     }
 
-    /// Returns whether a read has failed its checks.
     pub fn get_len(&self) -> u64 {
         self.len
     }
 
+    /// Starts the first disk read of a [`FrameReader`] at `position`.
+    pub fn prefetch_frame(&self, position: u64) {
+        self.file.prefetch_range(position, MIN_READ_LEN as u64);
+    }
+
+    /// Returns whether a read has failed its checks.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }

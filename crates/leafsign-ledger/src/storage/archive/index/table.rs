@@ -40,6 +40,20 @@ pub struct TableCursor<'a> {
     index: usize,
 }
 
+impl TableLayout {
+    /// Returns the position of the fence page that a seek to `target` reads, if it reads one.
+    pub fn find_fence_page(&self, target: (u64, u64)) -> Option<u64> {
+        find_page(&self.root_fences, target)
+    }
+
+    /// Returns the position of the entry page at which a seek to `target` starts.
+    pub fn find_entry_page(&self, file: &RunFile, target: (u64, u64)) -> Result<u64> {
+        let Some(position) = self.find_fence_page(target) else { return Ok(self.pages.start) };
+        let fences = TableCursor::open(file, position..self.fence_pages_end)?.page;
+        Ok(find_page(&fences, target).unwrap_or(self.pages.start))
+    }
+}
+
 impl<'a> TableWriter<'a> {
     pub fn new(output: &'a mut RunFileWriter) -> Self {
         Self { output, page: Vec::with_capacity(ENTRIES_PER_PAGE), fences: Vec::new() }
@@ -75,15 +89,7 @@ impl<'a> TableCursor<'a> {
     /// Returns a cursor at the first entry that is at least `(term, offset)`.
     pub fn seek(file: &'a RunFile, layout: &TableLayout, target: (u64, u64)) -> Result<Self> {
         let is_before = |entry: &Entry| (entry.term, entry.offset) < target;
-        let find_page = |fences: &[Entry]| {
-            Some(fences[fences.partition_point(is_before).checked_sub(1)?].qualifier)
-        };
-        let mut start = layout.pages.start;
-        if let Some(position) = find_page(&layout.root_fences) {
-            let fences = Self::open(file, position..layout.fence_pages_end)?.page;
-            start = find_page(&fences).unwrap_or(start);
-        }
-        let mut cursor = Self::open(file, start..layout.pages.end)?;
+        let mut cursor = Self::open(file, layout.find_entry_page(file, target)?..layout.pages.end)?;
         while is_before(&cursor.get_entry()) {
             cursor.advance()?;
         }
@@ -117,6 +123,12 @@ impl<'a> TableCursor<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns the position of the last page whose fence is before `target`.
+fn find_page(fences: &[Entry], target: (u64, u64)) -> Option<u64> {
+    let count = fences.partition_point(|fence| (fence.term, fence.offset) < target);
+    Some(fences[count.checked_sub(1)?].qualifier)
 }
 
 /// Writes the first term and offset, the entry count, and three columns: the term deltas, the

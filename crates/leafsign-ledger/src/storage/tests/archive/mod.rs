@@ -202,6 +202,9 @@ fn finds_prefetched_bindings_across_filter_generations() {
         fill_archive(&mut archive, count - 500..count);
         let requests = Vec::from_iter((0..count + 20).map(|number| create_binding(number, 0)));
         archive.prefetch_bindings(requests.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)));
+        if count % 1000 == 0 {
+            archive.read_bindings_ahead();
+        }
         check_bindings(&archive, count, 1);
     }
 }
@@ -350,6 +353,7 @@ impl ArchiveModel {
                 archive.prefetch_bindings(
                     requests.iter().map(|b| (b.team_id, b.key_id, &*b.request_id)),
                 );
+                archive.read_bindings_ahead();
             }
             let expected = latest.get(&(request.team_id, request.key_id, &request.request_id));
             assert_eq!(find_number(archive, number).unwrap().as_ref(), expected.copied());
