@@ -26,7 +26,8 @@ use crate::core::{
 };
 use crate::jobs::{SignJob, SignJobError, SignReceipt, Signature, StreamHasher, sign_messages};
 use crate::page_thread::PageThread;
-use crate::pool::{Pool, estimate_pass_cost};
+use crate::poll_queue::PollQueue;
+use crate::pool::{Pool, count_runtime_threads, estimate_pass_cost};
 use crate::spool::{Chunk, SpoolFile};
 
 /// Chunks of a spooled message that wait for one hasher, and that it hashes in one turn.
@@ -42,6 +43,7 @@ pub(crate) struct Engine {
     state: Mutex<State>,
     pub links: Vec<Link>,
     pub pool: Pool<SignTask>,
+    pub polls: PollQueue,
     pub page_thread: PageThread,
     /// A copy of [`Core::is_overloaded`], which needs no lock.
     is_overloaded: AtomicBool,
@@ -128,6 +130,7 @@ impl Engine {
                 .into(),
                 links: (0..).map(Slot).zip(&config.ledgers).map(connect).collect(),
                 pool: Pool::new(thread_count),
+                polls: PollQueue::new(count_runtime_threads(thread_count)),
                 page_thread,
                 is_overloaded: AtomicBool::new(false),
                 timer_reset: Notify::new(),
@@ -372,7 +375,7 @@ impl Engine {
             self.run_sign_tasks(tasks);
             if has_more {
                 // The replies are written, and the sockets are read, before the next batch.
-                tokio::task::yield_now().await;
+                self.polls.yield_to_connections().await;
             }
         }
     }

@@ -7,9 +7,9 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::poll_queue::Flow;
 use crate::budget::Reservation;
 use crate::core::Client;
+use crate::poll_queue::Flow;
 
 /// Above this total, the connections that hold the most are closed.
 pub(super) const MAX_TOTAL_BYTES: u64 = 256 << 20;

@@ -22,8 +22,8 @@ use tokio_rustls::server::TlsStream;
 
 use super::body::{BODY_TIMEOUT, MIN_BYTES_PER_SECOND};
 use super::http2::serve_http2;
-use super::metered_socket::MeteredSocket;
 use super::requests::{Connection, MAX_HEADER_BYTES};
+use crate::metered_socket::MeteredSocket;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);

@@ -19,10 +19,10 @@ use tokio::net::{TcpListener, TcpStream};
 use super::account::TotalMemory;
 use super::api::Api;
 use super::connection::Acceptor;
-use super::poll_queue::{Flow, PollQueue};
 use super::registry::Registry;
 use super::requests::{Connection, Server};
 use crate::core::HEARTBEAT_INTERVAL;
+use crate::poll_queue::Flow;
 
 /// The time in which the runtime should serve all sockets once. The window holds the handshakes
 /// that start in one such pass.
@@ -54,7 +54,6 @@ struct Listener {
     started_at: Instant,
     connection_count: u64,
     registry: Registry,
-    polls: PollQueue,
     memory: Arc<TotalMemory>,
     acceptor: Acceptor,
     server: Arc<Server>,
@@ -96,7 +95,6 @@ pub(crate) async fn serve_connections(
         started_at: Instant::now(),
         connection_count: 0,
         registry: Registry::default(),
-        polls: PollQueue::new(thread_count),
         memory: Arc::default(),
         acceptor: Acceptor::new(credentials),
         server: Server::new(api).into(),
@@ -137,7 +135,7 @@ impl Listener {
             }
             // This resumes once the runtime has polled the sockets, and has served the new ones.
             tokio::task::yield_now().await;
-            self.polls.wait_for_flow(Flow::NewConnections).await;
+            self.server.api.engine.polls.wait_for_flow(Flow::NewConnections).await;
             self.stage.window.complete(self.started_at.elapsed(), permit);
         }
     }
@@ -233,7 +231,7 @@ impl Listener {
             Connection::new(self.server.clone(), self.connection_count, self.memory.clone());
         let connection = Arc::new(connection);
         let serve = self.acceptor.serve_socket(connection.clone(), socket);
-        let (polls, account) = (self.polls.clone(), connection.account.clone());
+        let (polls, account) = (self.server.api.engine.polls.clone(), connection.account.clone());
         self.registry.spawn_connection(connection, async move {
             polls.run_future(pin!(serve), || account.get_flow()).await
         });

@@ -20,10 +20,10 @@ thread_local! {
     static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-pub(super) struct MeteredSocket<S>(pub S);
+pub(crate) struct MeteredSocket<S>(pub S);
 
 /// Call it before each poll of a future that uses a [`MeteredSocket`].
-pub(super) fn reset_byte_counts() {
+pub(crate) fn reset_byte_counts() {
     READ_BYTES.set(0);
     WRITTEN_BYTES.set(0);
 }

@@ -18,11 +18,13 @@ use leafsign_flow::FairQueue;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::metered_socket::reset_byte_counts;
 use crate::core::Client;
+use crate::metered_socket::reset_byte_counts;
 
 /// A hundred times the cost of checking the sockets.
 const TIME_SLICE: Duration = Duration::from_micros(200);
+/// For each batch of signatures, busy connections get about twice its time.
+const MAX_YIELDED_SLICE_COUNT: usize = 16;
 
 const IDLE: u8 = 0;
 const RUNNING: u8 = 1;
@@ -35,7 +37,7 @@ thread_local! {
 
 /// Who pays for a connection's polls.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) enum Flow {
+pub(crate) enum Flow {
     /// The connection has had no request yet.
     NewConnections,
     /// The ledger has not recently accepted the token of its latest request.
@@ -44,7 +46,7 @@ pub(super) enum Flow {
 }
 
 #[derive(Clone)]
-pub(super) struct PollQueue(Arc<Mutex<State>>);
+pub(crate) struct PollQueue(Arc<Mutex<State>>);
 
 struct State {
     /// Every poll costs 1, since its duration is bounded but not known in advance. It is empty unless `free_count` is 0.
@@ -93,6 +95,17 @@ impl PollQueue {
                 return output;
             }
             poll_fn(|context| filter.poll_woken(context)).await;
+        }
+    }
+
+    /// Lets the connections run until none waits, for a task that holds its thread for far longer
+    /// than a time slice. It would otherwise leave them only one slice each time.
+    pub async fn yield_to_connections(&self) {
+        for _ in 0..MAX_YIELDED_SLICE_COUNT {
+            tokio::task::yield_now().await;
+            if self.0.lock().waiters.is_empty() {
+                return;
+            }
         }
     }
 
@@ -219,6 +232,11 @@ mod tests {
         let earlier_count = poll_count.load(SeqCst);
         queue.wait_for_flow(Flow::NewConnections).await;
         assert!(poll_count.load(SeqCst) - earlier_count >= FLOOD_TASK_COUNT - 4);
+
+        let earlier_count = poll_count.load(SeqCst);
+        queue.yield_to_connections().await;
+        let passed_count = poll_count.load(SeqCst) - earlier_count;
+        assert!((MAX_YIELDED_SLICE_COUNT / 2..FLOOD_TASK_COUNT).contains(&passed_count));
 
         tasks.shutdown().await;
         let state = queue.0.lock();
