@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 use super::network::Network;
 use super::{REGIONS, get_round_trip};
 use crate::cluster::{Cluster, ClusterBuilder};
+use crate::mock_server::ANY_LOOPBACK_PORT;
 use crate::postgres::PostgresServer;
-use crate::s3::S3Server;
+use crate::s3::{
+    S3Mock, S3Server, SECRET_ACCESS_KEY, ServiceClass, format_store_url, write_credentials,
+};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum StoreKind {
@@ -14,6 +17,8 @@ pub enum StoreKind {
     Postgres,
     /// An S3 server in each region, which needs `minio` in PATH
     S3,
+    /// A mock in each region, with the service times of S3 Standard
+    S3Standard,
     /// One directory, which no fault affects
     Directory,
     /// For a binary from before reservation stores
@@ -44,6 +49,13 @@ impl Stores {
                 StoreKind::S3 => {
                     let server = S3Server::start();
                     (server.address, server.get_store_url("run"), Box::new(server))
+                }
+                StoreKind::S3Standard => {
+                    let mock = S3Mock::start(ANY_LOOPBACK_PORT, ServiceClass::Standard);
+                    let credentials = tempfile::NamedTempFile::new().unwrap();
+                    write_credentials(credentials.path(), SECRET_ACCESS_KEY);
+                    let url = format_store_url(mock.server.address, credentials.path(), "run");
+                    (mock.server.address, url, Box::new((mock, credentials)))
                 }
                 StoreKind::Directory | StoreKind::None => return None,
             };
