@@ -141,6 +141,13 @@ pub enum Message {
     },
 }
 
+impl Message {
+    /// Returns whether release 0.2.0 can decode it. Omitting any other message costs only time.
+    pub fn is_in_wire_version_3(&self) -> bool {
+        !matches!(self, Self::Progress { .. })
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Output {
     Send {

@@ -361,7 +361,7 @@ impl Replica {
                 }
                 Output::Reset { next_index } => LogTask::Reset { next_index },
                 Output::Send { to, priority, message } => {
-                    self.send_to_peer(to, priority, PeerMessage::Consensus(message), actions);
+                    self.send_consensus_message(to, priority, message, actions);
                     continue;
                 }
                 Output::CatchUp { leader } => {

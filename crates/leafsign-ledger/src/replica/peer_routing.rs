@@ -77,6 +77,21 @@ impl Replica {
         }
     }
 
+    /// Drops `message` if the peer may run release 0.2.0, which reports no head, and cannot decode it.
+    pub(super) fn send_consensus_message(
+        &self,
+        to: Slot,
+        priority: Priority,
+        message: Message,
+        actions: &mut Vec<Action>,
+    ) {
+        let is_upgraded = self.summary.header.has_heads()
+            || self.peers.find_peer(to).is_some_and(|peer| peer.get_status().head.0.is_some());
+        if is_upgraded || message.is_in_wire_version_3() {
+            self.send_to_peer(to, priority, PeerMessage::Consensus(message), actions);
+        }
+    }
+
     pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
         let status = self.get_peer_status();
         let leader_delay =
