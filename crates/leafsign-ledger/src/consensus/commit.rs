@@ -21,6 +21,14 @@ pub(super) struct Acknowledgements {
     early: BTreeMap<Slot, Vec<(ReplicaId, Mark)>>,
 }
 
+impl Acknowledgements {
+    /// Returns how many entries of this log `id` has acknowledged.
+    pub fn find_acknowledged_count(&self, id: ReplicaId) -> Option<u64> {
+        let (matched_id, position) = self.matched.get(&id.slot)?;
+        (*matched_id == id).then_some(position.index + 1)
+    }
+}
+
 impl Raft {
     /// Returns the durable entry that the head's mark can move to (H3).
     pub(super) fn find_next_mark(&self) -> Option<Mark> {

@@ -1,10 +1,10 @@
 //! Elections. A vote only promises to ignore lower ballots; the candidate compares the logs.
 //!
 //! The leader names a successor. A follower that suspects the leader votes for that successor
-//! without being asked, so a failover costs its detection and half a round trip. A leader that sees
-//! a higher ballot votes for it too, so a false suspicion costs only a handover. The successor relays
-//! the heartbeats, so one bad link rarely causes one. If all that fails, voters campaign after a
-//! pre-vote. See journal/failover.md.
+//! without being asked, and sends it the entries that it may lack. So a failover costs its detection
+//! and half a round trip. A leader that sees a higher ballot votes for it too, so a false suspicion
+//! costs only a handover. The successor relays the heartbeats, so one bad link rarely causes one. If
+//! all that fails, voters campaign after a pre-vote. See journal/failover.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +20,8 @@ use super::{Config, Message, Output, Raft};
 const UNASKED_VOTE_TIMEOUT_COUNT: u32 = 10;
 /// Failed campaigns lengthen the timeout up to this factor, so that slow links still elect.
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// A successor that lacks more gives way to its voter sooner than a link carries them.
+const MAX_RELAY_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub(super) struct Election {
@@ -31,8 +33,6 @@ pub(super) struct Election {
     leader_heard_at: Option<Duration>,
     campaign_count: u32,
     pub successor: Option<ReplicaId>,
-    /// A follower that was heard after the leader fell silent, with the end of its durable log.
-    survivor: Option<(ReplicaId, Option<Mark>)>,
     /// The ballot and the sequence of the last heartbeat from the leader itself.
     pub last_heartbeat: (Ballot, u64),
     /// The commit in that heartbeat.
@@ -60,7 +60,7 @@ pub(super) struct ReceivedVote {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum VoteRecipients {
-    Candidate,
+    Candidate(Priority),
     Peers(Priority),
 }
 
@@ -72,7 +72,6 @@ impl Election {
             leader_heard_at: None,
             campaign_count: 0,
             successor: None,
-            survivor: None,
             last_heartbeat: Default::default(),
             leader_commit: None,
             unsent_vote: None,
@@ -153,14 +152,7 @@ impl Raft {
         (election.has_leader, election.waiting_since, election.campaign_count) = (true, now, 0);
         election.leader_heard_at = Some(now);
         election.pre_votes.clear();
-        election.survivor = None;
         true
-    }
-
-    pub(super) fn record_survivor(&mut self, now: Duration, from: ReplicaId, last: Option<Mark>) {
-        if now > self.election.waiting_since + 2 * self.config.heartbeat_interval {
-            self.election.survivor = Some((from, last));
-        }
     }
 
     pub(super) fn check_leader(&mut self, now: Duration, stall: Duration) {
@@ -284,13 +276,17 @@ impl Raft {
 
     /// Votes for `ballot`. The vote leaves once the head holds it.
     pub(super) fn cast_vote(&mut self, now: Duration, ballot: Ballot) {
-        tracing::info!(term = %ballot.term, candidate = %ballot.leader.slot, "voting");
         // A leader's vote follows its appends, so that the successor has its whole log by then.
         let recipients = match self.is_leader() {
             true => VoteRecipients::Peers(Priority::Log),
             false if ballot.leader == self.id => VoteRecipients::Peers(Priority::Control),
-            false => VoteRecipients::Candidate,
+            false => VoteRecipients::Candidate(Priority::Control),
         };
+        self.cast_vote_to(now, ballot, recipients);
+    }
+
+    fn cast_vote_to(&mut self, now: Duration, ballot: Ballot, recipients: VoteRecipients) {
+        tracing::info!(term = %ballot.term, candidate = %ballot.leader.slot, "voting");
         self.raise_vote(ballot);
         (self.election.unsent_vote, self.election.leader_heard_at) = (Some(recipients), None);
         self.election.restart_timer(now);
@@ -309,8 +305,10 @@ impl Raft {
             let message = Message::Vote { ballot, last, mark: Appended(head.mark) };
             match recipients {
                 VoteRecipients::Peers(priority) => self.broadcast(priority, &message),
-                VoteRecipients::Candidate if ballot.leader.slot == self.id.slot => {}
-                VoteRecipients::Candidate => self.send_control(ballot.leader.slot, message),
+                VoteRecipients::Candidate(_) if ballot.leader.slot == self.id.slot => {}
+                VoteRecipients::Candidate(priority) => {
+                    self.outputs.push(Output::Send { to: ballot.leader.slot, priority, message })
+                }
             }
         }
         self.lead_if_elected(now);
@@ -349,22 +347,32 @@ impl Raft {
         let interval = UNASKED_VOTE_TIMEOUT_COUNT * self.config.election_timeout;
         let may_vote =
             self.is_voter() && self.election.unasked_vote_at.is_none_or(|at| now >= at + interval);
-        if let Some(ballot) = self.choose_unasked_vote().filter(|_| may_vote && self.is_intact()) {
+        let successor = self.election.successor.filter(|id| id.slot != self.id.slot);
+        if let Some(successor) = successor.filter(|_| may_vote && self.is_intact()) {
             self.election.unasked_vote_at = Some(now);
-            self.cast_vote(now, ballot);
+            let priority = match self.relay_entries(successor) {
+                true => Priority::Log,
+                false => Priority::Control,
+            };
+            let ballot = get_next_ballot(self.vote, successor);
+            self.cast_vote_to(now, ballot, VoteRecipients::Candidate(priority));
         }
     }
 
-    /// A successor that lacks a survivor's entries would answer its vote with a higher one for it.
-    /// It casts that vote at once, which saves half a round trip.
-    fn choose_unasked_vote(&self) -> Option<Ballot> {
-        let ballot = get_next_ballot(self.vote, self.election.successor?);
-        if ballot.leader.slot != self.id.slot {
-            return Some(ballot);
+    /// Sends `successor` the entries that it has not acknowledged, and returns whether it did. Without
+    /// them it would pass the vote back, which costs half a round trip and two writes of a head.
+    fn relay_entries(&mut self, successor: ReplicaId) -> bool {
+        let indexes = self.log.get_first_index()..self.log.get_next_index();
+        let count = self.acknowledgements.find_acknowledged_count(successor);
+        let Some(index) = count.filter(|count| indexes.contains(count)) else { return false };
+        let entries = self.log.copy_entries(index, MAX_RELAY_BYTES);
+        if index + (entries.len() as u64) < indexes.end {
+            return false;
         }
-        let (survivor, last) = self.election.survivor?;
-        (self.log.get_members().is_voter(survivor) && is_ahead(last, self.log.get_last()))
-            .then(|| get_next_ballot(ballot, survivor))
+        let previous = self.log.get_mark_before(index);
+        let message = Message::RelayAppend { ballot: self.vote, previous, entries };
+        self.outputs.push(Output::Send { to: successor.slot, priority: Priority::Log, message });
+        true
     }
 }
 

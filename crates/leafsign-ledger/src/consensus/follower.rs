@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_protocol::{Ballot, Mark, ReplicaId, is_mutant};
 
+use super::election::get_next_ballot;
 use super::{Entry, Message, Raft};
 
 impl Raft {
@@ -51,6 +52,21 @@ impl Raft {
         }
         self.count_quorum();
         self.lead_if_elected(now);
+    }
+
+    /// Treats the entries as a late append of the leader, but not as a sign that it is alive.
+    pub(super) fn handle_relayed_append(
+        &mut self,
+        ballot: Ballot,
+        previous: Option<Mark>,
+        entries: Vec<Bytes>,
+    ) {
+        // Another follower's vote may have made this replica a candidate already.
+        let is_current = [ballot, get_next_ballot(ballot, self.id)].contains(&self.vote);
+        if is_current && !self.is_leader() && ballot.leader.slot != self.id.slot {
+            self.append_entries(previous, entries);
+            self.count_quorum();
+        }
     }
 
     /// Returns `None` at the first entry that does not fit.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_protocol::{Ballot, Mark};
 
 use super::entry::Entry;
@@ -75,6 +76,19 @@ impl Log {
     pub fn iter_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
         let offset = index.checked_sub(self.get_first_index()).expect("the entry is not compacted");
         self.entries.range(offset as usize..)
+    }
+
+    /// Returns the entries from `index` on that fit in `max_bytes`, and the first in any case.
+    pub(super) fn copy_entries(&self, index: u64, max_bytes: usize) -> Vec<Bytes> {
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for entry in self.iter_from(index) {
+            byte_count += entry.bytes.len();
+            if byte_count > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.bytes.clone());
+        }
+        entries
     }
 
     /// Returns the latest membership, which is in effect even before it is committed.

@@ -139,12 +139,19 @@ pub enum Message {
         mark: Option<Mark>,
         has_head: bool,
     },
+    /// Entries of the suspected leader of `ballot`, which its successor has not acknowledged. They
+    /// precede the sender's vote, which counts only for a log that holds them.
+    RelayAppend {
+        ballot: Ballot,
+        previous: Option<Mark>,
+        entries: Vec<Bytes>,
+    },
 }
 
 impl Message {
     /// Returns whether release 0.2.0 can decode it. Omitting any other message costs only time.
     pub fn is_in_wire_version_3(&self) -> bool {
-        !matches!(self, Self::Progress { .. })
+        !matches!(self, Self::Progress { .. } | Self::RelayAppend { .. })
     }
 }
 
@@ -289,6 +296,9 @@ impl Raft {
             Message::Append { ballot, stream, previous, entries } => {
                 self.handle_append(now, ballot, stream, previous, entries)
             }
+            Message::RelayAppend { ballot, previous, entries } => {
+                self.handle_relayed_append(ballot, previous, entries)
+            }
             Message::Acknowledge { ballot, durable } => {
                 if durable.is_some_and(|mark| {
                     mark.position.ballot() == self.vote
@@ -297,9 +307,6 @@ impl Raft {
                     self.record_indirect_leader_contact(now);
                 }
                 self.record_progress(now, from, ballot, durable, true);
-                if ballot == self.vote && from != ballot.leader {
-                    self.record_survivor(now, from, durable);
-                }
                 self.count_acknowledgement(from, ballot, durable);
             }
             Message::Reject { ballot, stream, last, commit } => {

@@ -245,14 +245,8 @@ impl Raft {
             && let Some(index) =
                 follower.next_index.filter(|index| *index < self.log.get_next_index())
         {
-            let (mut entries, mut byte_count) = (Vec::new(), 0);
-            for entry in self.log.iter_from(index) {
-                if byte_count > 0 && byte_count + entry.bytes.len() > MAX_APPEND_BYTES {
-                    break;
-                }
-                byte_count += entry.bytes.len();
-                entries.push(entry.bytes.clone());
-            }
+            let entries = self.log.copy_entries(index, MAX_APPEND_BYTES);
+            let byte_count = entries.iter().map(|bytes| bytes.len()).sum();
             let end = index + entries.len() as u64;
             follower.in_flight.push_back((end, follower.window.acquire(now, byte_count)));
             (follower.next_index, follower.sent_at) = (Some(end), now);

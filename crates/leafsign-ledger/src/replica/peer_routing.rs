@@ -29,7 +29,7 @@ impl Replica {
             message,
             PeerMessage::Forward(_)
                 | PeerMessage::CopyReply(_)
-                | PeerMessage::Consensus(Message::Append { .. })
+                | PeerMessage::Consensus(Message::Append { .. } | Message::RelayAppend { .. })
         );
         let clock_offset_ms = match self.peers.find_peer(from) {
             Some(peer) if is_data => peer.clock_offset_ms,

@@ -47,6 +47,24 @@ pub fn counts_its_own_vote_after_the_head_write() {
     assert!(group.get_raft(1).is_leader());
 }
 
+#[test]
+fn successor_gets_the_entries_that_it_lacks_with_the_vote() {
+    let mut group = Group::with_leader();
+    let successor = group.heads[1].id;
+    group.call_raft(0, |raft, _| raft.set_successor(Some(successor)));
+    group.expire_timer(0);
+    group.run_until_idle(&ALL);
+    let mark = group.propose(0, b"committed");
+    group.run_until_idle(&[0, 2]);
+    assert!(group.is_committed(mark));
+
+    group.expire_timer(1);
+    group.expire_timer(2);
+    group.run_until_idle(&[1, 2]);
+    assert!(group.get_raft(1).is_leader());
+    assert_eq!(group.get_raft(1).get_log().contains(&mark), Some(true));
+}
+
 /// Returns a group in which the heads of slots 1 and 2 hold a vote for slot 2, while slot 0 still
 /// leads. The vote of slot 1 is in flight.
 fn create_unfinished_election() -> Group {
