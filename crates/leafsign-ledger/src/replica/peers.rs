@@ -14,6 +14,8 @@ use crate::timing::NODE_TIMEOUT;
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
 /// not look like a long one, or leadership moves when the ledger can least afford it.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 600;
+/// A delay that this many samples share, half a second's worth, is a queue and not jitter.
+const QUEUE_SAMPLE_COUNT: usize = 5;
 /// A replica lags if it lacks an entry that a peer reported as applied this long ago. Reports take
 /// time, so the real lag is 40 to 170 ms longer.
 const MAX_LAG: Duration = Duration::from_millis(60);
@@ -225,6 +227,12 @@ impl Peer {
 
     pub fn get_slot(&self) -> Slot {
         self.report.status.disk.id.slot
+    }
+
+    /// Returns how much all recent round trips exceed the shortest one.
+    pub fn get_queue_delay_us(&self) -> u64 {
+        let recent_us = self.round_trips_us.iter().take(QUEUE_SAMPLE_COUNT).min();
+        recent_us.zip(self.round_trip_us).map_or(0, |(recent_us, min_us)| recent_us - min_us)
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {

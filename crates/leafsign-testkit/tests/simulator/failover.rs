@@ -202,6 +202,25 @@ fn lagging_central_replica_gets_no_handover() {
     });
 }
 
+/// The queue is too short for a lag, and longer than what central's position saves.
+#[test]
+fn central_replica_behind_a_queue_gets_no_handover_until_it_drains() {
+    assert_latency([(3, 160), (5, 160)], |world, _| {
+        kill(world, list_central_replicas(world), 2000);
+        world.run_for(2000)?;
+        assert!(world.run_until(5000, World::are_all_replicas_ready)?, "central did not rejoin");
+        let central = list_central_replicas(world);
+        for to in list_replicas(world).into_iter().filter(|node| !central.contains(node)) {
+            central.iter().for_each(|from| world.set_latency(*from, to, 110));
+        }
+        let latencies_ms = world.measure_max_latencies(&[1, 2], 5000)?;
+        assert!(!is_leader_central(world), "a replica behind a queue leads");
+        world.place_in_regions();
+        assert!(world.run_until(5000, is_leader_central)?, "leadership did not return to central");
+        Ok(latencies_ms)
+    });
+}
+
 #[test]
 fn leader_that_a_failed_candidate_deposed_campaigns_at_once() {
     assert_latency([(3, 700), (5, 460)], |world, leader| {
