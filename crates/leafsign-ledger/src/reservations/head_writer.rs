@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use leafsign_flow::TokenBucket;
 use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaId, is_mutant};
 
 use super::head::Head;
 use super::objects::{Content, ObjectAddress, Objects};
 use super::store_id::compute_store_id;
 use crate::timing::{BATCH_INTERVAL, HEAD_READ_INTERVAL};
+
+/// Entries leave the leader one [`BATCH_INTERVAL`] apart, and arrive with jitter. A burst lets their
+/// writes keep that rate without waiting for it.
+const WRITE_BURST_COUNT: u32 = 8;
 
 /// A head that its store has held. Raft sends a vote or an acknowledgement only from one of these,
 /// and only [`HeadWriter`] constructs one.
@@ -58,7 +63,7 @@ pub struct HeadWriter {
     /// The lowest sequence of an observation that can change `state`.
     next_sequence: u64,
     is_quiet_read_started: bool,
-    written_at: Option<Duration>,
+    write_tokens: TokenBucket,
 }
 
 impl StoredHead {
@@ -87,7 +92,7 @@ impl HeadWriter {
             requested_sequence: objects.get_next_sequence(),
             next_sequence: objects.get_next_sequence(),
             is_quiet_read_started: false,
-            written_at: None,
+            write_tokens: TokenBucket::new(BATCH_INTERVAL, WRITE_BURST_COUNT),
         }
     }
 
@@ -162,7 +167,7 @@ impl HeadWriter {
                 (min_sequence, self.is_quiet_read_started) = (self.next_sequence, true);
             }
             HeadState::Owned(known) if self.attempt.is_some() || update.is_some() => {
-                let due_at = self.written_at.map_or(now, |at| at + BATCH_INTERVAL);
+                let due_at = self.write_tokens.get_next_token_time();
                 if now < due_at {
                     return Some(due_at);
                 }
@@ -215,7 +220,8 @@ impl HeadWriter {
             .find_object(&self.address)
             .is_some_and(|object| object.get_sequence() < self.next_sequence);
         if is_judged && objects.write_head(now, &self.address, head) {
-            (self.attempt, self.written_at) = (Some(head), Some(now));
+            self.attempt = Some(head);
+            self.write_tokens.take_token(now);
         }
     }
 
