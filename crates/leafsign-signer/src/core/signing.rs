@@ -197,7 +197,12 @@ impl Core {
         }
         if tree.has_stored_leaves() {
             self.trees.demand_leaves(&tree, subtree_id, &self.replicas, context);
-        } else if !signing.subtree_permits.contains_key(&subtree_id) {
+        }
+        // Close to the deadline, as after an election, computing is worth a distant home's round trip.
+        let round_trip = self.replicas.get_home_round_trip().unwrap_or_default();
+        let must_compute =
+            !tree.has_stored_leaves() || now.abs_diff(bound.pending.deadline) < 2 * round_trip;
+        if must_compute && !signing.subtree_permits.contains_key(&subtree_id) {
             if leaf.is_replayed && !bound.is_costly {
                 return signing.queue_request(bound, true);
             }
@@ -252,7 +257,10 @@ impl Core {
                 {
                     self.signing.stage.window.cancel(permit);
                 }
-                self.handle_subtree(&tree, subtree, context);
+                // The stored leaves are being fetched too. If one is wrong, its neighbors still sign.
+                if !tree.has_stored_leaves() || tree.summary.matches(&subtree) {
+                    self.handle_subtree(&tree, subtree, context);
+                }
             }
             Output::Slice(output) => self.tree_jobs.handle_slice(output, context),
         }

@@ -61,6 +61,33 @@ fn fetches_stored_leaves_from_another_replica_and_computes_nothing() {
     assert_eq!(harness.sign_all().len(), 1);
 }
 
+/// Returns a signer whose home is 30 ms away, and which got a binding of leaf 39 after 420 ms.
+fn bind_close_to_the_deadline(faulty_leaf: Option<usize>) -> Harness {
+    let mut harness = Harness::start_with_tree(10, faulty_leaf);
+    harness.sign_once(1, 0);
+    harness.replicas[0].readiness = None;
+    harness.advance_ms(500);
+    harness.request(1, 39..40);
+    let batch = harness.take_batch();
+    harness.advance_ms(420);
+    harness.bind(&batch);
+    let (job, _) = harness.jobs.pop().expect("the subtree is computed");
+    harness.handle_input(Input::JobFinished(job.run()));
+    harness
+}
+
+#[test]
+fn computes_a_subtree_whose_fetch_would_miss_the_deadline() {
+    assert_eq!(bind_close_to_the_deadline(None).sign_jobs.len(), 1);
+}
+
+#[test]
+fn waits_for_the_stored_leaves_if_the_computed_subtree_differs() {
+    let mut harness = bind_close_to_the_deadline(Some(40));
+    assert!(matches!(harness.sent[..], [(Slot(1), SignerMessage::FetchLeaves { .. })]));
+    assert_eq!(harness.sign_all().len(), 1);
+}
+
 #[test]
 fn reports_a_wrong_stored_leaf_whose_neighbors_sign() {
     let mut harness = Harness::start_with_tree(10, Some(40));
