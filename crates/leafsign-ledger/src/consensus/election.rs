@@ -125,6 +125,11 @@ impl Raft {
         self.election.successor = successor;
     }
 
+    /// Returns whether this replica leads, is a candidate, or is the leader's successor.
+    pub fn expects_to_lead(&self) -> bool {
+        self.vote.leader == self.id || self.election.successor == Some(self.id)
+    }
+
     /// Stops leading, and tells the followers to vote for `successor`.
     pub fn hand_over(&mut self, now: Duration, successor: ReplicaId) {
         assert!(self.is_leader(), "only a leader hands over");

@@ -99,7 +99,7 @@ impl Replica {
         match shortcut {
             // The follower answers, and forwards its own copy if this one is dropped.
             Some(shortcut) if shortcut.follower != self.config.slot => {
-                if is_accepted && self.raft.is_leader() {
+                if is_accepted && self.raft.expects_to_lead() {
                     let counter = compute_shortcut_counter(shortcut);
                     let proposal = Proposal { counter, timeout_ms, mark, request };
                     self.proposal_queue.push(now, shortcut.follower, proposal);

@@ -126,11 +126,18 @@ impl Replicas {
         self.home
     }
 
-    /// Returns the leader and a follower, if the home is in another region. The follower is the one
-    /// that presumably completes the majority, since it learns of a commit first.
-    pub fn choose_shortcut(&self) -> Option<(Slot, Slot)> {
-        let home = self.get_replica(self.home?);
-        home.round_trip.get_base().filter(|base| *base > MAX_LOCAL_ROUND_TRIP)?;
+    pub fn get_home_round_trip(&self) -> Option<Duration> {
+        self.get_replica(self.home?).round_trip.get_base()
+    }
+
+    /// Returns the leader and a follower for copy number `copy_count` of a batch, if the home is in
+    /// another region. The follower is the one that presumably completes the majority, since it
+    /// learns of a commit first.
+    ///
+    /// A second copy takes the shortcut only if no leader responds. The home is then the nearest
+    /// replica to a leader that has failed in this region, and so presumably its successor.
+    pub fn choose_shortcut(&self, copy_count: u32) -> Option<(Slot, Slot)> {
+        self.get_home_round_trip().filter(|round_trip| *round_trip > MAX_LOCAL_ROUND_TRIP)?;
         let list_slots = |role| {
             self.list_slots().filter(move |&slot| {
                 let replica = self.get_replica(slot);
@@ -139,8 +146,12 @@ impl Replicas {
         };
         let mut followers = Vec::from_iter(list_slots(ShortcutRole::Follower));
         followers.sort_by_key(|&slot| self.get_replica(slot).get_distance());
-        let follower = followers.get((self.replicas.len() / 2).checked_sub(1)?)?;
-        Some((list_slots(ShortcutRole::Leader).next()?, *follower))
+        let leader = match (copy_count, list_slots(ShortcutRole::Leader).next()) {
+            (1, Some(leader)) => leader,
+            (2, None) if !followers.is_empty() => followers.remove(0),
+            _ => return None,
+        };
+        Some((leader, *followers.get((self.replicas.len() / 2).checked_sub(1)?)?))
     }
 
     pub fn list_slots(&self) -> impl Iterator<Item = Slot> + Clone + use<> {

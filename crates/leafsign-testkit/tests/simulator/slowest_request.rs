@@ -48,9 +48,10 @@ fn region_without_a_replica_takes_the_shortcut() {
     });
 }
 
+/// Without the shortcut for its resent batches, central would take 440 ms.
 #[test]
 fn stays_below_the_limit_when_the_leader_loses_power() {
-    assert_latency_with(create_signing_settings, LIMITS_MS, |world, leader| {
+    assert_latency_with(create_signing_settings, [(3, 400), (5, 400)], |world, leader| {
         measure_fault(
             world,
             ALL_SIGNERS,

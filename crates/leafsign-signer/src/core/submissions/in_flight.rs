@@ -210,10 +210,9 @@ impl Core {
             // Rounded up, so that the ledger drops the submission only after this signer has.
             let timeout_ms = (entry.expires_at - now).as_millis() as u32 + 1;
             let submission = Submission { mark, command };
-            let is_first_batch =
-                entry.copy_count == 1 && matches!(entry.payload, Payload::Sign { .. });
+            let is_batch = matches!(entry.payload, Payload::Sign { .. });
             let Some((leader, follower)) =
-                is_first_batch.then(|| replicas.choose_shortcut()).flatten()
+                is_batch.then(|| replicas.choose_shortcut(entry.copy_count)).flatten()
             else {
                 entry.slots.insert(home);
                 context.send(home, SignerMessage::Submit { sequence, timeout_ms, submission });
