@@ -19,6 +19,11 @@ pub struct ReplicaConfig {
     pub timing: Timing,
     /// Whether a follower counts fsync acknowledgements itself, which saves its signers a round trip.
     pub follower_commit: bool,
+    /// Whether each write of the head is sent twice at once, and the first success counts. At S3
+    /// Standard's service times that saves 20 ms at the median and 80 at p99. It is off because it
+    /// nearly triples the billed requests, and gains nothing on a server that orders the writes of
+    /// an object, such as MinIO or PostgreSQL. See journal/head-writes.md.
+    pub duplicate_head_writes: bool,
     /// Bytes of applied entries kept in memory for replicas that lag.
     pub log_retention_len: u64,
     /// With less free space on a majority of the replicas, the ledger binds no new request.
@@ -70,6 +75,7 @@ impl ReplicaConfig {
             key_encryption_key,
             timing: Timing::default(),
             follower_commit: true,
+            duplicate_head_writes: false,
             log_retention_len: 128 << 20,
             min_free_bytes: 512 << 20,
             reservation_stores: Vec::new(),

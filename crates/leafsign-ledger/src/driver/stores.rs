@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use leafsign_store::{ReservationStore, StoreError, WriteOutcome};
+use leafsign_store::{ObjectName, ReservationStore, StoreError, WriteOutcome};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
 
 use crate::replica::Input;
 use crate::reservations::{StoreOperation, StoreRequest, StoreResponse, StoreResult};
@@ -17,6 +18,7 @@ use crate::{ReplicaConfig, ReplicaError};
 pub struct StoreClients {
     /// By URL. The log can name stores that the configuration does not.
     clients: BTreeMap<Arc<str>, Arc<Client>>,
+    duplicate_head_writes: bool,
     inputs: Sender<Input>,
     runtime: Handle,
 }
@@ -29,7 +31,12 @@ struct Client {
 
 impl StoreClients {
     pub fn open(config: &ReplicaConfig, inputs: Sender<Input>) -> Result<Self, ReplicaError> {
-        let mut clients = Self { clients: BTreeMap::new(), inputs, runtime: Handle::current() };
+        let mut clients = Self {
+            clients: BTreeMap::new(),
+            duplicate_head_writes: config.duplicate_head_writes,
+            inputs,
+            runtime: Handle::current(),
+        };
         let layout = config.get_store_layout();
         for url in &layout.record_urls {
             let result = clients.open_client(&url.as_str().into()).and_then(|client| {
@@ -44,9 +51,20 @@ impl StoreClients {
 
     pub fn send_request(&mut self, request: StoreRequest) {
         let (client, inputs) = (self.open_client(&request.address.url), self.inputs.clone());
+        // A late copy of a creation could restore a head that was deleted meanwhile.
+        let is_duplicated = self.duplicate_head_writes
+            && matches!(request.address.name, ObjectName::Head(_))
+            && matches!(request.operation, StoreOperation::Write { expected_version: Some(_), .. });
         self.runtime.spawn(async move {
             let sequence = request.sequence;
             let result = match client {
+                Ok(client) if is_duplicated => {
+                    let create_write = || {
+                        let (client, request) = (client.clone(), request.clone());
+                        async move { client.run_request(request).await }
+                    };
+                    race_writes([create_write(), create_write()]).await
+                }
                 Ok(client) => client.run_request(request).await,
                 Err(error) => Err(error.to_string()),
             };
@@ -86,6 +104,22 @@ impl Client {
     }
 }
 
+/// Returns the first success of two copies of a write, or else the last result. The other copy runs
+/// to its end, since cancelling a request discards the store's connections.
+async fn race_writes(
+    writes: [impl Future<Output = Result<StoreResult, String>> + Send + 'static; 2],
+) -> Result<StoreResult, String> {
+    let mut writes = JoinSet::from_iter(writes);
+    loop {
+        let task = writes.join_next().await.expect("the last result ends the loop");
+        let result = task.map_err(|error| error.to_string()).flatten();
+        if writes.is_empty() || matches!(result, Ok(StoreResult::Written { .. })) {
+            writes.detach_all();
+            return result;
+        }
+    }
+}
+
 async fn run_with_timeout<T>(
     timeout: Duration,
     operation: impl Future<Output = Result<T, StoreError>>,
@@ -93,5 +127,31 @@ async fn run_with_timeout<T>(
     match tokio::time::timeout(timeout, operation).await {
         Ok(result) => result.map_err(|error| error.to_string()),
         Err(_) => Err(format!("no answer within {timeout:.1?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `results` take 1 and 2 s. Returns whether the write succeeds, and after how many seconds.
+    async fn run_race([first, second]: [Result<StoreResult, String>; 2]) -> (bool, u64) {
+        let start_time = tokio::time::Instant::now();
+        let writes = [(1, first), (2, second)].map(|(seconds, result)| async move {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            result
+        });
+        let is_written = matches!(race_writes(writes).await, Ok(StoreResult::Written { .. }));
+        (is_written, start_time.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn duplicated_write_ends_at_the_first_success_or_the_last_failure() {
+        let written = Ok(StoreResult::Written { version: String::new() });
+        for failure in [Ok(StoreResult::Conflict), Err("status 409".to_owned())] {
+            assert_eq!(run_race([written.clone(), failure.clone()]).await, (true, 1));
+            assert_eq!(run_race([failure.clone(), written.clone()]).await, (true, 2));
+            assert_eq!(run_race([failure.clone(), failure]).await, (false, 2));
+        }
     }
 }

@@ -39,6 +39,8 @@ pub struct LedgerConfig {
     pub timing: Timing,
     /// See [`ReplicaConfig::follower_commit`].
     pub follower_commit: Option<bool>,
+    /// See [`ReplicaConfig::duplicate_head_writes`].
+    pub duplicate_head_writes: Option<bool>,
     /// See [`ReplicaConfig::log_retention_len`].
     pub log_retention_len: Option<u64>,
     /// See [`ReplicaConfig::min_free_bytes`].
@@ -73,6 +75,8 @@ impl LedgerConfig {
         config.reservation_stores.clone_from(&self.reservation_stores);
         config.head_stores.clone_from(&self.head_stores);
         config.follower_commit = self.follower_commit.unwrap_or(config.follower_commit);
+        config.duplicate_head_writes =
+            self.duplicate_head_writes.unwrap_or(config.duplicate_head_writes);
         config.log_retention_len = self.log_retention_len.unwrap_or(config.log_retention_len);
         config.min_free_bytes = self.min_free_bytes.unwrap_or(config.min_free_bytes);
         config.storage.thread_count = std::thread::available_parallelism()?.get();
