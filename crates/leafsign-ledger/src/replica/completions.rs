@@ -1,6 +1,6 @@
 //! Handles what the log writer, the applier and the jobs have finished.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leafsign_protocol::signer::ReplicaMessage;
@@ -65,10 +65,11 @@ impl Replica {
         let positions = applied
             .map(|entry| entry.mark.position)
             .take_while(|position| position.index <= mark.position.index);
-        let mut leader_slots: BTreeSet<_> =
-            positions.map(|position| position.leader.slot).collect();
-        let own_index = leader_slots.remove(&self.config.slot).then_some(mark.position.index);
-        let is_unchecked =
+        // The last entry of each leader's slot.
+        let mut last_indexes: BTreeMap<_, _> =
+            positions.map(|position| (position.leader.slot, position.index)).collect();
+        let own_index = last_indexes.remove(&self.config.slot);
+        let unchecked_index =
             self.replies.update_unchecked(own_index, self.raft.get_log(), header.refusal_hash);
         if header.epoch != self.summary.header.epoch {
             self.decline_all(actions);
@@ -82,9 +83,9 @@ impl Replica {
             self.checkpoints.record_peer_digest(slot, digest);
         }
         for (_, counter, reply) in effects.replies {
-            self.complete_proposal(counter, reply, snapshot.as_ref(), is_unchecked, actions);
+            self.complete_proposal(counter, reply, snapshot.as_ref(), unchecked_index, actions);
         }
-        for leader_slot in leader_slots {
+        for leader_slot in last_indexes.into_keys() {
             let message = PeerMessage::Checked { mark, refusal_hash: header.refusal_hash };
             self.send_to_peer(leader_slot, Priority::Control, message, actions);
         }

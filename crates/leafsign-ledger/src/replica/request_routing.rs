@@ -46,13 +46,13 @@ impl Replica {
         }
     }
 
-    /// Turns an applied decision into a reply. `is_unchecked` says that it may rest on an own decision.
+    /// Turns an applied decision into a reply. It may rest on own decisions up to `unchecked_index`.
     pub(super) fn complete_proposal(
         &mut self,
         counter: u64,
         reply: Reply,
         snapshot: Option<&Arc<Snapshot>>,
-        is_unchecked: bool,
+        unchecked_index: Option<u64>,
         actions: &mut Vec<Action>,
     ) {
         let Some(PendingProposal { proposer, request, deadline, copy_count, .. }) =
@@ -94,7 +94,7 @@ impl Replica {
             recipient,
             mark: self.summary.mark.expect("only an applied entry is answered"),
             deadline,
-            needs_peer_check: is_unchecked && self.config.replica_count > 1,
+            unchecked_index: unchecked_index.filter(|_| self.config.replica_count > 1),
             is_protective,
         });
     }

@@ -28,7 +28,8 @@ pub struct WaitingReply {
     /// The last entry that was applied with the decision.
     pub mark: Mark,
     pub deadline: Duration,
-    pub needs_peer_check: bool,
+    /// The last own entry that a peer must have checked.
+    pub unchecked_index: Option<u64>,
     pub is_protective: bool,
 }
 
@@ -78,21 +79,21 @@ impl ReplyQueue {
         agreeing.map(|(mark, _)| mark.position.index).max()
     }
 
-    /// Returns whether the state holds an own decision that no peer has checked. Any reply may then
-    /// repeat it, since a retry is answered from the state. `own_index` adds newly applied ones.
+    /// Returns the last applied own entry, unless a peer has checked it. Any reply may repeat a
+    /// decision of it, since a retry is answered from the state. `own_index` is a newly applied one.
     pub fn update_unchecked(
         &mut self,
         own_index: Option<u64>,
         log: &Log,
         refusal_hash: u64,
-    ) -> bool {
+    ) -> Option<u64> {
         self.unchecked_index = self.unchecked_index.max(own_index);
         if self.unchecked_index.is_some()
             && self.unchecked_index <= self.find_checked_index(log, refusal_hash)
         {
             self.unchecked_index = None;
         }
-        self.unchecked_index.is_some()
+        self.unchecked_index
     }
 
     /// Removes the oldest reply if `limits` allow it.
@@ -102,9 +103,8 @@ impl ReplyQueue {
             self.unaccepted.extract_if(.., |reply| get_index(reply) <= limits.accepted_index);
         self.waiting.extend(accepted);
         self.waiting.pop_front_if(|reply| {
-            let needs_peer_check = reply.needs_peer_check && !is_mutant!(SkipsPeerCheck);
             get_index(reply) <= limits.confirmed_index
-                && (!needs_peer_check || get_index(reply) <= limits.checked_index)
+                && (reply.unchecked_index <= limits.checked_index || is_mutant!(SkipsPeerCheck))
         })
     }
 
@@ -134,7 +134,7 @@ mod tests {
             recipient,
             mark,
             deadline,
-            needs_peer_check,
+            unchecked_index: needs_peer_check.then_some(index),
             is_protective,
         });
     }
