@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::signer::{
-    HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, Shortcut, ShortcutRole, SignerCommand,
-    SignerHeartbeat, SignerMessage, Submission,
+    CONGESTION_DELAY, HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, Shortcut,
+    ShortcutRole, SignerCommand, SignerHeartbeat, SignerMessage, Submission,
 };
 use leafsign_protocol::{Address, Appended, ConnectionId, Priority, encode};
 
@@ -108,7 +108,9 @@ impl Replica {
             _ if !is_accepted => self.decline_submission(waiter, actions),
             Some(shortcut) => {
                 let pending = PendingProposal::new(proposer, request, mark, now + timeout);
-                self.proposals.add_shortcut(now, shortcut, pending);
+                // A commit waits for two writes of a head, and either can take twice the mean.
+                let due_at = now + CONGESTION_DELAY + 4 * self.stores.get_head_latency();
+                self.proposals.add_shortcut(due_at, shortcut, pending);
             }
             None => self.propose(proposer, request, mark, timeout),
         }

@@ -72,6 +72,10 @@ impl Stores {
         self.head_store_id
     }
 
+    pub fn get_head_latency(&self) -> Duration {
+        self.find_head_object().and_then(Object::get_latency).unwrap_or_default()
+    }
+
     /// The cold start of a new epoch has written the head and the records.
     pub fn set_log_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.log_epoch, epoch) != epoch {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::signer::{CONGESTION_DELAY, Shortcut, SignerCommand};
+use leafsign_protocol::signer::{Shortcut, SignerCommand};
 use leafsign_protocol::{Ballot, Mark, Priority, Slot};
 
 use crate::replica::io::Now;
@@ -128,7 +128,8 @@ impl ProposalTracker {
         self.next_sequence += 1;
     }
 
-    pub fn add_shortcut(&mut self, now: Duration, shortcut: Shortcut, pending: PendingProposal) {
+    /// The leader's copy is overdue at `due_at`.
+    pub fn add_shortcut(&mut self, due_at: Duration, shortcut: Shortcut, pending: PendingProposal) {
         let counter = compute_shortcut_counter(shortcut);
         // The clone of a signer can repeat a nonce. It then times out.
         if self.pending.contains_key(&counter) {
@@ -136,7 +137,7 @@ impl ProposalTracker {
         }
         self.insert_proposal(counter, PendingProposal { copy_count: 1, ..pending });
         match self.sent_to.is_some_and(|ballot| ballot.leader.slot == shortcut.leader) {
-            true => self.shortcuts.push_back((now + CONGESTION_DELAY, counter)),
+            true => self.shortcuts.push_back((due_at, counter)),
             false => self.shortcuts.push_front((Duration::ZERO, counter)),
         }
     }
@@ -264,7 +265,7 @@ mod tests {
         let mut add_shortcut = |nonce, leader_slot| {
             let shortcut = Shortcut { leader: Slot(leader_slot), follower: Slot(0), nonce };
             let pending = PendingProposal::new(Proposer::Replica, Request::Barrier, None, TIMEOUT);
-            tracker.add_shortcut(Duration::ZERO, shortcut, pending);
+            tracker.add_shortcut(Duration::from_millis(250), shortcut, pending);
             compute_shortcut_counter(shortcut)
         };
         let [answered, overdue, misdirected] =
