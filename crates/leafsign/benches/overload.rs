@@ -182,10 +182,17 @@ fn report_recovery(calls: &[Call], pause: Range<Instant>, duration: Duration) {
     let normal_p99 = compute_p99(pause.start - WARM_UP_TIME..pause.start - ATTEMPT_TIMEOUT);
     let offsets = (0..duration.as_millis() as u64 - 500).step_by(100).map(Duration::from_millis);
     let recovery = offsets.into_iter().find(|&offset| {
-        compute_p99(pause.end + offset..pause.end + offset + ATTEMPT_TIMEOUT) <= 2 * normal_p99
+        compute_p99(pause.end + offset..pause.end + offset + ATTEMPT_TIMEOUT)
+            <= normal_p99.saturating_mul(2)
     });
+    let count_answers = |index| {
+        let times = pause.end + ATTEMPT_TIMEOUT * index..pause.end + ATTEMPT_TIMEOUT * (index + 1);
+        calls.iter().filter(|(_, end)| end.is_some_and(|end| times.contains(&end))).count()
+    };
+    let answer_counts = Vec::from_iter((0..8).map(count_answers));
     println!(
-        "pause of {:?}: p99 before {normal_p99:.0?}, normal after {}, {} calls failed",
+        "pause of {:?}: p99 before {normal_p99:.0?}, normal after {}, {} calls failed; \
+         answers per {ATTEMPT_TIMEOUT:?}: {answer_counts:?}",
         pause.end - pause.start,
         recovery.map_or(format!("over {duration:?}"), |time| format!("{time:?}")),
         calls.iter().filter(|(_, end)| end.is_none()).count()
