@@ -33,17 +33,20 @@ impl FairBudget {
         Self { free: capacity, held: BTreeMap::new() }
     }
 
+    /// Returns whether `client` could take `amount`.
+    pub fn has_room(&self, client: Client, amount: u64) -> bool {
+        let held = self.held.get(&client).copied().unwrap_or(0);
+        self.free.checked_sub(amount).is_some_and(|free| held + amount <= free)
+    }
+
     /// Takes `amount` for `client`, or returns false and takes nothing.
     pub fn try_acquire(&mut self, client: Client, amount: u64) -> bool {
-        let held = self.held.get(&client).map_or(amount, |held| held + amount);
-        let Some(free) = self.free.checked_sub(amount).filter(|&free| held <= free) else {
-            return false;
-        };
-        self.free = free;
-        if held > 0 {
-            self.held.insert(client, held);
+        let has_room = self.has_room(client, amount);
+        if has_room && amount > 0 {
+            self.free -= amount;
+            *self.held.entry(client).or_default() += amount;
         }
-        true
+        has_room
     }
 
     /// Returns `amount`, which `client` acquired earlier.
@@ -89,6 +92,11 @@ impl Admission {
     pub fn find_client(&self, token_hash: &TokenHash) -> Option<Client> {
         let token = self.tokens.get(token_hash)?;
         Some(token.team_id.map_or(Client::Token(*token_hash), Client::Team))
+    }
+
+    /// `client` is from [`Self::find_client`].
+    pub fn has_room(&self, client: Client) -> bool {
+        self.known_budget.has_room(client, 1)
     }
 
     pub fn try_admit(&mut self, client: Client) -> bool {

@@ -235,13 +235,15 @@ impl Core {
     /// Returns whether a sign request with this token would be queued. If not, the driver refuses
     /// it without reading it.
     pub fn admit_sign_request(&mut self, now: Duration, token_hash: &TokenHash) -> bool {
-        self.find_client(token_hash)
-            .is_none_or(|client| self.submissions.stage.admit_item(now, client))
+        self.find_client(token_hash).is_none_or(|client| {
+            self.submissions.stage.admit_item(now, client) && self.admission.has_room(client)
+        })
     }
 
     /// Whether [`Self::admit_sign_request`] can return false.
     pub fn is_overloaded(&self) -> bool {
         self.submissions.stage.is_overloaded(self.previous_time.monotonic)
+            || 2 * (self.admission.get_admitted_count() as u64 + 1) > self.config.queue_capacity
     }
 
     /// During overload, removes the requests that would pass their deadline before the next check.

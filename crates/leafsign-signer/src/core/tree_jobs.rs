@@ -15,8 +15,8 @@ const SLICE_HASH_COUNT: u32 = 32 * 34 * 256;
 const WINDOW_LEN_PER_THREAD: usize = 2;
 /// Leaves per thread that the signer queues before it knows its own rate.
 const MIN_QUEUE_LEN_PER_THREAD: u32 = 2048;
-/// The leader waits for a job that it has issued, so urgent jobs and backlogs defer it for only this
-/// many heartbeats. Unlike time, they do not pass while the process is paused.
+/// The leader waits for a job that it has issued, so a backlog or an urgent job defers it for only
+/// this many heartbeats.
 const MAX_DEFERRAL_COUNT: u32 = 20;
 
 #[derive(Clone)]
@@ -44,7 +44,7 @@ struct ActiveJob {
     slice_nodes: Vec<Option<Vec<u8>>>,
     issued_slice_count: usize,
     finished_subtree_count: u32,
-    /// The heartbeats until it is urgent.
+    /// The heartbeats for which it may still be deferred.
     deferral_count: u32,
 }
 
@@ -152,10 +152,12 @@ impl TreeJobs {
 
     /// Call it after each heartbeat.
     pub fn start_period(&mut self) {
-        self.is_busy = false;
-        self.jobs
-            .iter_mut()
-            .for_each(|job| job.deferral_count = job.deferral_count.saturating_sub(1));
+        let has_urgent_job = self.jobs.first().is_some_and(|job| job.deferral_count == 0);
+        if std::mem::take(&mut self.is_busy) || has_urgent_job {
+            self.jobs
+                .iter_mut()
+                .for_each(|job| job.deferral_count = job.deferral_count.saturating_sub(1));
+        }
         self.recent_leaf_count -= self.recent_leaf_count.div_ceil(10);
     }
 }

@@ -154,6 +154,15 @@ fn carries_its_load_when_a_fixed_delay_appears() {
 }
 
 #[test]
+fn sheds_nothing_of_a_light_load_on_a_machine_that_keeps_stalling() {
+    let mut ledger = QueueingLedger::new(100_000, 65);
+    for delay_ms in [65, 1400, 400, 1400, 900, 300, 1400, 600].repeat(3) {
+        ledger.fixed_delay = Duration::from_millis(delay_ms);
+        assert_eq!(ledger.run_load(0, 1000).shed_count, 0);
+    }
+}
+
+#[test]
 fn bounds_the_queue_of_a_slow_and_overloaded_ledger() {
     let mut ledger = QueueingLedger::new(1000, 600);
     ledger.run_load(2, 10_000);

@@ -43,6 +43,18 @@ fn a_flooding_team_neither_locks_out_nor_precedes_another() {
 }
 
 #[test]
+fn refuses_a_request_unread_once_its_team_has_filled_its_share() {
+    let mut harness = Harness::start();
+    harness.sign_once(1, 0);
+    harness.sign_once(2, 1);
+    harness.request(1, 2..502);
+    let now = harness.time.monotonic;
+    assert!(harness.core.is_overloaded() && harness.problems.is_empty());
+    let verdicts = [1, 2].map(|team| harness.core.admit_sign_request(now, &TokenHash([team; 32])));
+    assert_eq!(verdicts, [false, true]);
+}
+
+#[test]
 fn binds_no_more_than_the_cores_can_sign_except_for_a_light_team() {
     let mut harness = Harness::start_with_capacity(8192);
     harness.sign_once(1, 0);

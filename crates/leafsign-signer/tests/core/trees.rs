@@ -202,3 +202,20 @@ fn leaves_tree_jobs_to_others_for_a_while_after_a_backlog() {
     });
     assert!(capacities[0] == BUSY_JOB_CAPACITY && capacities[1] >= 2048, "{capacities:?}");
 }
+
+#[test]
+fn defers_a_job_that_is_not_urgent_for_two_seconds_of_a_backlog() {
+    let mut harness = Harness::start();
+    harness.request(1, 0..400);
+    let batch = harness.take_batch();
+    harness.bind(&batch);
+    harness.run_tree_work();
+    let job_id = TreeJobId { tree_id: TREE_ID, first_subtree: 0 };
+    let seed = harness.material.seed.clone();
+    harness.new_jobs.push(TreeJob { job_id, subtree_count: 2, seed, is_urgent: false });
+    let has_slices = [1900, 300].map(|delay_ms| {
+        harness.advance_ms(delay_ms);
+        harness.jobs.iter().any(|(_, priority)| *priority == leafsign_signer::core::Priority::Build)
+    });
+    assert_eq!(has_slices, [false, true]);
+}
