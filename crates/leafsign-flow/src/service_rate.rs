@@ -2,51 +2,41 @@
 
 use std::time::Duration;
 
-/// Estimates a server's capacity from what it completes while work waits for it. At other times its
-/// rate is only that of its arrivals, so the estimate then rises toward `max_rate`.
+/// Estimates a server's capacity as the work that it completes per time in which it is busy. So the
+/// estimate is at least the rate of its arrivals, however long each item takes.
 ///
 /// ```
 /// # use std::time::Duration;
 /// # use leafsign_flow::ServiceRate;
-/// let (mut rate, period) = (ServiceRate::new(Duration::from_secs(1), 1000.0), Duration::from_secs(1));
-/// rate.record_work(Duration::from_secs(1), 5, true);
-/// assert_eq!(rate.estimate_work(period), 1000, "nothing waited during the first second");
-/// rate.record_work(Duration::from_secs(2), 200, false);
+/// let period = Duration::from_secs(1);
+/// let mut rate = ServiceRate::new(period, 1000.0);
+/// rate.record_work(5 * period, 0, 1.0);
+/// assert_eq!(rate.estimate_work(period), 1000, "the server was idle");
+/// rate.record_work(6 * period, 200, 0.0);
 /// assert_eq!(rate.estimate_work(period), 600);
-/// rate.record_work(Duration::from_millis(2500), 0, false);
-/// assert_eq!(rate.estimate_work(period), 900);
 /// ```
 #[derive(Clone, Debug)]
 pub struct ServiceRate {
     time_constant: Duration,
     /// Per second.
     rate: f64,
-    max_rate: f64,
     sampled_at: Duration,
-    had_backlog: bool,
+    utilization: f64,
 }
 
 impl ServiceRate {
-    pub fn new(time_constant: Duration, max_rate: f64) -> Self {
-        Self {
-            time_constant,
-            rate: max_rate,
-            max_rate,
-            sampled_at: Duration::ZERO,
-            had_backlog: false,
-        }
+    pub fn new(time_constant: Duration, rate: f64) -> Self {
+        Self { time_constant, rate, sampled_at: Duration::ZERO, utilization: 0.0 }
     }
 
-    /// The server has completed `amount` since the last call. `has_backlog` holds until the next one.
-    pub fn record_work(&mut self, now: Duration, amount: usize, has_backlog: bool) {
-        let elapsed =
-            now.saturating_sub(std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
+    /// The server has completed `amount` since the last call. `utilization`, from 0 to 1, holds
+    /// until the next one. A gap above the time constant is a pause of the caller, and is cut to it.
+    pub fn record_work(&mut self, now: Duration, amount: usize, utilization: f64) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.sampled_at, now));
+        let busy_seconds = elapsed.min(self.time_constant).as_secs_f64()
+            * std::mem::replace(&mut self.utilization, utilization);
         let period = self.time_constant.as_secs_f64();
-        let rate = match std::mem::replace(&mut self.had_backlog, has_backlog) {
-            true => (self.rate * period + amount as f64) / (period + elapsed),
-            false => self.rate * (1.0 + elapsed / period),
-        };
-        self.rate = rate.clamp(1.0 / period, self.max_rate);
+        self.rate = (self.rate * period + amount as f64) / (period + busy_seconds);
     }
 
     /// Returns how much work the server completes in `duration`.

@@ -130,6 +130,15 @@ impl DelayWindow {
         self.cancel(permit);
     }
 
+    /// Like [`Self::complete`], with a new target. Work that is late by the earlier target still sets
+    /// the limit, since the owner may learn only later that a queue has delayed it.
+    pub fn complete_with_target(&mut self, now: Duration, permit: Permit, target_delay: Duration) {
+        if now > permit.sent_at + std::mem::replace(&mut self.target_delay, target_delay) {
+            self.limit = self.min_limit;
+        }
+        self.complete(now, permit);
+    }
+
     /// If nothing has completed for twice the target delay, lowers the limit to the lowest, since
     /// more work would only grow stale. Returns whether the limit is a stall's: from then until the
     /// next late completion, it says nothing about the server's rate.

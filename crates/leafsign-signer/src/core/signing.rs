@@ -22,8 +22,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(10);
 /// Signatures per thread in the smallest window, which still fills the thread's batches.
 const MIN_WINDOW_PER_THREAD: usize = 32;
 const MAX_WINDOW_PER_THREAD: usize = 128;
-/// Signatures per second that a thread is presumed to compute until a backlog shows its rate.
-const MAX_RATE_PER_THREAD: f64 = 10_000.0;
+/// Signatures per second that a thread is presumed to compute until its jobs show its rate.
+const FIRST_RATE_PER_THREAD: f64 = 10_000.0;
 /// The requests that light clients share.
 const MAX_LIGHT_COUNT: usize = 16;
 /// The computation of a subtree counts as this many signatures.
@@ -35,7 +35,7 @@ pub(super) struct SigningQueue {
     stage: Stage<Flow, BoundRequest>,
     /// Of the signatures that were computed, so that callers who leave do not raise it.
     rate: ServiceRate,
-    min_capacity: usize,
+    thread_count: usize,
     waiters: BTreeMap<Dependency, Vec<BoundRequest>>,
     /// The permits of the subtrees that are being computed for requests.
     subtree_permits: BTreeMap<SubtreeId, Permit>,
@@ -69,12 +69,12 @@ impl SigningQueue {
     pub fn new(thread_count: usize) -> Self {
         let limits = MIN_WINDOW_PER_THREAD * thread_count..=MAX_WINDOW_PER_THREAD * thread_count;
         let stage = Stage::new(DelayWindow::new(TARGET_DELAY, limits));
-        let rate = ServiceRate::new(HEARTBEAT_INTERVAL, MAX_RATE_PER_THREAD * thread_count as f64);
-        let min_capacity = MIN_WINDOW_PER_THREAD * thread_count;
+        let rate =
+            ServiceRate::new(HEARTBEAT_INTERVAL, FIRST_RATE_PER_THREAD * thread_count as f64);
         Self {
             stage,
             rate,
-            min_capacity,
+            thread_count,
             waiters: BTreeMap::new(),
             subtree_permits: BTreeMap::new(),
         }
@@ -90,7 +90,7 @@ impl SigningQueue {
 
     /// Returns how many signatures the threads can compute in `duration`.
     pub fn estimate_capacity(&self, duration: Duration) -> usize {
-        self.rate.estimate_work(duration).max(self.min_capacity)
+        self.rate.estimate_work(duration).max(MIN_WINDOW_PER_THREAD * self.thread_count)
     }
 
     /// Removes and returns the requests that `is_removed` accepts, except those in a sign job.
@@ -117,6 +117,11 @@ impl SigningQueue {
         // The requests that an election delayed are the oldest, and should still be signed first.
         let deadline = bound.pending.deadline + CONGESTION_DELAY;
         self.stage.push_group(flow, deadline, cost, [BoundRequest { is_costly, ..bound }]);
+    }
+
+    fn record_work(&mut self, now: Duration, signed_count: usize) {
+        let busy_count = self.stage.window.get_in_flight().min(self.thread_count);
+        self.rate.record_work(now, signed_count, busy_count as f64 / self.thread_count as f64);
     }
 
     fn add_waiter(&mut self, dependency: Dependency, bound: BoundRequest) {
@@ -161,9 +166,8 @@ impl Core {
         while let Some(bound) = self.signing.stage.pop_item(context.time.monotonic) {
             self.dispatch_request(bound, context);
         }
-        let has_backlog = !self.signing.stage.queue.is_empty();
-        self.signing.rate.record_work(context.time.monotonic, 0, has_backlog);
-        if has_backlog {
+        self.signing.record_work(context.time.monotonic, 0);
+        if !self.signing.stage.queue.is_empty() {
             self.tree_jobs.record_backlog();
         }
     }
@@ -221,8 +225,7 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let signed_count = receipts.iter().filter(|receipt| !receipt.is_abandoned).count();
-        let has_backlog = !self.signing.stage.queue.is_empty();
-        self.signing.rate.record_work(context.time.monotonic, signed_count, has_backlog);
+        self.signing.record_work(context.time.monotonic, signed_count);
         for SignReceipt { call, subtree_id, leaf_index, permit, error, .. } in receipts {
             if let Some(permit) = permit {
                 self.signing.stage.window.complete(context.time.monotonic, permit);

@@ -133,11 +133,8 @@ impl Submissions {
     /// other part for it, so without a backlog the window grows by half per round trip.
     fn record_answer(&mut self, now: Duration, permit: Permit, backlog: Duration) {
         let base_delay = now.saturating_sub(permit.get_sent_at() + backlog);
-        // The report of a sudden backlog follows its first answer, so the earlier target judges that.
-        self.stage.window.complete(now, permit);
-        self.stage
-            .window
-            .set_target_delay((base_delay * 3 / 2).clamp(CONGESTION_DELAY, MAX_TARGET_DELAY));
+        let target_delay = (base_delay * 3 / 2).clamp(CONGESTION_DELAY, MAX_TARGET_DELAY);
+        self.stage.window.complete_with_target(now, permit, target_delay);
     }
 }
 

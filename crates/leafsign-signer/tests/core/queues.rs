@@ -74,17 +74,21 @@ fn binds_no_more_than_the_cores_can_sign_except_for_a_light_team() {
     assert_eq!(harness.take_batch().requests, [create_request(2, 1000)]);
 }
 
+/// As on a busy machine, any amount of work takes the ledger 400 ms, and the threads 50 ms.
 #[test]
-fn does_not_take_one_late_signature_for_the_rate_of_the_cores() {
+fn does_not_take_the_latency_of_the_threads_for_their_rate() {
     let mut harness = Harness::start_with_capacity(8192);
-    harness.request(1, 0..1);
-    let batch = harness.take_batch();
-    harness.bind(&batch);
-    harness.run_tree_work();
-    harness.advance_ms(1000);
-    harness.sign_all();
-    harness.request(1, 1..501);
-    assert_eq!(harness.take_batch().requests.len(), 500);
+    for round in 0..12 {
+        harness.request(1, 80 * round..80 * (round + 1));
+        let batches = harness.take_batches();
+        let sent_count: usize = batches.iter().map(|batch| batch.requests.len()).sum();
+        assert!(round < 6 || sent_count == 80, "{sent_count} requests in round {round}");
+        harness.advance_ms(400);
+        batches.iter().for_each(|batch| harness.bind(batch));
+        harness.run_tree_work();
+        harness.advance_ms(50);
+        harness.sign_all();
+    }
 }
 
 #[test]
