@@ -50,7 +50,10 @@ pub fn run_frozen_signer(config: RunConfig, freeze_time: Duration) -> Report {
     }
     // The first freeze may come during a shortage, in which the ledger rightly halves the lease.
     if freeze_signer(&run, signer, freeze_time, 0) < MIN_FROZEN_LEAVES {
-        let held_count = freeze_signer(&run, signer, freeze_time, MIN_FREE_LEAVES);
+        let held_count = wait_until("a status is read before the frozen lease ends", || {
+            Some(freeze_signer(&run, signer, freeze_time, MIN_FREE_LEAVES))
+                .filter(|held_count| *held_count > 0)
+        });
         assert!(held_count >= MIN_FROZEN_LEAVES, "the frozen signer held only {held_count} leaves");
     }
     sleep(STEADY_TIME);
