@@ -11,6 +11,7 @@ use leafsign_protocol::Priority;
 use super::congestion::{Controller, Feedback, Sample};
 use super::erasure::{MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_TIME, count_needed_shards, encode_block};
 use super::frames::FrameWriter;
+use super::timing::VERDICT_LIFETIME;
 use super::wire::{Block, Body, Format, Segment};
 
 /// A packet is lost if one sent this much later arrives first: its recovery shards have failed.
@@ -143,7 +144,7 @@ impl Sender {
         if self.block.len() == MAX_BLOCK_SEGMENT_COUNT
             || !self.block.is_empty() && now >= self.block_end_time
         {
-            self.end_block(loss);
+            self.end_block(now, loss);
         }
         if let Some(repair) = self.repairs.pop_front() {
             return Some(repair);
@@ -339,15 +340,17 @@ impl Sender {
         (segment, loss_count)
     }
 
-    fn end_block(&mut self, loss: f64) {
+    fn end_block(&mut self, now: Duration, loss: f64) {
         // On a full path, redundancy would only take bandwidth from the data.
         if !self.controller.is_path_full(self.in_flight_len) {
             let block = Block {
                 first_transmission: self.get_next_transmission() - self.block.len() as u64,
                 segment_count: self.block.len() as u8,
             };
-            // A peer of version 3 reports no loss.
-            let loss = if self.format == Format::Version3 { 1.0 } else { loss };
+            // A failed block shows bursts, which an average hides. Version 3 reports no average.
+            let has_failed =
+                self.get_last_loss().is_some_and(|(time, _)| now < time + VERDICT_LIFETIME);
+            let loss = if has_failed || self.format == Format::Version3 { 1.0 } else { loss };
             let shard_count = count_needed_shards(self.block.len(), loss) as u8;
             for (index, shard) in (0..shard_count).zip(encode_block(&self.block)) {
                 let body = Body::Repair { channel: self.priority as u8, block, index };

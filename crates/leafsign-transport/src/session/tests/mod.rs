@@ -39,6 +39,14 @@ fn hides_one_percent_of_loss() {
 }
 
 #[test]
+fn hides_rare_short_bursts_after_the_first() {
+    let conditions = Conditions { loss: 0.001, burst_count: 3, ..Conditions::new(140) };
+    let mut harness = Harness::start(conditions, 16);
+    harness.run_load(40_000, RELEASE_DAY);
+    assert_at_most(harness.take_extra_delay(Log, 0.99), 10 * MS);
+}
+
+#[test]
 fn keeps_up_with_heavy_or_bursty_loss() {
     for (loss, burst_count) in [(0.05, 1), (0.01, 10), (0.05, 10)] {
         let conditions = Conditions { loss, burst_count, ..Conditions::new(140) };
