@@ -136,6 +136,7 @@ impl Connection {
         let certificates = self.streams[0].1.tls.get_ref().1.peer_certificates();
         let certificate = certificates.expect("links use mutual TLS")[0].clone();
         let (mut timer, mut was_silent) = (pin!(sleep(Duration::ZERO)), false);
+        let mut last_path = self.session.get_path();
         let exchange = poll_fn(|context| -> Poll<io::Result<Infallible>> {
             loop {
                 // Sending need not wait for a socket, so only this makes a busy task yield.
@@ -156,6 +157,10 @@ impl Connection {
                 )?;
                 if std::mem::replace(&mut was_silent, is_silent) != is_silent {
                     on_silence(is_silent);
+                }
+                let path = self.session.get_path();
+                if std::mem::replace(&mut last_path, path) != path {
+                    tracing::debug!(peer = %self.peer, ?path, "link changed its path");
                 }
                 let times = [record_time, self.session.get_packet_time()];
                 let deadline = times.into_iter().flatten().fold(silence_deadline, Duration::min);

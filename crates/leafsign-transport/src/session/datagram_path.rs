@@ -36,7 +36,7 @@ pub enum Probing {
         failure_time: Option<Duration>,
         /// Since when this path has not worked, unless it has shown that the peer is near.
         fallback_time: Option<Duration>,
-        /// The end of a trial's run, and the longest interval between its packets.
+        /// The end of a trial's run, and the longest interval between its probes.
         trial_run: Option<(Duration, Duration)>,
     },
 }

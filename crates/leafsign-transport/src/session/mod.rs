@@ -269,6 +269,9 @@ impl Session {
                 self.datagrams.record_sent_ack(now);
             }
             output.extend_from_slice(&payload);
+            if !matches!(body, Body::Data { channel, .. } if channel == Priority::Bulk as u8) {
+                self.route.record_load(now, output.len() - start);
+            }
             // A copy may be short, so it does not replace a probe of full length.
             self.datagrams.record_sent_packet(now, self.uses_datagrams());
         } else {

@@ -90,6 +90,13 @@ impl Route {
         &self.trial
     }
 
+    /// See [`Trial::record_load`].
+    pub fn record_load(&mut self, now: Duration, len: usize) {
+        if self.path == Path::Datagrams {
+            self.trial.record_load(now, len);
+        }
+    }
+
     /// Records the `health` of the path in use, which has delivered `delivered_len` more bytes.
     pub fn record_health(&mut self, now: Duration, health: Health, delivered_len: usize) {
         match &mut self.failure {

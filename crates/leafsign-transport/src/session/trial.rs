@@ -2,14 +2,20 @@
 //!
 //! A policer passes probes, so only the real load shows whether it is gone. During a run of the
 //! trial, the stream still delivers the data, and datagrams carry copies. A failed run delays nothing.
+//! A fault also reduces the load for a while, so probes repeat the rate at which datagrams failed.
 
 use std::time::Duration;
 
 use super::loss::PacketCounts;
 use super::timing::{JUDGEMENT_TIME, VERDICT_LIFETIME};
+use super::wire::MIN_PACKET_LEN;
 
-/// A run has at least this many packets, so that it tells a loss of 10% from one of 40%.
-const MIN_PACKET_COUNT: u32 = 100;
+/// A run has at least this many probes, so that it tells a loss of 10% from one of 40%.
+const MIN_PROBE_COUNT: u32 = 100;
+/// More probes than this per [`JUDGEMENT_TIME`] would need a finer timer.
+const MAX_PROBE_COUNT: u32 = 1000;
+/// Probes exceed the earlier rate by this factor, since a run tolerates some loss.
+const PROBE_RATE_GAIN: f64 = 2.0;
 /// A trial was too short if datagrams fail again within this many of its durations.
 const RELAPSE_DURATION_COUNT: u32 = 4;
 
@@ -18,6 +24,9 @@ pub struct Trial {
     /// Of each run.
     duration: Duration,
     state: State,
+    /// The bytes that datagrams carried until `load_time`, decaying over [`JUDGEMENT_TIME`].
+    load_len: f64,
+    load_time: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +42,14 @@ enum State {
 
 impl Trial {
     pub fn new() -> Self {
-        Self { duration: Duration::ZERO, state: State::Passed(Duration::ZERO) }
+        let state = State::Passed(Duration::ZERO);
+        Self { duration: Duration::ZERO, state, load_len: 0.0, load_time: Duration::ZERO }
+    }
+
+    /// Records a packet of the log or the control channel, while datagrams are in use.
+    pub fn record_load(&mut self, now: Duration, len: usize) {
+        let decay = 1.0 - (now - self.load_time).div_duration_f64(JUDGEMENT_TIME).min(1.0);
+        (self.load_len, self.load_time) = (decay * self.load_len + len as f64, now);
     }
 
     /// Records that datagrams have failed. A policer with a large bucket passes a short trial, so
@@ -59,10 +75,11 @@ impl Trial {
         matches!(self.state, State::Passed(_))
     }
 
-    /// Returns the end of the current run, and the longest interval between its packets.
+    /// Returns the end of the current run, and the longest interval between its probes.
     pub fn get_run(&self) -> Option<(Duration, Duration)> {
         let State::Running { end_time, .. } = self.state else { return None };
-        Some((end_time, JUDGEMENT_TIME / MIN_PACKET_COUNT))
+        let probe_count = (PROBE_RATE_GAIN * self.load_len / MIN_PACKET_LEN as f64) as u32;
+        Some((end_time, JUDGEMENT_TIME / probe_count.clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT)))
     }
 
     /// Takes an acknowledgement of the packet of `send_time`, and the packets that it settles.

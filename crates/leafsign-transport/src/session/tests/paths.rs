@@ -92,6 +92,21 @@ fn returns_to_datagrams_with_tolerable_loss_within_three_seconds() {
 }
 
 #[test]
+fn stays_on_the_stream_when_a_policer_has_reduced_the_load() {
+    let mut harness = Harness::start(Conditions::new(80), 31);
+    harness.run_load(2000, WEEKDAY);
+    harness.conditions.policed_byte_rate = 250e3;
+    for _ in 0..3000 {
+        let is_reduced = get_client_path(&harness) == Path::FallbackStream;
+        harness.run_load(1, if is_reduced { IDLE } else { WEEKDAY });
+    }
+    for _ in 0..100 {
+        assert_eq!(get_client_path(&harness), Path::FallbackStream);
+        harness.run_load(100, IDLE);
+    }
+}
+
+#[test]
 fn trials_outlast_the_large_bucket_of_a_policer() {
     let mut harness = Harness::start(Conditions::new(80), 30);
     (harness.conditions.policed_byte_rate, harness.conditions.policer_burst_time) =
