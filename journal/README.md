@@ -36,7 +36,9 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Links
 
-- [Paths and congestion of links](link-paths.md).
+- [Links after a memory revert](link-reverts.md): positions, chained checksums and the cipher suite.
+- [Returning to UDP, and the packets of a link](link-trials.md).
+- [Paths and congestion of links](link-paths.md). Its retries of UDP are **replaced** by [trials](link-trials.md).
 - [Links between nodes](links.md): UDP with erasure coding. Its rules for paths and queues are **replaced** by [paths](link-paths.md).
 - [Catch-up and backups over long links](transfer.md). Its window is **replaced** by [paths](link-paths.md).
 - [Tail latency and failover across regions](wan-latency.md) in 0.1.0. Its TCP settings are **replaced** by [links](links.md).

@@ -397,8 +397,8 @@ Seed 11 ran every scenario on a release build of a030cc5, and six of them with P
 |---|---|---|
 | `criu --postgres` | After a revert and 3 s of silent stores, `recover --restored` took the ledger's own heads for those of another copy. It had done so in 4 of 4 runs on 3ac67ad. | fe07ae8 did not fix it; eba2720 did. The sealed replicas still vote every 2 s. |
 | `stores`, with both kinds of store | One region's disk and store go back while another replica lags. Since 944a7eb the ledger seals itself, because two heads are behind a known commit. | That rollback is a stated limit. **The step was changed:** it runs the advised `refill-stores --stores-lost`, and still accepts no loss. The change has had no second review. Both kinds then passed. |
-| `qemu-majority` | After the restore the ledger signed, but for 45 s its reverted leader did not hear the replica outside the guest, and kept expiring the session of the signer there. No link between them was reset. | **Open, and not traced.** It passed on 34e46eb. |
-| `links` | In steps with 5% to 10% loss that follow 40% loss or blocked UDP, most bytes still took TCP. Signing never paused. | **Open.** The two steps pass on their own, so links presumably return to UDP later than the check expects. It failed with three of the four seeds. |
+| `qemu-majority` | After the restore the ledger signed, but for 45 s its reverted leader did not hear the replica outside the guest, and kept expiring the session of the signer there. No link between them was reset. | Fixed: [link-reverts.md](link-reverts.md). |
+| `links` | In steps with 5% to 10% loss that follow 40% loss or blocked UDP, most bytes still took TCP. Signing never paused. | It failed with three of the four seeds. Fixed: [link-trials.md](link-trials.md). |
 
 After eba2720, a development build of f41443c passed `criu` (127,121 signatures) and `stores` with PostgreSQL, and `take-over`, `restores`, `key-losses`, `short` and `control`. The other scenarios were not repeated.
 

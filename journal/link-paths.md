@@ -1,6 +1,7 @@
 # Paths and congestion of links
 
 This replaces the rules for paths, for another flow's queue and for short queues in [links.md](links.md), and the window in [transfer.md](transfer.md).
+[link-trials.md](link-trials.md) replaces its retries of UDP.
 
 ## Problem
 
