@@ -56,6 +56,8 @@ pub enum Mutant {
     KeepsUncommittedEntries,
     /// H6: a key that a restore has lost is created again.
     RecreatesLostKey,
+    /// H8: a released head is written to its destination although the reservation is gone.
+    AcceptsHeadWithoutReservation,
     /// S7: the ledger waits for an operator although a process has survived.
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.

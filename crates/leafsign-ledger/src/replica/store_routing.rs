@@ -6,7 +6,7 @@ use super::messages::HeadAccess;
 use super::migration::{self, RecordConflict};
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
-use crate::consensus::Permissions;
+use crate::consensus::{Permissions, is_majority};
 use crate::reservations::{HeadEvent, Record, StoreLayout, compute_store_id};
 use crate::state::Seal;
 
@@ -18,7 +18,10 @@ impl Replica {
         self.stores.set_log_epoch(log_epoch);
         // A cold start has claimed the heads in the configured stores.
         let placement = self.summary.placement.as_ref().filter(|_| log_epoch <= header.epoch);
-        let event = self.stores.observe_stores(self.now.monotonic, header.origin, placement);
+        let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
+        let is_committing = self.is_committing();
+        let event =
+            self.stores.observe_stores(now, header.origin, placement, members, is_committing);
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,
@@ -32,7 +35,9 @@ impl Replica {
         let update = self.raft.get_head_update().filter(|_| self.is_replicating());
         // A memory snapshot can repeat the operating system's random bytes.
         let new_id = create_id(self.config.slot, self.draw_random() ^ self.now.wall_time_ms);
-        self.timers.set(Timer::HeadWrite, self.stores.advance_stores(self.now, update, new_id));
+        let has_spare_vote = self.stores.is_head_moving() && self.has_spare_vote();
+        let deadline = self.stores.advance_stores(self.now, update, new_id, has_spare_vote);
+        self.timers.set(Timer::HeadWrite, deadline);
         actions.extend(self.stores.get_objects().take_requests().into_iter().map(Action::Store));
     }
 
@@ -84,20 +89,19 @@ impl Replica {
         }
     }
 
-    /// Returns the slots that vote with a head where the applied placement has it.
+    /// Returns the slots that vote with a head in the store where it belongs.
     pub(super) fn list_settled_slots(&self) -> Vec<Slot> {
         let own = self.get_peer_status();
         let statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
+        let layout = self.summary.placement.as_ref().and_then(|it| it.find_head_layout());
         let settled = statuses.filter(|status| {
-            let slot = usize::from(status.disk.id.slot.0);
-            let url =
-                self.summary.placement.as_ref().map(|placement| &placement.layout.head_urls[slot]);
+            let url = layout.map(|layout| &layout.head_urls[usize::from(status.disk.id.slot.0)]);
             let is_placed = status.head.0.is_some_and(|head| {
                 // A replica that lags will still follow the placements in between.
                 head.generation == self.stores.get_generation()
                     && url.is_none_or(|url| compute_store_id(url) == head.store_id)
             });
-            // A restart finds that head again only if the replica's own log has the promotion.
+            // A restart prefers a new head to the old one only if the replica's own log has the promotion.
             let is_promoted = status.find_owned_head().is_some_and(|head| {
                 self.summary.members.is_promoted(head.id) && status.members.is_promoted(head.id)
             });
@@ -107,7 +111,7 @@ impl Replica {
     }
 
     /// Returns the configured stores, with each head where its replica reports it. Configurations
-    /// may differ, and a head that moves loses its vote until its promotion.
+    /// may differ, and a head is found only from the store that the log names.
     pub(super) fn find_reported_layout(&self) -> Option<StoreLayout> {
         let mut layout = self.config.get_store_layout();
         for status in self.peers.list_statuses(self.now.monotonic) {
@@ -116,6 +120,12 @@ impl Replica {
             layout.head_urls[usize::from(status.disk.id.slot.0)].clone_from(url);
         }
         Some(layout)
+    }
+
+    /// Returns whether the group goes on committing while this replica's head is in transfer.
+    fn has_spare_vote(&self) -> bool {
+        let ready = self.peers.list_statuses(self.now.monotonic).filter(|status| status.is_ready);
+        self.is_committing() && is_majority(ready.count(), self.config.replica_count)
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

@@ -9,9 +9,11 @@ use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot};
 use super::io::Now;
 use super::messages::HeadAccess;
 use crate::ReplicaConfig;
+use crate::consensus::Members;
 use crate::reservations::{
-    Content, HeadEvent, HeadState, HeadUpdate, HeadWriter, Object, Objects, Record, RecordSet,
-    RecordState, StoreLayout, StorePlacement, StoredHead, compute_store_id,
+    Content, Head, HeadEvent, HeadMover, HeadState, HeadUpdate, HeadWriter, MoveContext, Object,
+    ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState, StoreLayout,
+    StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
 
@@ -30,6 +32,7 @@ pub struct Stores {
     records: RecordSet,
     /// Every record must be observed from this sequence on.
     requested_sequence: u64,
+    mover: HeadMover,
     head: HeadWriter,
     head_store_id: u64,
 }
@@ -50,6 +53,7 @@ impl Stores {
             records: RecordSet::new(&configured.record_urls),
             requested_sequence: 0,
             head_store_id: compute_store_id(&address.url),
+            mover: HeadMover::new(address.clone(), &objects),
             head: HeadWriter::new(address, quiet_period, &objects),
             objects,
             configured,
@@ -90,9 +94,26 @@ impl Stores {
         now: Duration,
         origin: Option<Epoch>,
         placement: Option<&Arc<StorePlacement>>,
+        members: &Members,
+        is_committing: bool,
     ) -> Option<HeadEvent> {
         self.origin = origin;
-        let event = match self.select_placement(placement) {
+        self.select_placement(placement);
+        if placement.is_none() {
+            self.mover.set_start(self.find_recorded_address());
+        }
+        if let HeadState::Replaceable(Some(head)) = self.head.get_state() {
+            self.mover.reject_head(head.id);
+        }
+        let context = MoveContext {
+            origin,
+            log_epoch: self.log_epoch,
+            configured_urls: &self.configured.record_urls,
+            is_voter: &|id| members.is_voter(id),
+            is_committing,
+        };
+        let address = self.mover.choose_address(&self.objects, context).clone();
+        let event = match self.select_head(address) {
             true => Some(HeadEvent::Lost),
             false => self.head.observe_head(now, &self.objects, origin),
         };
@@ -103,24 +124,22 @@ impl Stores {
     }
 
     /// Starts the reads and the write that are due, and returns when to call again. `new_id` names
-    /// a head that must be created.
+    /// a head that must be created. `has_spare_vote` allows a transfer of the head.
     pub fn advance_stores(
         &mut self,
         now: Now,
         update: Option<HeadUpdate>,
         new_id: ReplicaId,
+        has_spare_vote: bool,
     ) -> Option<Duration> {
         let mut max_age = IDLE_ENTRY_INTERVAL;
+        let is_release_due =
+            self.is_head_moving() && self.advance_move(now.monotonic, new_id, has_spare_vote);
+        if self.is_head_moving() {
+            max_age = HEAD_READ_INTERVAL;
+        }
         if let HeadState::Replaceable(_) = self.head.get_state() {
-            // Only a store that an operator has given the record gets a head (S9).
-            let mut records = self.list_valid_records();
-            let found = records.find(|(object, record)| {
-                record.store_id == self.head_store_id
-                    && object.get_sequence() >= self.requested_sequence
-            });
-            let origin = found.map(|(_, record)| record.origin);
-            drop(records);
-            match origin {
+            match self.find_current_record(self.head_store_id).map(|record| record.origin) {
                 Some(origin) => {
                     self.head.create_head(now.monotonic, &mut self.objects, origin, new_id)
                 }
@@ -129,11 +148,20 @@ impl Stores {
         }
         let objects = &mut self.objects;
         self.records.refresh_records(now.monotonic, objects, self.requested_sequence, max_age);
-        self.head.advance_head(now.monotonic, now.wall_time_ms, objects, update)
+        let update = update.filter(|_| !is_release_due);
+        let deadline = self.head.advance_head(now.monotonic, now.wall_time_ms, objects, update);
+        self.mover.refresh_objects(now.monotonic, objects);
+        deadline
+    }
+
+    /// Returns whether the head is not in the store where the log wants it.
+    pub fn is_head_moving(&self) -> bool {
+        self.mover.is_moving()
     }
 
     /// Starts again as a new process would.
     pub fn forget_head(&mut self) {
+        self.mover.forget_observations(&self.objects);
         self.head =
             HeadWriter::new(self.head.get_address().clone(), self.quiet_period, &self.objects);
     }
@@ -146,6 +174,7 @@ impl Stores {
     /// Returns to the configured stores, and adopts the head that a cold start has claimed there.
     pub fn adopt_claim(&mut self, vote: Ballot) -> Option<StoredHead> {
         self.select_placement(None);
+        self.select_head(self.configured.get_head_address(self.slot));
         self.head.adopt_claim(&self.objects, vote)
     }
 
@@ -153,6 +182,9 @@ impl Stores {
         match self.head.get_state() {
             _ if self.find_head_object().is_some_and(|object| object.get_error().is_some()) => {
                 HeadAccess::Unavailable
+            }
+            HeadState::Unknown if self.is_head_redirected() && self.mover.is_head_lost() => {
+                HeadAccess::Missing
             }
             HeadState::Unknown => HeadAccess::Unavailable,
             HeadState::Replaceable(_) => HeadAccess::Missing,
@@ -215,7 +247,7 @@ impl Stores {
         &self,
         mut assess_record: impl FnMut(&Record) -> StoreState,
     ) -> Vec<StoreStatus> {
-        let describe_store = |(store_id, address): (u64, &crate::reservations::ObjectAddress)| {
+        let describe_store = |(store_id, address): (u64, &ObjectAddress)| {
             let unread = Object::default();
             let object = self.objects.find_object(address).unwrap_or(&unread);
             let (state, error) = match (object.get_error(), self.classify_record(store_id, object))
@@ -267,10 +299,55 @@ impl Stores {
         }
     }
 
-    /// Returns whether the head is now in another store.
-    fn select_placement(&mut self, placement: Option<&Arc<StorePlacement>>) -> bool {
-        if self.placement.as_ref() == placement {
+    /// See [`HeadMover::advance_move`].
+    fn advance_move(&mut self, now: Duration, id: ReplicaId, has_spare_vote: bool) -> bool {
+        let (Some(placement), Some(destination)) = (&self.placement, self.mover.get_destination())
+        else {
             return false;
+        };
+        let store_id = compute_store_id(&destination.url);
+        // The placement of a replica that lags, or whose epoch has ended, moves no head.
+        let record = self.find_current_record(store_id).filter(|record| {
+            record.generation == placement.generation && record.owner <= self.log_epoch
+        });
+        let Some(origin) = record.map(|record| record.origin) else { return false };
+        let may_transfer = has_spare_vote
+            && placement.list_unmoved_slots().all(|slot| slot >= self.slot)
+            && matches!(self.head.get_state(), HeadState::Owned(head)
+                if head.vote.term.epoch <= self.log_epoch);
+        let new_head = Head { origin, store_id, id, ..Head::default() };
+        self.mover.advance_move(now, &mut self.objects, may_transfer, new_head)
+    }
+
+    /// Only a store that an operator has given the record gets a head (S9).
+    fn find_current_record(&self, store_id: u64) -> Option<&Record> {
+        let found = self.list_valid_records().find(|(object, record)| {
+            record.store_id == store_id && object.get_sequence() >= self.requested_sequence
+        });
+        found.map(|(_, record)| record)
+    }
+
+    /// Returns where the latest record has this slot's head, or else the configuration.
+    fn find_recorded_address(&self) -> ObjectAddress {
+        let records = self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
+            match self.classify_record(store_id, object) {
+                RecordState::Valid(record) | RecordState::Moved(record) => Some(record),
+                _ => None,
+            }
+        });
+        let latest = records.max_by_key(|record| (record.owner, record.generation));
+        match latest.and_then(|record| record.head_urls.get(usize::from(self.slot.0))) {
+            Some(url) => ObjectAddress {
+                name: ObjectName::Head(self.slot.0),
+                url: resolve_url(url, &self.configured.record_urls).into(),
+            },
+            None => self.configured.get_head_address(self.slot),
+        }
+    }
+
+    fn select_placement(&mut self, placement: Option<&Arc<StorePlacement>>) {
+        if self.placement.as_ref() == placement {
+            return;
         }
         self.placement = placement.cloned();
         let layout = placement.map_or(&self.configured, |placement| &placement.layout);
@@ -278,7 +355,16 @@ impl Stores {
         self.has_other_configuration = !layout.is_equivalent(&self.configured);
         self.records = RecordSet::new(&layout.record_urls);
         self.request_record_reads();
-        let address = layout.get_head_address(self.slot);
+        self.mover.set_start(layout.get_head_address(self.slot));
+        let destination =
+            placement.and_then(|placement| placement.find_head_layout()).map(|layout| {
+                layout.resolve_urls(&self.configured.record_urls).get_head_address(self.slot)
+            });
+        self.mover.set_destination(destination, &self.objects);
+    }
+
+    /// Returns whether that has replaced the head's writer.
+    fn select_head(&mut self, address: ObjectAddress) -> bool {
         if address == *self.head.get_address() {
             return false;
         }
@@ -296,6 +382,10 @@ impl Stores {
         )
     }
 
+    fn is_head_redirected(&self) -> bool {
+        matches!(self.find_head_object().and_then(Object::get_content), Some(Content::Redirect(_)))
+    }
+
     fn find_head_object(&self) -> Option<&Object> {
         self.objects.find_object(self.head.get_address())
     }
@@ -307,6 +397,7 @@ fn describe_unusable(content: Option<&Content>) -> String {
             format!("it holds the record of cluster {}", record.origin)
         }
         Some(Content::Head(head)) => format!("it holds a head of cluster {}", head.origin),
+        Some(Content::Redirect(_)) => "the head is moving".into(),
         _ => "it has not answered yet".into(),
     }
 }

@@ -7,12 +7,16 @@
 //! |---|---|
 //! | [`Objects`] | the last observation of each object, and the requests for the driver |
 //! | [`HeadWriter`] | writes this slot's head, and constructs [`StoredHead`] |
+//! | [`HeadSearch`], [`HeadMover`] | finds a head through its [`HeadRedirect`]s; transfers it to another store |
 //! | [`RecordSet`], [`RecordWrite`] | classifies the stores' records; brings them up to one value |
 //! | [`StorePlacement`] | which stores a ledger uses, and its move to others |
 
 mod ceiling_id;
 mod envelope;
 mod head;
+mod head_mover;
+mod head_redirect;
+mod head_transfer;
 mod head_writer;
 mod objects;
 mod placement;
@@ -27,12 +31,15 @@ pub use leafsign_store::ObjectName;
 
 pub use self::ceiling_id::CeilingId;
 pub use self::head::Head;
+pub use self::head_mover::{HeadMover, MoveContext};
+pub use self::head_redirect::HeadRedirect;
+pub use self::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
 pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};
 pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,
 };
-pub use self::placement::{MoveStep, StoreLayout, StoreMove, StorePlacement};
+pub use self::placement::{MoveStep, StoreLayout, StoreMove, StorePlacement, resolve_url};
 pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};

@@ -11,9 +11,12 @@ use std::time::Duration;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use leafsign_flow::RoundTripEstimator;
+use leafsign_protocol::Slot;
 use leafsign_store::ObjectName;
 
+use super::envelope::FormatError;
 use super::head::Head;
+use super::head_redirect::HeadRedirect;
 use super::record::Record;
 use super::store_id::compute_store_id;
 use crate::timing::{MIN_STORE_TIMEOUT, STATUS_INTERVAL, STORE_TIMEOUT};
@@ -67,6 +70,7 @@ pub enum StoreResult {
 pub enum Content {
     Missing,
     Head(Head),
+    Redirect(Arc<HeadRedirect>),
     Record(Arc<Record>),
     /// With the cause. It is never overwritten.
     Foreign(String),
@@ -123,14 +127,30 @@ impl Content {
     pub(crate) fn decode(name: ObjectName, bytes: &[u8], key: &hmac::Key) -> Self {
         let content = match name {
             ObjectName::Record => Record::decode(bytes, key).map(Arc::new).map(Self::Record),
-            ObjectName::Head(_) => Head::decode(bytes, key).map(Self::Head),
+            ObjectName::Head(_) => match Head::decode(bytes, key) {
+                Err(FormatError::UnsupportedVersion(_)) => {
+                    HeadRedirect::decode(bytes, key).map(Arc::new).map(Self::Redirect)
+                }
+                head => head.map(Self::Head),
+            },
         };
         match content {
-            Ok(Self::Head(head)) if name != ObjectName::Head(head.id.slot.0) => {
-                Self::Foreign(format!("its object `{name}` is the head of {}", head.id.slot))
-            }
-            Ok(content) => content,
+            Ok(content) => match content.find_head_owner() {
+                Some((slot, _)) if name != ObjectName::Head(slot.0) => {
+                    Self::Foreign(format!("its object `{name}` is the head of {slot}"))
+                }
+                _ => content,
+            },
             Err(error) => Self::Foreign(format!("its object `{name}` {error}")),
+        }
+    }
+
+    /// Returns the slot of a head or a redirect, and the ID of the store that it was written to.
+    fn find_head_owner(&self) -> Option<(Slot, u64)> {
+        match self {
+            Self::Head(head) => Some((head.id.slot, head.store_id)),
+            Self::Redirect(redirect) => Some((redirect.slot, redirect.store_id)),
+            _ => None,
         }
     }
 }
@@ -147,6 +167,11 @@ impl Objects {
     /// Returns `None` before the first [`Self::refresh_object`] of `address`.
     pub fn find_object(&self, address: &ObjectAddress) -> Option<&Object> {
         self.objects.get(address)
+    }
+
+    /// See [`Object::get_error`].
+    pub fn find_error(&self, address: &ObjectAddress) -> Option<&str> {
+        self.find_object(address)?.get_error()
     }
 
     /// Starts a read, unless the object's last operation succeeded, began at or after
@@ -174,6 +199,17 @@ impl Objects {
     /// Starts to replace the observed content with `head`, and returns whether it could.
     pub fn write_head(&mut self, now: Duration, address: &ObjectAddress, head: Head) -> bool {
         self.write_object(now, address, |key| (head.encode(key), Content::Head(head)))
+    }
+
+    /// Starts to replace the observed content with `redirect`, and returns whether it could.
+    pub fn write_redirect(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        redirect: HeadRedirect,
+    ) -> bool {
+        let encode = |key: &hmac::Key| (redirect.encode(key), Content::Redirect(redirect.into()));
+        self.write_object(now, address, encode)
     }
 
     /// Starts to replace the observed content with `record`, and returns whether it could.
@@ -219,12 +255,14 @@ impl Objects {
                     Some(known) if known.version.is_some() && known.bytes == bytes => {
                         known.content.clone()
                     }
-                    _ => match Content::decode(address.name, &bytes, &self.key) {
-                        Content::Head(head) if head.store_id != compute_store_id(&address.url) => {
-                            Content::Missing
+                    _ => {
+                        let content = Content::decode(address.name, &bytes, &self.key);
+                        let is_copy = |(_, store_id)| store_id != compute_store_id(&address.url);
+                        match content.find_head_owner().is_some_and(is_copy) {
+                            true => Content::Missing,
+                            false => content,
                         }
-                        content => content,
-                    },
+                    }
                 };
                 (content, bytes, Some(version))
             }
@@ -305,6 +343,10 @@ impl Object {
             (Some(Failure { cause, .. }), _) | (_, Some(Content::Foreign(cause))) => Some(cause),
             _ => None,
         }
+    }
+
+    pub fn has_failed_repeatedly(&self) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.is_repeated)
     }
 
     /// Returns the smoothed time of a write, or of a read if there was no write.

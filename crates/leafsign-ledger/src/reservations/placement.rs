@@ -11,7 +11,7 @@ use super::store_id::{compute_store_id, compute_store_ids};
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct StoreLayout {
     pub record_urls: Vec<String>,
-    /// By slot.
+    /// By slot. A head that has moved on since has left a redirect there.
     pub head_urls: Vec<String>,
 }
 
@@ -36,8 +36,28 @@ pub enum MoveStep {
     Retiring,
     /// The layout has the destination's records, of which a majority must be written.
     Filling,
-    /// One slot after another gets a new head, and so a new Raft ID.
+    /// One replica after another transfers its head, and the layout follows.
     MovingHeads,
+}
+
+impl StorePlacement {
+    /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.
+    pub fn find_head_layout(&self) -> Option<&StoreLayout> {
+        match &self.pending_move {
+            Some(StoreMove { destination, step: MoveStep::MovingHeads }) => Some(destination),
+            Some(_) => None,
+            None => Some(&self.layout),
+        }
+    }
+
+    /// Returns the slots whose head `layout` does not have in the destination of the move yet.
+    pub fn list_unmoved_slots(&self) -> impl Iterator<Item = Slot> {
+        let destinations = self.pending_move.iter().flat_map(|it| &it.destination.head_urls);
+        let pairs = (0..).map(Slot).zip(self.layout.head_urls.iter().zip(destinations));
+        pairs.filter_map(|(slot, (url, destination))| {
+            (compute_store_id(url) != compute_store_id(destination)).then_some(slot)
+        })
+    }
 }
 
 impl StoreLayout {
@@ -86,13 +106,17 @@ impl StoreLayout {
 
     /// Returns this layout with the URL in `configured_urls` for each store that both name.
     pub fn resolve_urls(&self, configured_urls: &[String]) -> Self {
-        let resolve_url = |url: &String| {
-            let is_same = |other: &&String| compute_store_id(other) == compute_store_id(url);
-            configured_urls.iter().find(is_same).unwrap_or(url).clone()
-        };
+        let resolve_url = |url: &String| resolve_url(url, configured_urls).to_owned();
         Self {
             record_urls: self.record_urls.iter().map(resolve_url).collect(),
             head_urls: self.head_urls.iter().map(resolve_url).collect(),
         }
     }
+}
+
+/// Returns the URL in `configured_urls` of the store that `url` names, or else `url`.
+pub fn resolve_url<'a>(url: &'a str, configured_urls: &'a [String]) -> &'a str {
+    let store_id = compute_store_id(url);
+    let mut urls = configured_urls.iter().map(String::as_str);
+    urls.find(|other| compute_store_id(other) == store_id).unwrap_or(url)
 }

@@ -50,9 +50,9 @@ pub struct Record {
     /// If `owner` is a cold start that skips nothing and has not led yet: the epoch that it continues.
     #[serde(skip)]
     pub resumed_epoch: Option<Epoch>,
-    /// Whether the voters' heads may still be in the previous set, so that those here prove nothing.
+    /// By slot, where the search for the voters' heads starts. Empty before the switch to heads.
     #[serde(skip)]
-    pub are_heads_moving: bool,
+    pub head_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -131,10 +131,8 @@ impl Record {
         bytes.extend_from_slice(&match self.is_format_1 {
             true => encode(&Vec::from_iter(self.keys.iter().map(|key| (key.id, key.ceiling)))),
             false => {
-                let Self {
-                    keys, generation, successor_urls, resumed_epoch, are_heads_moving, ..
-                } = self;
-                encode(&(keys, generation, successor_urls, resumed_epoch, are_heads_moving))
+                let Self { keys, generation, successor_urls, resumed_epoch, head_urls, .. } = self;
+                encode(&(keys, generation, successor_urls, resumed_epoch, head_urls))
             }
         });
         append_tag(&mut bytes, key);
@@ -152,14 +150,13 @@ impl Record {
                 Ok(Self { is_format_1: true, keys, ..decode(fields)? })
             }
             (2, fields) => {
-                let (keys, generation, successor_urls, resumed_epoch, are_heads_moving) =
-                    decode(body)?;
+                let (keys, generation, successor_urls, resumed_epoch, head_urls) = decode(body)?;
                 Ok(Self {
                     keys,
                     generation,
                     successor_urls,
                     resumed_epoch,
-                    are_heads_moving,
+                    head_urls,
                     ..decode(fields)?
                 })
             }

@@ -168,7 +168,7 @@ impl RecordWrite {
             pending_restore: None,
             resumed_epoch: None,
             lost_epoch: stored.lost_epoch.max(value.lost_epoch),
-            are_heads_moving: value.are_heads_moving,
+            head_urls: value.head_urls.clone(),
             is_format_1: stored.is_format_1 && value.is_format_1,
             successor_urls: value.successor_urls.clone(),
             ..Record::clone(stored)

@@ -85,6 +85,10 @@ impl fmt::Display for Store {
                 let mark = head.mark.map_or("none".into(), |mark| mark.position.to_string());
                 write!(formatter, "[head {}, vote {}, mark {mark}]", head.id, head.vote.term)
             }
+            Content::Redirect(redirect) => {
+                let (slot, id) = (redirect.slot, redirect.head.map(|head| head.id.to_string()));
+                write!(formatter, "[redirect of {slot} to {}, with {id:?}]", redirect.url)
+            }
             Content::Record(record) => {
                 let Record { generation, owner, store_ids, successor_urls, .. } = &*record;
                 let count = store_ids.len();

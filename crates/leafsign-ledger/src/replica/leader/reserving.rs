@@ -264,7 +264,7 @@ impl Reserving {
             successor_urls: pending_move
                 .filter(|_| step == Some(MoveStep::Retiring))
                 .map(|pending_move| pending_move.destination.record_urls.clone()),
-            are_heads_moving: step.is_some(),
+            head_urls: placement.map(|it| it.layout.head_urls.clone()).unwrap_or_default(),
             ..self.record.clone()
         };
         if !header.has_heads() {

@@ -29,7 +29,7 @@ pub struct ClusterView {
     pub last_refused_index: Option<u64>,
     /// The highest cluster version that every slot supports, if all answer.
     pub common_version: Option<u32>,
-    /// The slots that vote with a head where the applied placement has it.
+    /// The slots that vote with a head in the store where it belongs.
     pub settled_slots: Vec<Slot>,
     /// Where the heads are, once the cluster can switch to them.
     pub switch_layout: Option<StoreLayout>,
@@ -45,7 +45,7 @@ impl Leader {
             return;
         }
         let entry = &mut self.entry;
-        store_commands::move_next_head(entry, summary, &cluster.settled_slots);
+        store_commands::record_moved_heads(entry, summary, &cluster.settled_slots);
         tokens::revoke_operator_tokens(entry, &cluster.revoked_certificates);
         self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
         self.sessions.expire_sessions(entry, config.timing.get_session_timeout());

@@ -9,10 +9,8 @@ use leafsign_protocol::{Slot, is_mutant};
 use super::Context;
 use super::entry::EntryBuilder;
 use super::reserving::Reserving;
-use crate::consensus::is_majority;
 use crate::reservations::{
     Content, CreationRule, MoveStep, RecordSet, StoreLayout, StoreMove, StorePlacement,
-    compute_store_id,
 };
 use crate::state::{Answer, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
@@ -141,31 +139,24 @@ impl StoreCommands {
     }
 }
 
-/// Gives the next slot its head in the destination, once the earlier ones vote there and a
-/// majority of the others can commit its promotion.
-/// `settled_slots` vote with a head where the applied placement has it.
-pub fn move_next_head(entry: &mut EntryBuilder, summary: &AppliedSummary, settled_slots: &[Slot]) {
+/// Logs the heads that have arrived in the destination, and ends the move once all have.
+/// `settled_slots` vote with a head in the store where it belongs.
+pub fn record_moved_heads(
+    entry: &mut EntryBuilder,
+    summary: &AppliedSummary,
+    settled_slots: &[Slot],
+) {
     let Some((mut placement, StoreMove { destination, step: MoveStep::MovingHeads })) =
         find_applied_move(entry.get_state(), summary)
     else {
         return;
     };
-    let slot_count = destination.head_urls.len();
-    let needs_move = |index: &usize| {
-        compute_store_id(&placement.layout.head_urls[*index])
-            != compute_store_id(&destination.head_urls[*index])
-    };
-    let are_moved_slots_settled = (0..slot_count)
-        .all(|index| needs_move(&index) || settled_slots.contains(&Slot(index as u8)));
-    let can_move = |index: &usize| {
-        let others = settled_slots.iter().filter(|slot| usize::from(slot.0) != *index);
-        is_majority(others.count(), slot_count) && are_moved_slots_settled
-    };
-    if let Some(index) = (0..slot_count).filter(needs_move).find(can_move) {
+    let moved_slot = placement.list_unmoved_slots().find(|slot| settled_slots.contains(slot));
+    if settled_slots.len() == destination.head_urls.len() {
+        entry.place_stores(StorePlacement { layout: destination, pending_move: None, ..placement });
+    } else if let Some(index) = moved_slot.map(|slot| usize::from(slot.0)) {
         placement.layout.head_urls[index].clone_from(&destination.head_urls[index]);
         entry.place_stores(placement);
-    } else if are_moved_slots_settled && !(0..slot_count).any(|index| needs_move(&index)) {
-        entry.place_stores(StorePlacement { layout: destination, pending_move: None, ..placement });
     }
 }
 

@@ -1,28 +1,32 @@
 //! Claims the heads, and then the records, for a new epoch (H6).
 //!
 //! The heads stop every earlier history at its next commit. The records stop it at its ceilings,
-//! even if it votes with other heads, so the ceilings that a claim replaces bound every history.
+//! even if it votes with heads that no record names, so the ceilings that a claim replaces bound every history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, Term};
 
+use super::head_claim::SlotHeads;
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
-    Content, Head, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
-    compute_store_id,
+    Content, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
+    resolve_url,
 };
 
 /// The configured stores, as a cold start reads and writes them.
 #[derive(Clone, Debug)]
 pub struct ClaimedStores {
+    urls: Vec<String>,
     records: RecordSet,
     /// By slot.
     heads: Vec<ObjectAddress>,
     /// By store ID, what the latest claim of its record replaces.
     replaced: BTreeMap<u64, Content>,
+    /// Whether a slot is unavailable while the previous store of its head fails.
+    pub needs_previous_stores: bool,
 }
 
 /// What a cold start writes.
@@ -64,9 +68,11 @@ impl ClaimedStores {
     pub fn new(layout: &StoreLayout) -> Self {
         let slots = (0..layout.head_urls.len() as u8).map(Slot);
         Self {
+            urls: layout.record_urls.clone(),
             records: RecordSet::new(&layout.record_urls),
             heads: slots.map(|slot| layout.get_head_address(slot)).collect(),
             replaced: BTreeMap::new(),
+            needs_previous_stores: false,
         }
     }
 
@@ -79,10 +85,13 @@ impl ClaimedStores {
         max_age: Duration,
     ) -> bool {
         let mut is_read = true;
-        for address in self.list_addresses() {
+        for (_, address) in self.records.list_stores() {
             let object = objects.refresh_object(now, address, min_sequence, max_age);
             is_read &=
                 object.find_content_since(min_sequence).is_some() || object.get_error().is_some();
+        }
+        for heads in self.locate_heads(objects, None, min_sequence) {
+            is_read &= heads.read_objects(now, objects, max_age);
         }
         is_read
     }
@@ -107,13 +116,9 @@ impl ClaimedStores {
                 None => Some((store_id, content)),
             }
         });
-        let heads = self.heads.iter().filter_map(|address| match find_content(address)? {
-            content if claim.is_some_and(|claim| !is_claimed(content, claim)) => None,
-            Content::Head(head) if origin.is_none_or(|origin| origin == head.origin) => {
-                Some(Some(*head))
-            }
-            Content::Missing => Some(None),
-            _ => None,
+        let heads = self.locate_heads(objects, origin, min_sequence).into_iter();
+        let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
+            claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
         let report = StoresReport::new(&self.records, origin, records);
         let generation = claim.map(|claim| claim.record.generation).or(report.generation);
@@ -128,45 +133,33 @@ impl ClaimedStores {
         epoch: Epoch,
         entropy: u64,
     ) -> Option<Ballot> {
-        let object = objects.find_object(&self.heads[usize::from(slot.0)])?;
-        let leader = match object.get_content().filter(|_| object.get_error().is_none())? {
-            Content::Head(head) => head.id,
-            _ => ReplicaId { slot, nonce: entropy },
-        };
+        let heads = self.locate_heads(objects, None, 0).swap_remove(slot.0.into());
+        let head = heads.find_head().filter(|_| !is_failing(objects, &heads))?;
+        let leader = head.map_or(ReplicaId { slot, nonce: entropy }, |head| head.id);
         Some(Ballot { term: Term { epoch, number: 0 }, leader })
     }
 
+    /// `entropy` must differ for each call.
     pub fn claim_heads(
         &self,
         now: Duration,
         objects: &mut Objects,
         claim: &Claim,
+        entropy: u64,
     ) -> ClaimProgress {
-        let origin = claim.record.origin;
-        for (slot, address) in (0..).map(Slot).zip(&self.heads) {
-            let object = objects.refresh_object(now, address, 0, Duration::MAX);
-            let head = match object.find_content_since(0) {
-                Some(Content::Head(head)) if head.vote == claim.vote => continue,
-                Some(Content::Head(head)) if head.vote.term.epoch >= claim.get_epoch() => {
-                    return ClaimProgress::Overtaken(head.vote.term.epoch);
-                }
-                // A bootstrap also takes the unused heads of an interrupted one.
-                Some(Content::Head(head))
-                    if head.origin == origin
-                        || (origin == claim.get_epoch() && head.mark.is_none()) =>
-                {
-                    Head { counter: head.counter + 1, ..*head }
-                }
-                Some(Content::Missing) => Head {
-                    store_id: compute_store_id(&address.url),
-                    id: claim.create_id(slot),
-                    ..Head::default()
-                },
-                _ => continue,
-            };
-            objects.write_head(now, address, Head { origin, vote: claim.vote, ..head });
+        let (origin, mut states) = (claim.record.origin, Vec::new());
+        let is_bootstrap = origin == claim.get_epoch();
+        let slot_heads = self.locate_heads(objects, Some(origin).filter(|_| !is_bootstrap), 0);
+        for ((slot, heads), address) in (0..).map(Slot).zip(slot_heads).zip(&self.heads) {
+            let new_id = claim.create_id(slot);
+            let result = heads.advance_claim(now, objects, origin, claim.vote, new_id, entropy);
+            if let Err(epoch) = result {
+                return ClaimProgress::Overtaken(epoch);
+            }
+            let state = ClaimState::new(objects, address, claim);
+            states.push(ClaimState { is_failing: is_failing(objects, &heads), ..state });
         }
-        measure_progress(objects, self.heads.iter(), claim)
+        measure_progress(&states, claim)
     }
 
     pub fn claim_records(
@@ -209,7 +202,6 @@ impl ClaimedStores {
                     store_ids: self.records.get_store_ids().clone(),
                     mark: stored.mark,
                     term: stored.term,
-                    are_heads_moving: stored.are_heads_moving,
                     pending_restore: stored.pending_restore.max(value.pending_restore),
                     lost_epoch: stored.lost_epoch.max(value.lost_epoch),
                     ..value.clone()
@@ -219,11 +211,12 @@ impl ClaimedStores {
                 self.replaced.insert(store_id, content);
             }
         }
-        let claimable = addresses.iter().flatten().copied();
-        let is_enough = self.records.is_majority(count_claimed(objects, claimable.clone(), claim))
+        let claimable = addresses.iter().flatten();
+        let states = Vec::from_iter(claimable.map(|it| ClaimState::new(objects, it, claim)));
+        let is_enough = self.records.is_majority(count_claimed(&states))
             && (!(claim.needs_all_stores && claim.creates_records)
                 || addresses.iter().all(Option::is_some));
-        if is_enough { measure_progress(objects, claimable, claim) } else { ClaimProgress::Pending }
+        if is_enough { measure_progress(&states, claim) } else { ClaimProgress::Pending }
     }
 
     /// Returns the ID of each slot's claimed head. An unclaimed slot gets one that no head has, so
@@ -241,13 +234,60 @@ impl ClaimedStores {
 
     pub fn list_errors(&self, objects: &Objects) -> BTreeMap<String, String> {
         let find_error = |address: &ObjectAddress| {
-            Some((address.url.to_string(), objects.find_object(address)?.get_error()?.to_owned()))
+            Some((address.url.to_string(), objects.find_error(address)?.to_owned()))
         };
-        self.list_addresses().filter_map(find_error).collect()
+        let slot_heads = self.locate_heads(objects, None, 0);
+        let heads = slot_heads.iter().flat_map(SlotHeads::list_addresses);
+        let records = self.records.list_stores().map(|(_, address)| address);
+        heads.chain(records).filter_map(find_error).collect()
     }
 
-    fn list_addresses(&self) -> impl Iterator<Item = &ObjectAddress> {
-        self.heads.iter().chain(self.records.list_stores().map(|(_, address)| address))
+    /// Searches each slot's head from where the latest record has it.
+    fn locate_heads(
+        &self,
+        objects: &Objects,
+        origin: Option<Epoch>,
+        min_sequence: u64,
+    ) -> Vec<SlotHeads<'_>> {
+        let contents = self.records.list_objects(objects);
+        let contents = contents.filter_map(|(id, object)| Some((id, object.get_content()?)));
+        let records = StoresReport::new(&self.records, origin, contents).records;
+        let list_starts = |record: &Record| {
+            let create_address = |(url, configured): (&String, &ObjectAddress)| ObjectAddress {
+                name: configured.name,
+                url: resolve_url(url, &self.urls).into(),
+            };
+            Vec::from_iter(record.head_urls.iter().zip(&self.heads).map(create_address))
+        };
+        // A move ends with every head in the set, so the record with fewer outside it is the later.
+        let count_inside = |starts: &[ObjectAddress]| {
+            starts.iter().filter(|start| self.urls.iter().any(|url| **url == *start.url)).count()
+        };
+        let starts = records.iter().map(|record| (record.owner, list_starts(record)));
+        let latest = starts.max_by_key(|(owner, starts)| (*owner, count_inside(starts)));
+        let starts = latest.map(|(_, starts)| starts).unwrap_or_default();
+        let search = HeadSearch { origin, min_sequence, configured_urls: &self.urls };
+        let locate_head = |(index, configured)| {
+            let start = starts.get::<usize>(index).unwrap_or(configured);
+            SlotHeads::new(objects, search, start, configured, self.needs_previous_stores)
+        };
+        self.heads.iter().enumerate().map(locate_head).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ClaimState {
+    is_claimed: bool,
+    is_failing: bool,
+}
+
+impl ClaimState {
+    fn new(objects: &Objects, address: &ObjectAddress, claim: &Claim) -> Self {
+        let content = objects.find_object(address).and_then(|object| object.find_content_since(0));
+        Self {
+            is_claimed: content.is_some_and(|content| is_claimed(content, claim)),
+            is_failing: objects.find_error(address).is_some(),
+        }
     }
 }
 
@@ -255,32 +295,22 @@ fn is_claimed(content: &Content, claim: &Claim) -> bool {
     match content {
         Content::Head(head) => head.vote == claim.vote,
         Content::Record(record) => record.owner == claim.get_epoch(),
-        Content::Missing | Content::Foreign(_) => false,
+        Content::Missing | Content::Redirect(_) | Content::Foreign(_) => false,
     }
 }
 
-fn count_claimed<'a>(
-    objects: &Objects,
-    addresses: impl Iterator<Item = &'a ObjectAddress>,
-    claim: &Claim,
-) -> usize {
-    let contents =
-        addresses.filter_map(|address| objects.find_object(address)?.find_content_since(0));
-    contents.filter(|content| is_claimed(content, claim)).count()
+fn is_failing(objects: &Objects, heads: &SlotHeads<'_>) -> bool {
+    heads.list_addresses().any(|address| objects.find_error(address).is_some())
+}
+
+fn count_claimed(states: &[ClaimState]) -> usize {
+    states.iter().filter(|state| state.is_claimed).count()
 }
 
 /// A claim is done once it holds a majority, and every other object fails.
-fn measure_progress<'a>(
-    objects: &Objects,
-    addresses: impl Iterator<Item = &'a ObjectAddress> + Clone,
-    claim: &Claim,
-) -> ClaimProgress {
-    let is_excused = |address: &&ObjectAddress| {
-        !claim.needs_all_stores
-            && objects.find_object(address).is_some_and(|object| object.get_error().is_some())
-    };
-    let working = addresses.clone().filter(|address| !is_excused(address));
-    let is_done = count_claimed(objects, working.clone(), claim) == working.count()
-        && is_majority(count_claimed(objects, addresses.clone(), claim), addresses.count());
+fn measure_progress(states: &[ClaimState], claim: &Claim) -> ClaimProgress {
+    let is_settled =
+        |state: &ClaimState| state.is_claimed || (state.is_failing && !claim.needs_all_stores);
+    let is_done = states.iter().all(is_settled) && is_majority(count_claimed(states), states.len());
     if is_done { ClaimProgress::Done } else { ClaimProgress::Pending }
 }

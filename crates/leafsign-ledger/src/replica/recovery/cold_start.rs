@@ -168,6 +168,7 @@ impl ColdStart {
         if self.attempt.as_ref().is_some_and(|attempt| !matches!(attempt.step, Step::Prepared(_))) {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
+        self.stores.needs_previous_stores = recovery.needs_previous_stores();
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         self.attempt =
             Some(Attempt { recovery, caller, started_at: now, base: None, step, deadline });
@@ -243,7 +244,9 @@ impl ColdStart {
                     Step::ClaimingHeads(self.create_claim(context, plan)?)
                 }
                 Step::ClaimingHeads(claim) => {
-                    check_progress(self.stores.claim_heads(now, context.objects, &claim))?;
+                    // A memory snapshot can repeat the operating system's random bytes.
+                    let entropy = context.now.entropy ^ context.now.wall_time_ms;
+                    check_progress(self.stores.claim_heads(now, context.objects, &claim, entropy))?;
                     Step::ClaimingRecords(claim)
                 }
                 Step::ClaimingRecords(claim) => {

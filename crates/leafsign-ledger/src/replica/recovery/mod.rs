@@ -7,6 +7,7 @@ mod diagnosis;
 #[cfg(test)]
 mod diagnosis_tests;
 mod gate;
+mod head_claim;
 mod plan;
 #[cfg(test)]
 mod plan_tests;

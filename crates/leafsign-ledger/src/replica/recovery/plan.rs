@@ -123,6 +123,11 @@ impl Recovery {
         }
     }
 
+    /// Returns whether it must claim the heads that a move has left in the previous stores.
+    pub fn needs_previous_stores(&self) -> bool {
+        matches!(self, Self::Restore { request, .. } if request.stores != StoresAssertion::Lost)
+    }
+
     /// Returns `None` for a dry run, which accepts any loss.
     fn find_accepted_losses(&self) -> Option<&[String]> {
         match self {
@@ -188,7 +193,7 @@ pub fn plan_recovery(
     let (cause, action) = describe_cause(recovery, &description, is_time_skip, config);
     let covered_time_ms = match recovery {
         Recovery::Refill => 0,
-        _ if trusts_stores && stores.has_voters() => description.record_time_ms.unwrap_or(0),
+        _ if trusts_stores => description.record_time_ms.unwrap_or(0),
         _ => nodes.wall_time_ms,
     };
     let start = EpochStart {
@@ -213,8 +218,7 @@ pub fn plan_recovery(
             StorePlacement { layout: config.get_store_layout(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
         decisions.push(Decision::PlaceStores(Box::new(placement)));
-        let has_all_marks = stores.has_voters()
-            && stores.records.iter().all(|record| !record.is_format_1)
+        let has_all_marks = stores.records.iter().all(|record| !record.is_format_1)
             && stores.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
         let covered_position =
             stores.find_highest_mark().filter(|_| trusts_stores && has_all_marks);
@@ -227,6 +231,7 @@ pub fn plan_recovery(
         pending_restore: restore.map(|_| epoch),
         lost_epoch: is_time_skip.then_some(epoch).or(header.stores_lost_epoch),
         generation,
+        head_urls: config.get_store_layout().head_urls,
         resumed_epoch: (restore.is_none() && !is_bootstrap).then_some(header.epoch),
         ..record
     };
@@ -371,12 +376,7 @@ fn check_stores(
             let is_overtaken = matches!(nodes.loss, Some(Loss::MissingEntry(position))
                 if header.has_heads() && Some(position) <= last_position);
             is_overtaken
-                || (stores.has_voters()
-                    && are_heads_behind(
-                        stores.list_heads(),
-                        nodes.replica_count,
-                        nodes.highest_commit,
-                    ))
+                || are_heads_behind(stores.list_heads(), nodes.replica_count, nodes.highest_commit)
         }
     };
     match trusts_stores && (are_stores_behind || lost_epoch > Some(header.epoch)) {

@@ -100,11 +100,6 @@ impl StoresReport {
         self.heads.iter().flatten()
     }
 
-    /// Returns whether the heads here are the voters', as far as the records tell.
-    pub fn has_voters(&self) -> bool {
-        !self.records.iter().any(|record| record.are_heads_moving)
-    }
-
     pub fn find_highest_mark(&self) -> Option<LogPosition> {
         self.list_heads().filter_map(|head| Some(head.mark?.position)).max()
     }

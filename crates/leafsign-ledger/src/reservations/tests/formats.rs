@@ -42,7 +42,7 @@ fn create_record() -> Record {
         generation: 3,
         successor_urls: Some(vec!["s3://bucket/prefix".into()]),
         resumed_epoch: Some(ORIGIN),
-        are_heads_moving: true,
+        head_urls: vec!["s3://bucket/earlier".into()],
     }
 }
 

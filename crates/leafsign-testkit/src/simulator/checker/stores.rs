@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::{CeilingId, Content, Head, ObjectName, Record, RecordedMark};
-use leafsign_protocol::{Mark, Slot};
+use leafsign_ledger::reservations::{
+    CeilingId, Content, Head, HeadRedirect, ObjectName, Record, RecordedMark,
+};
+use leafsign_protocol::{Mark, ReplicaId, Slot};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
@@ -16,6 +18,8 @@ use crate::simulator::store::{STORE_SETS, Store};
 pub struct StoreContents {
     records: BTreeMap<usize, Arc<Record>>,
     heads: BTreeMap<(usize, Slot), Head>,
+    /// The last value of each ID, also while it is in transfer or lost.
+    latest_heads: BTreeMap<ReplicaId, Head>,
     /// By slot, every mark that a head of it has held.
     marks: Vec<Vec<Mark>>,
 }
@@ -65,6 +69,7 @@ impl Checker {
         match content {
             Content::Record(record) => self.check_record(store_index, record),
             Content::Head(head) => self.check_head(store_index, head),
+            Content::Redirect(redirect) => self.check_redirect(store_index, &redirect),
             content => panic!("a replica wrote {content:?}"),
         }
     }
@@ -85,9 +90,14 @@ impl Checker {
         self.count_event("head_writes");
         tracing::debug!(id = %head.id, vote = %head.vote.term, mark = ?head.mark.map(|mark| mark.position.index));
         self.stores.marks[usize::from(head.id.slot.0)].extend(head.mark);
-        let Some(earlier) = self.stores.heads.insert((store_index, head.id.slot), head) else {
+        let latest = self.stores.latest_heads.insert(head.id, head);
+        let earlier = self.stores.heads.insert((store_index, head.id.slot), head);
+        if let Some(latest) = latest.filter(|latest| latest.store_id != head.store_id) {
+            return self.check_transfer(latest, head);
+        }
+        let Some(earlier) = earlier else {
             self.count_event("created_heads");
-            return Ok(());
+            return self.check_transfer(latest.filter(|_| head.counter > 0).unwrap_or(head), head);
         };
         let is_mark_valid = head.mark == earlier.mark
             || head.mark.is_some_and(|mark| {
@@ -108,6 +118,31 @@ impl Checker {
         let is_valid = is_mark_valid && (head.id != earlier.id || head.vote >= earlier.vote);
         ensure(is_valid, Property::Reservation, || {
             format!("a head went from {earlier:?} to {head:?}")
+        })
+    }
+
+    /// Checks that an ID which enters a store is in no other one, and has its last value (H8).
+    fn check_transfer(&mut self, latest: Head, head: Head) -> Result<(), Violation> {
+        if latest != head {
+            self.count_event("transferred_heads");
+        }
+        let store_count = self.stores.heads.values().filter(|other| other.id == head.id).count();
+        let is_valid = store_count == 1 && (head.vote, head.mark) == (latest.vote, latest.mark);
+        ensure(is_valid || self.causes.has_rolled_back_stores, Property::Reservation, || {
+            format!("a head went from {latest:?} to {head:?}, and is in {store_count} stores")
+        })
+    }
+
+    /// Checks that a release holds the head that it replaces (H8).
+    fn check_redirect(
+        &mut self,
+        store_index: usize,
+        redirect: &HeadRedirect,
+    ) -> Result<(), Violation> {
+        tracing::debug!(?redirect);
+        let earlier = self.stores.heads.remove(&(store_index, redirect.slot));
+        ensure(redirect.head.is_none() || redirect.head == earlier, Property::Reservation, || {
+            format!("{redirect:?} replaced {earlier:?}")
         })
     }
 

@@ -1,0 +1,56 @@
+//! The object that stands in for a head which is in another store (H8).
+
+use aws_lc_rs::hmac;
+use bytes::Bytes;
+use leafsign_protocol::{Epoch, Slot, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::envelope::{FormatError, append_tag, split_version, start_object, verify_tag};
+use super::head::Head;
+use super::store_id::compute_store_id;
+
+/// Redirects have versions from 192 on, so that no head decodes as one.
+const FORMAT_VERSION: u8 = 192;
+
+/// A *reservation* has no `head`, and points to the source of a transfer. A *release* has replaced
+/// `head` in that source, and points to the reservation.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct HeadRedirect {
+    pub origin: Epoch,
+    /// The store that it was written to. A copy in another store counts as missing.
+    pub store_id: u64,
+    pub slot: Slot,
+    /// The other store of the transfer.
+    pub url: String,
+    /// Differs for each reservation. Its release repeats it.
+    pub nonce: u64,
+    pub head: Option<Head>,
+}
+
+impl HeadRedirect {
+    /// Returns the head that may replace `reservation`, if `self` has released one to it.
+    pub(super) fn find_released_head(&self, reservation: &Self) -> Option<Head> {
+        self.head.filter(|_| {
+            self.nonce == reservation.nonce
+                && reservation.is_reservation_for(self.store_id)
+                && compute_store_id(&self.url) == reservation.store_id
+        })
+    }
+
+    pub(super) fn is_reservation_for(&self, source_store_id: u64) -> bool {
+        self.head.is_none() && compute_store_id(&self.url) == source_store_id
+    }
+
+    pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
+        let mut bytes = start_object(FORMAT_VERSION, &encode(self));
+        append_tag(&mut bytes, key);
+        bytes.into()
+    }
+
+    pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
+        match split_version(verify_tag(bytes, key)?)? {
+            (FORMAT_VERSION, fields) => Ok(decode(fields)?),
+            (version, _) => Err(FormatError::UnsupportedVersion(version)),
+        }
+    }
+}
