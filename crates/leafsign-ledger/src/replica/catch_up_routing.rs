@@ -21,7 +21,8 @@ impl Replica {
             self.decline_all(actions);
             let (now, entropy) = (self.now.monotonic, self.draw_random());
             let (mark, archive_len) = (self.summary.mark, self.summary.archive_len);
-            let catch_up = CatchUp::new(now, entropy, leader, mark, archive_len);
+            let confirmed_len = self.checkpoints.get_confirmed_archive_len();
+            let catch_up = CatchUp::new(now, entropy, leader, mark, confirmed_len, archive_len);
             self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
             self.poll_catch_up(actions);
         }
@@ -60,11 +61,13 @@ impl Replica {
                     self.send_to_peer(source, Priority::Log, message, actions);
                     continue;
                 }
-                CatchUpEvent::Append(records) => ApplyTask::AppendCopy(records),
+                CatchUpEvent::Append { offset, records } => {
+                    ApplyTask::AppendCopy { offset, records }
+                }
                 CatchUpEvent::Install(checkpoint) => ApplyTask::Install(checkpoint),
                 CatchUpEvent::Abandon => ApplyTask::RemoveCopy,
             };
-            if !matches!(task, ApplyTask::AppendCopy(_)) {
+            if !matches!(task, ApplyTask::AppendCopy { .. }) {
                 self.enter_phase(Phase::Replacing);
             }
             actions.push(Action::Run(Task::Apply(task)));

@@ -152,7 +152,8 @@ impl Replica {
             self.dispatched_count = summary.get_applied_count();
             self.marks = Default::default();
             let (slot, replica_count) = (self.config.slot, self.config.replica_count);
-            self.checkpoints = Checkpoints::new(slot, replica_count, self.dispatched_count);
+            self.checkpoints =
+                Checkpoints::new(slot, replica_count, self.dispatched_count, summary.archive_len);
             self.exports.close_exports();
         }
         self.summary = summary;

@@ -170,6 +170,7 @@ impl Replica {
                 config.slot,
                 config.replica_count,
                 summary.get_applied_count(),
+                summary.archive_len,
             ),
             summary,
             committed_at: None,

@@ -38,8 +38,12 @@ pub enum ApplyTask {
     },
     TakeSnapshot,
     CheckMark(Mark),
-    /// Appends records from a peer beyond the state, until [`Self::Install`] or [`Self::RemoveCopy`].
-    AppendCopy(Bytes),
+    /// Appends a peer's records beyond the state, until [`Self::Install`] or [`Self::RemoveCopy`].
+    /// Those that the archive already has are compared.
+    AppendCopy {
+        offset: u64,
+        records: Bytes,
+    },
     RemoveCopy,
     Install(Checkpoint),
     Discard,
@@ -199,13 +203,9 @@ impl Applier {
                 is_contained => Completion::MarkChecked { mark, is_contained: is_contained? },
             },
             ApplyTask::Resume => unreachable!("`run_task` resumes"),
-            ApplyTask::AppendCopy(records) => match self.archive.append_raw(&records) {
-                Err(StorageError::InvalidArgument(_)) => {
-                    Completion::CopyAppended { archive_len: None }
-                }
-                result => result
-                    .map(|()| Completion::CopyAppended { archive_len: Some(self.archive.len()) })?,
-            },
+            ApplyTask::AppendCopy { offset, records } => {
+                Completion::CopyAppended { archive_len: self.append_copy(offset, &records)? }
+            }
             ApplyTask::RemoveCopy => {
                 self.truncate_archive(self.archive_len)?;
                 Completion::Replaced(self.get_summary())

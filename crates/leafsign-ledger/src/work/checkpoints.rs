@@ -13,7 +13,7 @@ use super::jobs::{Caller, CheckpointFile, Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::disk::write_checkpoint;
 use crate::state::{LedgerState, StateDigest};
-use crate::storage::StorageError;
+use crate::storage::{StorageError, parse_records};
 
 const MAX_READ_BYTES: usize = 4 << 20;
 
@@ -39,23 +39,48 @@ impl Applier {
         }))
     }
 
+    /// Adds a peer's `records` at `offset`, and returns their end, or `None` if they are damaged.
+    ///
+    /// The peer's are confirmed and this replica's may not be, so it fails if they differ (D4).
+    pub(super) fn append_copy(
+        &mut self,
+        offset: u64,
+        records: &[u8],
+    ) -> Result<Option<u64>, ReplicaError> {
+        let held_len = records.len().min((self.archive.len() - offset) as usize);
+        if held_len > 0 {
+            if parse_records(records).any(|record| record.is_err()) {
+                return Ok(None);
+            }
+            let (reader, end) = (self.archive.create_reader(), self.archive.len());
+            // The scrub repairs a damaged record.
+            let own = keep_io_error(reader.read_raw(offset, end, held_len))?;
+            if own.is_some_and(|own| own != records[..held_len]) {
+                return Err(create_divergence_error(offset));
+            }
+        }
+        match self.archive.append_raw(&records[held_len..]) {
+            Err(StorageError::InvalidArgument(_)) => Ok(None),
+            result => Ok(result.map(|()| Some(offset + records.len() as u64))?),
+        }
+    }
+
     /// Replaces the state with a later one whose archive is already appended, or with an empty one.
     /// A crash at any step leaves a directory that opens.
     pub(super) fn replace_state(
         &mut self,
         checkpoint: Option<&Checkpoint>,
     ) -> Result<Completion, ReplicaError> {
+        if let Some(checkpoint) = checkpoint.filter(|it| it.archive_len < self.archive.len()) {
+            return Err(create_divergence_error(checkpoint.archive_len));
+        }
         let context = self.get_context();
         let mut checkpoint_file = context.checkpoint_file.lock();
         self.generation += 1;
         *checkpoint_file =
             CheckpointFile { generation: self.generation, checkpoint: checkpoint.cloned() };
         if let Some(checkpoint) = checkpoint {
-            assert_eq!(
-                self.archive.len(),
-                checkpoint.archive_len,
-                "the copied archive is incomplete"
-            );
+            assert!(self.archive.len() >= checkpoint.archive_len, "the copy is incomplete");
             self.state = LedgerState::decode(&checkpoint.state, self.max_version)?;
             self.archive.create_sync_job()?.run()?;
             write_checkpoint(&*context.file_system, Some(checkpoint))?;
@@ -143,6 +168,12 @@ fn create_answer(generation: u64, caller: Caller, reply: Option<OperatorReply>) 
 }
 
 /// Returns `None` for a read that failed because of damage or its arguments.
+fn create_divergence_error(offset: u64) -> ReplicaError {
+    ReplicaError::Inconsistent(format!(
+        "its archive after offset {offset} differs from that of a majority of the replicas"
+    ))
+}
+
 fn keep_io_error(result: Result<Vec<u8>, StorageError>) -> Result<Option<Bytes>, StorageError> {
     match result {
         Err(error @ StorageError::Io { .. }) => Err(error),

@@ -32,7 +32,7 @@ pub struct Workers {
     /// That queue has one thread, so its jobs end in order.
     checkpoint_end_ms: u64,
     /// The records of an unfinished catch-up.
-    copied_records: Vec<Bytes>,
+    copied_records: Vec<(u64, Bytes)>,
     has_failed: bool,
 }
 
@@ -52,7 +52,7 @@ pub struct WorkersImage {
     state: LedgerState,
     archive_len: u64,
     generation: u64,
-    copied_records: Vec<Bytes>,
+    copied_records: Vec<(u64, Bytes)>,
 }
 
 impl Workers {
@@ -95,8 +95,8 @@ impl Workers {
         let archive = Archive::open(disk.clone(), &config.storage, image.archive_len)?;
         let parts = (log_files, (image.state, archive, image.generation));
         let mut workers = Self::new(config, disk, parts, rng, max_delay_ms)?;
-        for records in &image.copied_records {
-            workers.applier.run_task(ApplyTask::AppendCopy(records.clone()), &mut Vec::new())?;
+        for (offset, records) in image.copied_records.iter().cloned() {
+            workers.applier.run_task(ApplyTask::AppendCopy { offset, records }, &mut Vec::new())?;
         }
         Ok(Self { copied_records: image.copied_records, ..workers })
     }
@@ -186,7 +186,9 @@ impl Workers {
 
     fn run_apply_task(&mut self, task: ApplyTask) -> Result<Vec<ApplyOutput>, ReplicaError> {
         match &task {
-            ApplyTask::AppendCopy(records) => self.copied_records.push(records.clone()),
+            ApplyTask::AppendCopy { offset, records } => {
+                self.copied_records.push((*offset, records.clone()))
+            }
             ApplyTask::RemoveCopy | ApplyTask::Install(_) | ApplyTask::Discard => {
                 self.copied_records.clear()
             }

@@ -27,6 +27,7 @@ pub struct Checkpoints {
     /// Oldest first.
     unconfirmed: VecDeque<Checkpoint>,
     saved_count: u64,
+    confirmed_archive_len: u64,
     is_diverged: bool,
 }
 
@@ -39,8 +40,8 @@ pub enum CheckpointEvent {
 }
 
 impl Checkpoints {
-    /// The checkpoint file covers the first `saved_count` entries.
-    pub fn new(slot: Slot, replica_count: u8, saved_count: u64) -> Self {
+    /// The checkpoint file covers the first `saved_count` entries, and `archive_len` bytes of the archive.
+    pub fn new(slot: Slot, replica_count: u8, saved_count: u64, archive_len: u64) -> Self {
         Self {
             slot,
             replica_count,
@@ -48,6 +49,7 @@ impl Checkpoints {
             digests: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
             saved_count,
+            confirmed_archive_len: archive_len,
             is_diverged: false,
         }
     }
@@ -59,6 +61,11 @@ impl Checkpoints {
     /// Returns the count of entries in the checkpoint file. The log must keep all later ones.
     pub fn get_saved_count(&self) -> u64 {
         self.saved_count
+    }
+
+    /// Returns the length of the archive at the last checkpoint whose digest a majority has.
+    pub fn get_confirmed_archive_len(&self) -> u64 {
+        self.confirmed_archive_len
     }
 
     /// Whether a peer has another digest, and no majority has this replica's.
@@ -109,7 +116,9 @@ impl Checkpoints {
             confirmed_mark = self.own_digest.map(|digest| digest.mark);
         }
         let index = self.unconfirmed.iter().position(|own| Some(own.mark) == confirmed_mark)?;
-        self.unconfirmed.drain(..=index).next_back().map(CheckpointEvent::Confirmed)
+        let checkpoint = self.unconfirmed.drain(..=index).next_back()?;
+        self.confirmed_archive_len = checkpoint.archive_len;
+        Some(CheckpointEvent::Confirmed(checkpoint))
     }
 
     fn insert_digest(&mut self, slot: Slot, StateDigest { mark, digest }: StateDigest) {
@@ -130,7 +139,7 @@ mod tests {
     }
 
     fn encode_checkpoints(replica_count: u8, indexes: &[u64]) -> Checkpoints {
-        let mut checkpoints = Checkpoints::new(Slot(0), replica_count, 0);
+        let mut checkpoints = Checkpoints::new(Slot(0), replica_count, 0, 0);
         for &index in indexes {
             checkpoints.record_encoded(create_checkpoint(index, &[]), create_digest(index, 1));
         }

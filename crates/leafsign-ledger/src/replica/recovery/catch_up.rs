@@ -46,8 +46,11 @@ pub enum CatchUpEvent {
         source: Slot,
         frame: OperatorFrame,
     },
-    /// Append these records to the archive, then call [`CatchUp::handle_appended`].
-    Append(Bytes),
+    /// Add `records` to the archive, then call [`CatchUp::handle_appended`].
+    Append {
+        offset: u64,
+        records: Bytes,
+    },
     Install(Checkpoint),
     /// Remove the copied records: the index must not find bindings that the state lacks.
     Abandon,
@@ -86,20 +89,22 @@ struct RequestedChunk {
 }
 
 impl CatchUp {
-    /// The applied state ends at `mark` and `archive_len`.
+    /// The applied state ends at `mark` and `applied_len`. The copy starts at `confirmed_len`, the
+    /// end of the last confirmed checkpoint, since altered memory may have written the rest (D4).
     pub fn new(
         now: Duration,
         entropy: u64,
         leader: Slot,
         mark: Option<Mark>,
-        archive_len: u64,
+        confirmed_len: u64,
+        applied_len: u64,
     ) -> Self {
         Self {
             leader,
             source: leader,
-            applied: (mark, archive_len),
+            applied: (mark, applied_len),
             mark,
-            archive_len,
+            archive_len: confirmed_len,
             advanced_at: now,
             step: Step::Waiting { until: now },
             is_appending: false,
@@ -126,7 +131,7 @@ impl CatchUp {
             return;
         }
         // Without a copy to resume, the leader's next append shows whether one is still needed.
-        let is_empty = self.archive_len == self.applied.1;
+        let is_empty = self.archive_len <= self.applied.1;
         if now > self.advanced_at + if is_empty { NODE_TIMEOUT } else { 2 * STEP_TIMEOUT } {
             return self.events.push(CatchUpEvent::Abandon);
         }
@@ -208,7 +213,8 @@ impl CatchUp {
         let whole_len = if self.is_appending { 0 } else { get_whole_records_len(&attempt.records) };
         if whole_len > 0 {
             self.is_appending = true;
-            self.events.push(CatchUpEvent::Append(attempt.records.split_to(whole_len).freeze()));
+            let records = attempt.records.split_to(whole_len).freeze();
+            self.events.push(CatchUpEvent::Append { offset: self.archive_len, records });
         }
         let mut requests = Vec::new();
         while let Some(request) =
@@ -303,7 +309,7 @@ mod tests {
 
     #[test]
     fn installs_a_state_whose_chunks_arrive_out_of_order() {
-        let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0);
+        let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0, 0);
         catch_up.poll(START, &[]);
         assert_eq!(take_requests(&mut catch_up), [(LEADER, 0)]);
         let state_len = 2 + MAX_CHUNK_LEN as u64;
@@ -321,7 +327,8 @@ mod tests {
     #[test]
     fn tries_another_source_after_an_old_checkpoint_and_then_gives_up() {
         let (applied, peers) = (create_checkpoint(5, &[]), [Slot(2), Slot(0)]);
-        let mut catch_up = CatchUp::new(START, 0, LEADER, Some(applied.mark), applied.archive_len);
+        let mut catch_up =
+            CatchUp::new(START, 0, LEADER, Some(applied.mark), 0, applied.archive_len);
         catch_up.poll(START, &peers);
         assert_eq!(take_requests(&mut catch_up), [(Slot(2), 0)]);
         send_reply(&mut catch_up, 0, OperatorReply::Checkpoint(applied));
