@@ -255,16 +255,14 @@ impl Raft {
         // Term 0 belongs to the coordinator of a cold start.
         let ballot = ballots.filter(is_open).max().filter(|ballot| ballot.term.number > 0);
         let Some(ballot) = ballot.filter(|ballot| self.can_campaign(*ballot)) else { return };
-        let passes_mark = |mark| self.log.passes(mark) || is_mutant!(IgnoresVoteMark);
         let has_voted = |voter: ReplicaId| match self.head.filter(|head| head.id == voter) {
             Some(head) => {
                 (head.vote == ballot || is_mutant!(CountsOwnVoteBeforeWrite))
-                    && passes_mark(head.mark)
+                    && self.log.counts_vote(head.mark, None)
             }
             None => self.election.find_vote(voter.slot, ballot).is_some_and(|vote| {
-                vote.from == voter
-                    && passes_mark(vote.mark)
-                    && !is_ahead(vote.last, self.log.get_last())
+                let floor = vote.last.map(|last| last.position);
+                vote.from == voter && self.log.counts_vote(vote.mark, floor)
             }),
         };
         let members = self.log.get_members();
@@ -334,7 +332,7 @@ impl Raft {
 
     /// Returns the entry that a candidate must not be behind. The head's mark would do, but the
     /// log's end also protects a commit that a store has lost.
-    fn get_vote_floor(&self) -> Option<Mark> {
+    pub fn get_vote_floor(&self) -> Option<Mark> {
         match self.head.filter(|_| !self.is_intact() && !is_mutant!(IgnoresVoteMark)) {
             Some(head) => head.mark,
             None => self.log.get_last(),

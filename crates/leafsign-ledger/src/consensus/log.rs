@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Mark};
+use leafsign_protocol::{Ballot, LogPosition, Mark, is_mutant};
 
 use super::entry::Entry;
 use super::members::Members;
@@ -66,6 +66,13 @@ impl Log {
         // The base is committed, so an entry of its ballot before it is an ancestor or is dead.
         let precedes_base = || self.base.is_some_and(|base| ballot <= base.position.ballot());
         ballot < self.get_last_ballot() || self.contains(&mark).unwrap_or_else(precedes_base)
+    }
+
+    /// Returns whether a candidate with this log counts a vote whose head has `mark`, and whose
+    /// sender requires a log that reaches `floor` (H4).
+    pub fn counts_vote(&self, mark: Option<Mark>, floor: Option<LogPosition>) -> bool {
+        (self.passes(mark) || is_mutant!(IgnoresVoteMark))
+            && floor <= self.get_last().map(|last| last.position)
     }
 
     /// Returns whether entries that continue `previous` could be appended or compared.

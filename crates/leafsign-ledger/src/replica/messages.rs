@@ -174,6 +174,8 @@ pub struct HeadReport {
     /// The store in which the sender looks for its head, by the placement of `generation`.
     pub store_id: u64,
     pub generation: u64,
+    /// The entry that a log must reach to get the sender's vote.
+    pub vote_floor: Option<LogPosition>,
     /// Whether it could raise ceilings as the leader.
     pub can_write_records: bool,
     /// Whether the heads that it hears of could elect it.
@@ -242,6 +244,14 @@ impl PeerStatus {
     pub fn find_owned_head(&self) -> Option<Head> {
         match self.head.0?.access {
             HeadAccess::Owned(head) => Some(head),
+            _ => None,
+        }
+    }
+
+    /// Returns the sender's head, even if another process writes it.
+    pub fn find_head(&self) -> Option<Head> {
+        match self.head.0?.access {
+            HeadAccess::Owned(head) | HeadAccess::Contested(head) => Some(head),
             _ => None,
         }
     }

@@ -102,6 +102,8 @@ pub struct Replica {
     diagnosis: Option<Diagnosis>,
     /// The diagnosis, once it is final and this replica has the highest log.
     seal_cause: Option<SealCause>,
+    /// Whether the replica with the highest log has a `seal_cause`, so that no campaign can win.
+    is_sealed: bool,
     eligibility: QuorumEligibility,
     marks: Marks,
     stores: Stores,
@@ -177,6 +179,7 @@ impl Replica {
             gate: CampaignGate::default(),
             diagnosis: None,
             seal_cause: None,
+            is_sealed: false,
             eligibility: QuorumEligibility::new(metadata),
             marks: Marks::default(),
             stores: Stores::new(&config),

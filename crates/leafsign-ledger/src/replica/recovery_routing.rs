@@ -9,8 +9,8 @@ use leafsign_protocol::{Epoch, Slot};
 use super::marks::Relation;
 use super::messages::{DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
-    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, NewEpoch, NodeReport, Recovery,
-    assess_heads, diagnose_group,
+    ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, GroupView, NewEpoch, NodeReport,
+    Recovery,
 };
 use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
@@ -23,23 +23,27 @@ impl Replica {
     pub(super) fn check_group(&mut self) {
         if self.is_committing() || !self.is_replicating() {
             self.gate.update_from_uptime();
-            (self.diagnosis, self.seal_cause) = (None, None);
+            (self.diagnosis, self.seal_cause, self.is_sealed) = (None, None, false);
             return self.set_group_lost(false);
         }
         let Some(nodes) = self.create_node_report() else { return };
         let (now, own) = (self.now.monotonic, self.get_peer_status());
         let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
         let heads =
-            assess_heads(&self.summary.header, self.raft.get_log(), &statuses, nodes.commit_count);
+            nodes.assess_heads(&Vec::from_iter(statuses.iter().filter_map(|it| it.find_head())));
         self.gate.update_without_commits(&statuses, &nodes, heads);
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
-        let (header, log, delayed_slots) =
-            (&self.summary.header, self.raft.get_log(), self.list_delayed_slots());
-        let diagnosis = is_lost.then(|| {
-            diagnose_group(header, log, &statuses, &delayed_slots, &nodes, self.gate.may_campaign())
-        });
-        self.diagnosis = diagnosis;
+        let view = GroupView {
+            has_heads: self.summary.header.has_heads(),
+            log: self.raft.get_log(),
+            statuses: &statuses,
+            delayed_slots: &self.list_delayed_slots(),
+            nodes: &nodes,
+            heads,
+            may_campaign: self.gate.may_campaign(),
+        };
+        self.diagnosis = is_lost.then(|| view.diagnose_group());
         self.set_group_lost(is_lost);
         if let Phase::Recovering(cold_start) = &mut self.phase {
             cold_start.watch_stores(now, self.stores.get_objects());
@@ -49,6 +53,7 @@ impl Replica {
             tracing::warn!("the ledger is sealed: {cause}");
         }
         self.seal_cause = seal_cause;
+        self.is_sealed = self.find_seal_cause().is_some();
     }
 
     fn find_final_cause(&self) -> Option<SealCause> {
@@ -334,6 +339,9 @@ impl Replica {
             signer.has_continuous_uptime
                 || self.summary.sessions.find(signer.evidence.session_id).is_some()
         };
+        let highest_commit = marks.iter().map(|(mark, _)| mark.position).max();
+        let has_comparable_heads =
+            header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
         Some(NodeReport {
             replica_count: self.config.replica_count,
             timing: self.config.timing,
@@ -349,7 +357,8 @@ impl Replica {
             participants,
             loss: loss.or(later_restore.map(Loss::LaterEpoch)),
             commit_count,
-            highest_commit: marks.iter().map(|(mark, _)| mark.position).max(),
+            highest_commit,
+            voters: has_comparable_heads.then(|| self.raft.get_log().get_members().clone()),
             lost_answer_time_ms,
         })
     }

@@ -207,6 +207,7 @@ impl Replica {
                 access: self.stores.get_head_access(),
                 store_id: self.stores.get_head_store_id(),
                 generation: self.stores.get_generation(),
+                vote_floor: self.raft.get_vote_floor().map(|mark| mark.position),
                 can_write_records: self.stores.can_write_records(),
                 is_electable: self.diagnosis == Some(Diagnosis::Electable),
                 is_confirmed: self.gate.is_confirmed(),

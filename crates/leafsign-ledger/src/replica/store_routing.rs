@@ -25,7 +25,7 @@ impl Replica {
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,
-            may_campaign: self.gate.may_campaign(),
+            may_campaign: self.gate.may_campaign() && !self.is_sealed,
         });
         self.route_head_event(event);
     }

@@ -107,7 +107,8 @@ impl HeadSearch<'_> {
         }
     }
 
-    fn is_own(&self, origin: Epoch) -> bool {
+    /// Returns whether the search accepts the objects of cluster `origin`.
+    pub fn is_own(&self, origin: Epoch) -> bool {
         self.origin.is_none_or(|own| own == origin)
     }
 }

@@ -2,12 +2,11 @@
 
 use leafsign_protocol::{ReplicaId, Slot};
 
-use super::report::{NodeReport, are_heads_behind};
+use super::report::{HeadsAssessment, NodeReport};
 use crate::consensus::{Log, is_majority};
 use crate::replica::messages::{HeadAccess, PeerStatus};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::Head;
-use crate::state::Header;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Diagnosis {
@@ -18,151 +17,161 @@ pub enum Diagnosis {
     Sealed(SealCause),
 }
 
-/// What the voters' heads show about their stores.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum HeadsAssessment {
-    /// No quorum has reported its heads.
-    Unknown,
-    Current,
-    /// A quorum lacks an entry that a quorum has held, so the stores were rolled back.
-    Behind,
+/// What one replica knows while no group commits.
+pub struct GroupView<'a> {
+    /// Whether the cluster has switched to heads.
+    pub has_heads: bool,
+    pub log: &'a Log,
+    /// Of the replicas that answer; the first is that of `log`'s owner.
+    pub statuses: &'a [&'a PeerStatus],
+    /// The replicas that may answer again at any moment.
+    pub delayed_slots: &'a [Slot],
+    pub nodes: &'a NodeReport,
+    /// Of the heads in `statuses`.
+    pub heads: HeadsAssessment,
+    pub may_campaign: bool,
 }
 
-pub fn assess_heads(
-    header: &Header,
-    log: &Log,
-    statuses: &[&PeerStatus],
-    commit_count: u64,
-) -> HeadsAssessment {
-    // The heads of an earlier epoch, or from before the switch, may have been replaced.
-    let epoch = log.get_last_ballot().term.epoch;
-    let commit =
-        log.get_mark_before(commit_count.clamp(log.get_first_index(), log.get_next_index()));
-    let Some(commit) = commit.filter(|commit| header.has_heads() && commit.epoch() == epoch) else {
-        return HeadsAssessment::Current;
-    };
-    let find_head = |id: ReplicaId| {
-        statuses.iter().filter_map(|status| status.find_owned_head()).find(|head| head.id == id)
-    };
-    let is_behind = |head: Head| head.mark.is_none_or(|mark| mark.position < commit.position);
-    if log.get_members().has_quorum(|id| find_head(id).is_some_and(is_behind)) {
-        HeadsAssessment::Behind
-    } else if log.get_members().has_quorum(|id| find_head(id).is_some()) {
-        HeadsAssessment::Current
-    } else {
-        HeadsAssessment::Unknown
-    }
+/// Whether a campaign with this log would count a voter, from the best outcome to the worst.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+enum VoteOutcome {
+    Counted,
+    /// Its store fails, another process writes its head, or it fell silent just now.
+    Delayed,
+    Absent,
+    Refused,
 }
 
-/// `statuses` are those of the replicas that answer; the first is that of `log`'s owner.
-/// `delayed_slots` may answer again at any moment.
-pub fn diagnose_group(
-    header: &Header,
-    log: &Log,
-    statuses: &[&PeerStatus],
-    delayed_slots: &[Slot],
-    nodes: &NodeReport,
-    may_campaign: bool,
-) -> Diagnosis {
-    let own = statuses[0];
-    let (members, epoch) = (log.get_members(), log.get_last_ballot().term.epoch);
-    let find_status = |id: ReplicaId| statuses.iter().find(|status| status.disk.id.slot == id.slot);
-    let accepts_log = |head: &Head| head.vote.term.epoch <= epoch && log.passes(head.mark);
-    let can_vote = |id: ReplicaId| {
-        find_status(id).is_some_and(|status| match status.head.0.map(|report| report.access) {
-            _ if status.disk.seal.is_some() => false,
-            Some(HeadAccess::Owned(head)) => {
-                // A voter whose log reaches its head's mark votes for no shorter log.
-                let mark_position = head.mark.map(|mark| mark.position);
-                let is_ahead =
-                    status.disk.last > own.disk.last && status.disk.last >= mark_position;
-                head.id == id && accepts_log(&head) && !is_ahead
-            }
-            Some(_) => false,
-            None => status.disk.id == id && status.disk.last <= own.disk.last,
-        })
-    };
-    let may_vote_soon = |id: ReplicaId| match find_status(id) {
-        Some(status) => match status.head.0.map(|report| report.access) {
-            Some(HeadAccess::Unavailable) => true,
-            Some(HeadAccess::Contested(head)) => head.id == id && accepts_log(&head),
-            _ => can_vote(id),
-        },
-        None => delayed_slots.contains(&id.slot),
-    };
-    let heads = statuses.iter().filter_map(|status| match &status.head.0.as_ref()?.access {
-        HeadAccess::Owned(head) | HeadAccess::Contested(head) => Some(head),
-        _ => None,
-    });
-    let missing_heads = statuses.iter().filter(|status| {
-        status.head.0.is_some_and(|report| matches!(report.access, HeadAccess::Missing))
-    });
-    let are_heads_missing = is_majority(missing_heads.count(), nodes.replica_count);
-    let describe_loss = |loss| {
-        let are_stores_behind = are_heads_missing
-            || are_heads_behind(heads.clone(), nodes.replica_count, nodes.highest_commit);
-        if header.has_heads() && are_stores_behind {
-            SealCause::StoresRolledBack
-        } else {
-            SealCause::RolledBack(loss)
+impl GroupView<'_> {
+    pub fn diagnose_group(&self) -> Diagnosis {
+        if self.log.get_last().is_none() {
+            return Diagnosis::Sealed(SealCause::NoHistory);
         }
-    };
-    let too_few_disks = |eligible_count: usize| SealCause::TooFewDisks {
-        eligible_count: eligible_count as u8,
-        replica_count: nodes.replica_count,
-    };
-    let is_candidate = members.is_voter(own.disk.id)
-        && own.find_owned_head().is_some_and(|head| head.vote.term.epoch <= epoch);
-    let cause = if log.get_last().is_none() {
-        SealCause::NoHistory
-    } else if let Some(seal) = own.disk.seal {
-        describe_loss(seal.into())
-    } else if members.has_quorum(can_vote) && may_campaign {
-        let voters = statuses
-            .iter()
-            .filter(|status| members.is_voter(status.disk.id) && can_vote(status.disk.id));
-        let marks =
-            voters.clone().filter_map(|status| Some(status.find_owned_head()?.mark?.position));
-        let required_position = marks.max().max(nodes.highest_commit);
-        let has_other_candidate = voters.clone().any(|status| {
+        if let Some(seal) = self.statuses[0].disk.seal {
+            return Diagnosis::Sealed(self.describe_loss(seal.into()));
+        }
+        let has_quorum = |worst: &VoteOutcome| {
+            self.log.get_members().has_quorum(|id| self.predict_vote(id) <= *worst)
+        };
+        let outcomes = [VoteOutcome::Counted, VoteOutcome::Delayed, VoteOutcome::Absent];
+        Diagnosis::Sealed(match outcomes.into_iter().find(has_quorum) {
+            Some(VoteOutcome::Counted) if self.may_campaign => return self.diagnose_candidate(),
+            Some(VoteOutcome::Counted) => self.describe_closed_gate(),
+            Some(VoteOutcome::Delayed) => return Diagnosis::Unavailable,
+            Some(_) => self.describe_disk_count(self.list_counted_statuses().count()),
+            None => self.describe_refusals(),
+        })
+    }
+
+    fn predict_vote(&self, id: ReplicaId) -> VoteOutcome {
+        let Some(status) = self.statuses.iter().find(|status| status.disk.id.slot == id.slot)
+        else {
+            return match self.delayed_slots.contains(&id.slot) {
+                true => VoteOutcome::Delayed,
+                false => VoteOutcome::Absent,
+            };
+        };
+        let is_counted = |head: Head, floor| {
+            head.id == id && self.is_electing_epoch(&head) && self.log.counts_vote(head.mark, floor)
+        };
+        match status.head.0.map(|report| (report.access, report.vote_floor)) {
+            Some((HeadAccess::Unavailable, _)) => VoteOutcome::Delayed,
+            Some((HeadAccess::Contested(head), _)) if is_counted(head, None) => {
+                VoteOutcome::Delayed
+            }
+            _ if status.disk.seal.is_some() => VoteOutcome::Refused,
+            Some((HeadAccess::Owned(head), floor)) if is_counted(head, floor) => {
+                VoteOutcome::Counted
+            }
+            // Release 0.2.0 has no head.
+            None if status.disk.id == id && self.log.counts_vote(None, status.disk.last) => {
+                VoteOutcome::Counted
+            }
+            _ => VoteOutcome::Refused,
+        }
+    }
+
+    /// A quorum would vote for this log, but its owner also needs a vote of its own to campaign.
+    fn diagnose_candidate(&self) -> Diagnosis {
+        let (own, members) = (self.statuses[0], self.log.get_members());
+        let own_head = own.find_owned_head().filter(|head| self.is_electing_epoch(head));
+        if own_head.is_some() && members.is_voter(own.disk.id) {
+            return Diagnosis::Electable;
+        }
+        let mut voters = self.list_counted_statuses().filter(|it| members.is_voter(it.disk.id));
+        let marks = voters.clone().filter_map(|status| Some(status.find_head()?.mark?.position));
+        let required_position = marks.max().max(self.nodes.highest_commit);
+        let epoch = self.log.get_last_ballot().term.epoch;
+        let has_other_candidate = voters.any(|status| {
             status.disk.last >= required_position
                 && status.disk.last.is_some_and(|last| last.term.epoch == epoch)
         });
         match own.head.0.map(|report| report.access) {
-            _ if is_candidate => return Diagnosis::Electable,
-            // The highest log has no vote, and no other can be elected.
             Some(HeadAccess::Missing | HeadAccess::Owned(_)) if !has_other_candidate => {
-                too_few_disks(0)
+                Diagnosis::Sealed(self.describe_disk_count(0))
             }
-            _ => return Diagnosis::Unavailable,
+            _ => Diagnosis::Unavailable,
         }
-    } else if members.has_quorum(can_vote) {
-        match (nodes.loss, assess_heads(header, log, statuses, nodes.commit_count)) {
-            (Some(loss), _) => describe_loss(loss),
-            (None, HeadsAssessment::Behind) if nodes.has_continuous_uptime => {
+    }
+
+    /// Returns why this replica may not campaign (S7).
+    fn describe_closed_gate(&self) -> SealCause {
+        match (self.nodes.loss, self.heads) {
+            (Some(loss), _) => self.describe_loss(loss),
+            (None, HeadsAssessment::Behind) if self.nodes.has_continuous_uptime => {
                 SealCause::StoresEmpty
             }
             (None, HeadsAssessment::Behind) => SealCause::StoresRolledBack,
             (None, _) => SealCause::NoSurvivor,
         }
-    } else if members.has_quorum(may_vote_soon) {
-        return Diagnosis::Unavailable;
-    } else if members.has_quorum(|id| find_status(id).is_none() || may_vote_soon(id)) {
-        too_few_disks(statuses.iter().filter(|status| can_vote(status.disk.id)).count())
-    } else if let Some(loss) = nodes.loss.or(heads.clone().find_map(|head| find_loss(log, head))) {
-        describe_loss(loss)
-    } else if !is_majority(nodes.count_eligible_disks(), nodes.replica_count) {
-        too_few_disks(nodes.count_eligible_disks())
-    } else if !header.has_heads() {
-        SealCause::UpgradePending
-    } else if let Some(claim) =
-        heads.clone().find(|head| members.is_voter(head.id) && !accepts_log(head))
-    {
-        SealCause::RolledBack(Loss::LaterEpoch(claim.vote.term.epoch))
-    } else {
-        SealCause::StoresEmpty
-    };
-    Diagnosis::Sealed(cause)
+    }
+
+    /// Returns why no quorum would vote for this log even if every replica answered.
+    fn describe_refusals(&self) -> SealCause {
+        let mut heads = self.statuses.iter().filter_map(|status| status.find_head());
+        let loss = self.nodes.loss.or(heads.clone().find_map(|head| find_loss(self.log, &head)));
+        let eligible_count = self.nodes.count_eligible_disks();
+        let is_claimed =
+            |head: &Head| self.log.get_members().is_voter(head.id) && !self.is_electing_epoch(head);
+        if let Some(loss) = loss {
+            self.describe_loss(loss)
+        } else if !is_majority(eligible_count, self.nodes.replica_count) {
+            self.describe_disk_count(eligible_count)
+        } else if !self.has_heads {
+            SealCause::UpgradePending
+        } else if let Some(head) = heads.find(is_claimed) {
+            SealCause::RolledBack(Loss::LaterEpoch(head.vote.term.epoch))
+        } else {
+            SealCause::StoresEmpty
+        }
+    }
+
+    fn describe_loss(&self, loss: Loss) -> SealCause {
+        let missing_heads = self.statuses.iter().filter(|status| {
+            status.head.0.is_some_and(|report| matches!(report.access, HeadAccess::Missing))
+        });
+        let are_stores_behind = self.heads == HeadsAssessment::Behind
+            || is_majority(missing_heads.count(), self.nodes.replica_count);
+        match self.has_heads && are_stores_behind {
+            true => SealCause::StoresRolledBack,
+            false => SealCause::RolledBack(loss),
+        }
+    }
+
+    fn describe_disk_count(&self, eligible_count: usize) -> SealCause {
+        let replica_count = self.nodes.replica_count;
+        SealCause::TooFewDisks { eligible_count: eligible_count as u8, replica_count }
+    }
+
+    fn list_counted_statuses(&self) -> impl Iterator<Item = &PeerStatus> + Clone {
+        let statuses = self.statuses.iter().copied();
+        statuses.filter(|status| self.predict_vote(status.disk.id) == VoteOutcome::Counted)
+    }
+
+    /// A head that a later epoch has claimed takes no part in this log's elections.
+    fn is_electing_epoch(&self, head: &Head) -> bool {
+        head.vote.term.epoch <= self.log.get_last_ballot().term.epoch
+    }
 }
 
 /// Returns the mark of `head` if `log` does not pass it.

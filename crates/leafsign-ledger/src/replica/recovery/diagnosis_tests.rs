@@ -3,14 +3,14 @@
 use leafsign_protocol::operator::{NodeVersion, Role};
 use leafsign_protocol::{Appended, Ballot, Epoch, Mark, Slot, Term};
 
-use super::diagnosis::{Diagnosis, diagnose_group};
+use super::diagnosis::{Diagnosis, GroupView};
 use super::plan_tests::create_node_report;
 use super::report::NodeReport;
 use crate::consensus::{Entry, Log, Members};
 use crate::replica::messages::{DiskReport, HeadAccess, HeadReport, PeerStatus};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::Head;
-use crate::state::{HEADS_VERSION, Header};
+use crate::state::HEADS_VERSION;
 
 const TOO_FEW_DISKS: Diagnosis =
     Diagnosis::Sealed(SealCause::TooFewDisks { eligible_count: 1, replica_count: 3 });
@@ -48,16 +48,17 @@ impl Fixture {
     fn diagnose(&self, accesses: &[HeadAccess]) -> Diagnosis {
         let statuses = self.nodes.participants.iter().zip(accesses);
         let statuses = Vec::from_iter(statuses.map(|(disk, access)| create_status(disk, *access)));
-        let header = Header { cluster_version: self.cluster_version, ..Header::default() };
-        let statuses = Vec::from_iter(&statuses);
-        diagnose_group(
-            &header,
-            &self.log,
-            &statuses,
-            &self.delayed_slots,
-            &self.nodes,
-            self.may_campaign,
-        )
+        let heads = Vec::from_iter(statuses.iter().filter_map(PeerStatus::find_head));
+        let view = GroupView {
+            has_heads: self.cluster_version >= HEADS_VERSION,
+            log: &self.log,
+            statuses: &Vec::from_iter(&statuses),
+            delayed_slots: &self.delayed_slots,
+            nodes: &self.nodes,
+            heads: self.nodes.assess_heads(&heads),
+            may_campaign: self.may_campaign,
+        };
+        view.diagnose_group()
     }
 
     fn diagnose_owned(&self) -> Diagnosis {
@@ -70,6 +71,7 @@ fn create_status(disk: &DiskReport, access: HeadAccess) -> PeerStatus {
         access,
         store_id: 0,
         generation: 0,
+        vote_floor: None,
         can_write_records: true,
         is_electable: false,
         is_confirmed: false,

@@ -3,8 +3,7 @@
 
 use leafsign_protocol::is_mutant;
 
-use super::diagnosis::HeadsAssessment;
-use super::report::NodeReport;
+use super::report::{HeadsAssessment, NodeReport};
 use crate::replica::messages::PeerStatus;
 
 /// The default is the state of a process that has just started.

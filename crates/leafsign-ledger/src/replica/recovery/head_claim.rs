@@ -38,7 +38,8 @@ impl<'a> SlotHeads<'a> {
         let object = objects.find_object(configured);
         let state = match object.and_then(|object| object.find_content_since(min_sequence)) {
             None => LocationState::Unread,
-            Some(Content::Missing | Content::Redirect(_)) => LocationState::Vacant,
+            Some(Content::Missing) => LocationState::Vacant,
+            Some(Content::Redirect(it)) if search.is_own(it.origin) => LocationState::Vacant,
             Some(_) => {
                 let head = search.find_stored_head(objects, configured);
                 head.map_or(LocationState::Foreign, LocationState::Stored)

@@ -16,7 +16,7 @@ mod report;
 
 pub use self::catch_up::{CatchUp, CatchUpEvent};
 pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch};
-pub use self::diagnosis::{Diagnosis, assess_heads, diagnose_group};
+pub use self::diagnosis::{Diagnosis, GroupView};
 pub use self::gate::CampaignGate;
 pub use self::plan::Recovery;
 pub use self::report::NodeReport;

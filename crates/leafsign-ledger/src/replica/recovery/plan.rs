@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresA
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
 
 use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
-use super::report::{ClusterReport, StoresReport, are_heads_behind};
+use super::report::{ClusterReport, HeadsAssessment, StoresReport};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
@@ -375,8 +375,8 @@ fn check_stores(
             let last_position = state.history.get_mark().map(|mark| mark.position);
             let is_overtaken = matches!(nodes.loss, Some(Loss::MissingEntry(position))
                 if header.has_heads() && Some(position) <= last_position);
-            is_overtaken
-                || are_heads_behind(stores.list_heads(), nodes.replica_count, nodes.highest_commit)
+            let heads = Vec::from_iter(stores.list_heads().copied());
+            is_overtaken || nodes.assess_heads(&heads) == HeadsAssessment::Behind
         }
     };
     match trusts_stores && (are_stores_behind || lost_epoch > Some(header.epoch)) {

@@ -47,6 +47,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         loss: None,
         commit_count: 0,
         highest_commit: None,
+        voters: None,
         lost_answer_time_ms: None,
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use leafsign_protocol::{Epoch, LogPosition, Slot};
 
 use crate::Timing;
-use crate::consensus::is_majority;
+use crate::consensus::{Members, is_majority};
 use crate::replica::messages::{DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{Content, Head, Record, RecordSet, RecordState, compute_store_ids};
@@ -38,6 +38,9 @@ pub struct NodeReport {
     pub commit_count: u64,
     /// The highest entry that some node knows to be committed, in any history.
     pub highest_commit: Option<LogPosition>,
+    /// The log's voters, if all of them have heads and `highest_commit` is of the log's last epoch.
+    /// A cold start, or the switch to heads, may have created their heads after an earlier commit.
+    pub voters: Option<Arc<Members>>,
     /// The latest time at which a history that this log lacks answered.
     pub lost_answer_time_ms: Option<u64>,
 }
@@ -58,7 +61,35 @@ pub struct StoresReport {
     pub loss: Option<Loss>,
 }
 
+/// What the heads show about their stores.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum HeadsAssessment {
+    /// No quorum has reported its heads.
+    Unknown,
+    Current,
+    /// A majority lacks an entry that a majority has held, so the stores were rolled back.
+    Behind,
+}
+
 impl NodeReport {
+    /// Compares `heads`, at most one per slot, with `highest_commit` (S7).
+    pub fn assess_heads(&self, heads: &[Head]) -> HeadsAssessment {
+        let is_behind = |head: &Head| head.mark.map(|mark| mark.position) < self.highest_commit;
+        let has_quorum = |voters: &Members, is_counted: &dyn Fn(&Head) -> bool| {
+            voters.has_quorum(|id| heads.iter().any(|head| head.id == id && is_counted(head)))
+        };
+        // A head of an unknown ID may be a learner's, so it counts only if no head has the commit.
+        let marked_count = heads.iter().filter(|head| head.mark.is_some()).count();
+        match &self.voters {
+            _ if is_majority(marked_count, self.replica_count) && heads.iter().all(is_behind) => {
+                HeadsAssessment::Behind
+            }
+            Some(voters) if has_quorum(voters, &is_behind) => HeadsAssessment::Behind,
+            Some(voters) if !has_quorum(voters, &|_| true) => HeadsAssessment::Unknown,
+            _ => HeadsAssessment::Current,
+        }
+    }
+
     /// Counts the disks that have caught up, and were not replaced since.
     pub fn count_eligible_disks(&self) -> usize {
         self.participants.iter().filter(|report| report.is_quorum_eligible).count()
@@ -116,16 +147,6 @@ impl StoresReport {
         let records = self.records.iter().filter_map(|record| Some(record.mark?.wall_time_ms));
         heads.map(|head| head.marked_at_ms).chain(records).max()
     }
-}
-
-/// Returns whether `heads` prove that their stores were rolled back: a majority has held `commit`.
-pub fn are_heads_behind<'a>(
-    heads: impl Iterator<Item = &'a Head>,
-    replica_count: u8,
-    commit: Option<LogPosition>,
-) -> bool {
-    let positions = Vec::from_iter(heads.filter_map(|head| Some(head.mark?.position)));
-    is_majority(positions.len(), replica_count) && positions.into_iter().max() < commit
 }
 
 /// A record that was retired in favour of `set` itself is still to be filled, and so is empty.
