@@ -76,7 +76,7 @@ impl World {
             NodeId::Store(index) => {
                 self.replace_objects(index, self.snapshots[snapshot].stores[index].clone());
                 let causes = &mut self.checker.causes;
-                (causes.are_stores_lost, causes.has_rolled_back_stores) = (true, true);
+                (causes.are_stores_lost, causes.store_rollback_ms) = (true, Some(self.now_ms));
                 causes.has_damaged_majority = true;
             }
             NodeId::Replica(slot) | NodeId::ReplicaCopy(slot) => {

@@ -111,6 +111,13 @@ impl History {
         &self.entries[&mark]
     }
 
+    /// Returns the first entry of the history of `last` that the history of `other` lacks.
+    pub fn find_first_own_entry(&self, last: Mark, other: Mark) -> Option<&Entry> {
+        let marks = std::iter::successors(Some(last), |mark| self.get_entry(*mark).parent);
+        let first = marks.take_while(|mark| !self.is_ancestor(*mark, other)).last()?;
+        Some(self.get_entry(first))
+    }
+
     pub fn get_outline(&self, mark: Mark) -> &Outline {
         &self.get_entry(mark).outline
     }

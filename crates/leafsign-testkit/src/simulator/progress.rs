@@ -157,12 +157,11 @@ impl World {
         !nodes.is_empty()
     }
 
-    /// A slot whose head was moved or emptied has no vote until its promotion.
+    /// A slot whose head was emptied has no vote until its promotion.
     fn has_lost_vote(&self, status: &ReplicaStatus) -> bool {
-        let has_cause =
-            self.checker.causes.has_damaged_stores || self.operator.store_sets.len() > 1;
         let lacks_head = status.head.0.as_ref().is_some_and(|head| head.error.is_some());
-        has_cause && (lacks_head || matches!(status.role, Role::Detached | Role::Learner))
+        self.checker.causes.has_damaged_stores
+            && (lacks_head || matches!(status.role, Role::Detached | Role::Learner))
     }
 
     fn find_allowed_remedy(&self) -> Remedy {

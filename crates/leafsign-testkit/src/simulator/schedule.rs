@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use leafsign_ledger::Policy;
+use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
@@ -259,12 +260,15 @@ impl Schedule {
             .values()
             .find(|replica| replica.build.max_cluster_version == world.settings.first_version);
         let slot = old_slot.map_or_else(|| self.choose_slot(world), |replica| replica.slot);
+        // Before the switch to heads, the log does not say where they are.
+        let may_vary = world.settings.first_version >= HEADS_VERSION;
+        let head_store_offset = if may_vary { choose(&mut self.rng, &[0, 0, 1, 2]) } else { 0 };
         Some(Fault::InstallBuild {
             slot,
             build: Build {
                 policy,
                 max_cluster_version: world.settings.first_version + 1,
-                ..Build::default()
+                head_store_offset,
             },
         })
     }

@@ -2,7 +2,10 @@
 
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::compute_store_ids;
-use leafsign_protocol::operator::{OperatorError, OperatorRequest, ReplicaStatus, StoreState};
+use leafsign_protocol::operator::{
+    MoveOptions, OperatorError, OperatorRequest, ReplicaStatus, StoreState,
+};
+use leafsign_protocol::{Appended, Slot};
 
 use super::fault_kinds::Stop;
 use super::network::NodeId;
@@ -53,7 +56,7 @@ impl World {
             self.configure_stores(store_set);
             let slot = self.choose_running_slot();
             if self.find_operated_replica(slot).is_some() {
-                self.notify_replica(slot, create_move_request(store_set));
+                self.notify_replica(slot, self.create_move_request(slot));
             }
         }
     }
@@ -81,7 +84,7 @@ impl World {
             }
             self.operator.is_asserting = false;
         } else if !self.is_move_finished() {
-            self.call_replica(leader, create_move_request(self.get_configured_store_set()))?.ok();
+            self.call_replica(leader, self.create_move_request(leader))?.ok();
         }
         Ok(())
     }
@@ -153,11 +156,16 @@ impl World {
         })
     }
 
+    /// Returns a move to the configured stores, with the `head_stores` of the configuration of `slot`.
+    fn create_move_request(&self, slot: Slot) -> OperatorRequest {
+        let build = self.replicas[&NodeId::Replica(slot)].build;
+        let config =
+            self.settings.create_replica_config(slot, build, self.get_configured_store_set());
+        let options = MoveOptions { head_stores: config.head_stores, are_stores_lost: false };
+        OperatorRequest::MoveStores { urls: config.reservation_stores, options: Appended(options) }
+    }
+
     fn get_configured_store_set(&self) -> usize {
         *self.operator.store_sets.last().expect("the cluster has stores")
     }
-}
-
-fn create_move_request(store_set: usize) -> OperatorRequest {
-    OperatorRequest::MoveStores { urls: list_store_urls(store_set), options: Default::default() }
 }

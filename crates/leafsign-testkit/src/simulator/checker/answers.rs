@@ -101,8 +101,9 @@ impl Checker {
                 )
             })?;
         }
+        // A skip by time leaves the keys that its data lacks out of the new stores.
         let is_reserved =
-            self.stores.is_reserved(public_key, leaf) || self.causes.has_damaged_stores;
+            self.stores.is_reserved(public_key, leaf, self.causes.has_asserted_store_loss);
         ensure(is_reserved, Property::Reservation, || {
             format!("no majority of the stores reserves leaf {leaf} of key {key_name}")
         })?;

@@ -28,7 +28,7 @@ impl Checker {
             .history
             .list_marks_at(mark.position.index)
             .any(|other| other != mark && other.position == mark.position);
-        let may_reuse = self.causes.has_copied_replica || self.causes.has_rolled_back_stores;
+        let may_reuse = self.causes.has_copied_replica || self.causes.store_rollback_ms.is_some();
         ensure(!is_position_reused || may_reuse, Property::Consensus, || {
             format!("two different entries were logged at {}", mark.position)
         })?;
@@ -63,10 +63,9 @@ impl Checker {
                 Decision::StartEpoch(start)
                     if self.causes.are_stores_lost && !are_stores_distrusted(&start) =>
                 {
-                    self.limit = self.limit.or(self
-                        .causes
-                        .has_rolled_back_stores
-                        .then_some(Limit::UnreportedStoreRollback));
+                    let limit =
+                        self.causes.store_rollback_ms.map(|_| Limit::UnreportedStoreRollback);
+                    self.limit = self.limit.or(limit);
                 }
                 _ => {}
             }
@@ -87,10 +86,18 @@ impl Checker {
         let is_fork = entry.parent != earlier;
         let is_explained =
             !is_fork || earlier.is_some_and(|earlier| self.is_separated_by_restore(earlier, mark));
-        if !is_explained && self.causes.has_rolled_back_stores {
+        // A rollback takes from the heads only the entries that were logged before it.
+        let is_forgotten = !is_explained
+            && earlier.is_some_and(|earlier| {
+                let first = self.history.find_first_own_entry(earlier, mark);
+                let other = self.history.find_first_own_entry(mark, earlier);
+                let logged_at_ms = first.into_iter().chain(other).map(|it| it.logged_at_ms).min();
+                logged_at_ms.is_some() && logged_at_ms <= self.causes.store_rollback_ms
+            });
+        if is_forgotten {
             self.limit = Some(Limit::UnreportedStoreRollback);
         }
-        ensure(is_explained || self.causes.has_rolled_back_stores, Property::Consensus, || {
+        ensure(is_explained || is_forgotten, Property::Consensus, || {
             format!(
                 "the committed history forks at {} although nothing was restored",
                 mark.position

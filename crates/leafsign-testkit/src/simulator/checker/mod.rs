@@ -67,7 +67,8 @@ pub struct Causes {
     pub has_damaged_stores: bool,
     /// More than one store was damaged, or the only one, or one was rolled back.
     pub has_damaged_majority: bool,
-    pub has_rolled_back_stores: bool,
+    /// When a store was last rolled back.
+    pub store_rollback_ms: Option<u64>,
     /// A majority of the stores was emptied or rolled back, and is not repaired yet.
     pub are_stores_lost: bool,
     /// The operator has passed `--stores-lost`, truly or not. That restore skips by time.

@@ -1,6 +1,6 @@
 //! Checks each write to a store, and that the stores hold what a commit or a signature relies on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use leafsign_ledger::consensus::is_majority;
@@ -11,12 +11,17 @@ use leafsign_protocol::{Mark, ReplicaId, Slot};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
-use crate::simulator::store::{STORE_SETS, Store};
+use crate::simulator::store::Store;
+
+/// By store index.
+type Records = BTreeMap<usize, Arc<Record>>;
 
 /// What the stores hold, by store index.
 #[derive(Default)]
 pub struct StoreContents {
-    records: BTreeMap<usize, Arc<Record>>,
+    records: Records,
+    /// By generation and set, the last write to each store, even if it was emptied or reused since.
+    written_records: BTreeMap<(u64, BTreeSet<u64>), Records>,
     heads: BTreeMap<(usize, Slot), Head>,
     /// The last value of each ID, also while it is in transfer or lost.
     latest_heads: BTreeMap<ReplicaId, Head>,
@@ -41,22 +46,20 @@ impl StoreContents {
         }
     }
 
-    /// Returns whether a majority of some set of stores has a ceiling above `leaf` (S1).
-    pub(super) fn is_reserved(&self, public_key: &[u8], leaf: u64) -> bool {
+    /// Returns whether a majority of the latest filled set of stores has had a ceiling above `leaf`
+    /// (S1). With `accepts_any_set`, that of an earlier set will do.
+    pub(super) fn is_reserved(&self, public_key: &[u8], leaf: u64, accepts_any_set: bool) -> bool {
         let id = CeilingId::from_public_key(public_key);
-        let reserves_leaf = |record: &&Arc<Record>| record.find_ceiling(id) > Some(leaf);
-        let has_majority = STORE_SETS.iter().any(|indexes| {
-            let records = indexes.iter().filter_map(|index| self.records.get(index));
-            let records = records.filter(|record| record.store_ids.len() == indexes.len());
-            is_majority(records.filter(reserves_leaf).count(), indexes.len())
+        let sets = self.written_records.iter().filter_map(|((generation, store_ids), records)| {
+            let mut owners = Vec::from_iter(records.values().map(|record| record.owner));
+            owners.sort_unstable();
+            let majority_owner = *owners.iter().nth_back(store_ids.len() / 2)?;
+            let reserving = records.values().filter(|record| record.find_ceiling(id) > Some(leaf));
+            Some(((majority_owner, generation), is_majority(reserving.count(), store_ids.len())))
         });
-        // A move to an overlapping set replaces the retired records one by one.
-        let generation = self.records.values().map(|record| record.generation).max();
-        let latest = self.records.values().filter(|record| Some(record.generation) == generation);
-        let is_filling = |record: &Arc<Record>| {
-            record.generation > 0 && !is_majority(latest.clone().count(), record.store_ids.len())
-        };
-        has_majority || latest.clone().any(|record| is_filling(record) && reserves_leaf(&record))
+        let is_reserved = |(_, is_reserved)| is_reserved;
+        sets.clone().max().is_some_and(is_reserved)
+            || (accepts_any_set && sets.clone().any(is_reserved))
     }
 }
 
@@ -128,7 +131,7 @@ impl Checker {
         }
         let store_count = self.stores.heads.values().filter(|other| other.id == head.id).count();
         let is_valid = store_count == 1 && (head.vote, head.mark) == (latest.vote, latest.mark);
-        ensure(is_valid || self.causes.has_rolled_back_stores, Property::Reservation, || {
+        ensure(is_valid || self.causes.store_rollback_ms.is_some(), Property::Reservation, || {
             format!("a head went from {latest:?} to {head:?}, and is in {store_count} stores")
         })
     }
@@ -150,6 +153,8 @@ impl Checker {
     fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
         self.count_event("record_writes");
         tracing::debug!(owner = %record.owner, record.generation, ?record.successor_urls, ?record.keys);
+        let set = (record.generation, record.store_ids.clone());
+        self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
         let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
             return Ok(());
         };
