@@ -1,8 +1,13 @@
 //! A move to other stores is safe to interrupt at every step.
 
-use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, Stop, World, run_scenario};
+use leafsign_protocol::Slot;
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
+use leafsign_testkit::simulator::{
+    Build, CopySource, Fault, MAIN_KEY, NodeId, Stop, World, run_scenario,
+};
+use rayon::prelude::*;
 
+use crate::rollbacks::start_drill;
 use crate::script::*;
 
 /// Indexes of sets of stores: one that shares none with the first set, and one that shares two.
@@ -67,5 +72,140 @@ fn moves_back_to_stores_that_it_has_retired() {
         }
         assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
         Ok(())
+    });
+}
+
+/// Starts a move, and stops it with most heads in the old stores: with one replica down, no vote is spare.
+fn start_unfinished_move(world: &mut World) -> Outcome {
+    sign(world, MAIN_KEY)?;
+    let follower = rank_replicas(world)[2];
+    kill(world, vec![follower], 60_000);
+    world.run_for(2000)?;
+    world.inject_fault(Fault::MoveStores(DESTINATIONS[0]));
+    let is_filled = |world: &World| world.get_counters().contains_key("move.MovingHeads");
+    assert!(world.run_until(3000, is_filled)?, "the destination was not filled");
+    keep_signing(world, 500)
+}
+
+/// Applies `fail` to each slot at each point of a move, and asserts that the other two keep signing.
+fn assert_move_has_spare_vote(fail: fn(&mut World, Slot)) {
+    let cases = (0..900).step_by(60).flat_map(|delay_ms| (0..3).map(move |slot| (delay_ms, slot)));
+    Vec::from_iter(cases).into_par_iter().for_each(|(delay_ms, slot)| {
+        let report = run_scenario(delay_ms, create_settings(), |world| {
+            sign(world, MAIN_KEY)?;
+            world.inject_fault(Fault::MoveStores(DESTINATIONS[0]));
+            world.run_for(delay_ms)?;
+            fail(world, Slot(slot));
+            world.run_for(1000)?;
+            let is_signed = try_sign(world, 0, MAIN_KEY, 3000)?;
+            assert!(is_signed, "no signature: slot {slot}, delay_ms {delay_ms}");
+            Ok(())
+        });
+        assert_eq!(report.violation, None, "slot {slot}, delay_ms {delay_ms}");
+        assert!(!report.counters.contains_key("cold_start.refill"), "{report:?}");
+    });
+}
+
+#[test]
+fn keeps_signing_when_a_replica_stops_during_a_move() {
+    assert_move_has_spare_vote(|world, slot| kill(world, vec![NodeId::Replica(slot)], 5000));
+}
+
+#[test]
+fn keeps_signing_when_a_replica_loses_its_disk_during_a_move() {
+    assert_move_has_spare_vote(|world, slot| {
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Replica(slot)]))
+    });
+}
+
+#[test]
+fn keeps_signing_when_an_old_store_is_emptied_during_a_move() {
+    assert_move_has_spare_vote(|world, slot| {
+        world.inject_fault(Fault::EraseDisks(vec![get_head_store(NodeId::Replica(slot))]))
+    });
+}
+
+#[test]
+fn replaces_an_unreachable_store() {
+    assert_passes(&create_settings(), |world| {
+        isolate(world, vec![NodeId::Store(2)], 60_000);
+        keep_signing(world, 3000)?;
+        world.inject_fault(Fault::MoveStores(DESTINATIONS[1]));
+        let is_finished =
+            |world: &World| world.is_move_finished() && world.are_all_replicas_ready();
+        assert!(world.run_until(10_000, is_finished)?, "the move waits for the old store");
+        sign(world, MAIN_KEY)
+    });
+}
+
+/// Restores backup 0 beside the running ledger, which must then answer nothing.
+fn take_over_ledger(world: &mut World) -> Outcome {
+    start_drill(world, CopySource::Backup(0));
+    wait_for_seal(world)?;
+    keep_signing(world, 6000)?;
+    let request = world.create_restore_request();
+    assert_refused(world.recover_restored(request.clone())?, "another copy");
+    world.recover_restored(RestoreRequest { take_over: true, ..request })?.expect("it takes over");
+    assert!(!try_sign(world, 0, MAIN_KEY, 1000)?, "the old ledger still answers");
+    Ok(())
+}
+
+#[test]
+fn stops_the_old_ledger_at_once_when_a_restore_takes_over_during_a_move() {
+    assert_passes(&create_settings(), |world| {
+        start_unfinished_move(world)?;
+        take_over_ledger(world)
+    });
+}
+
+#[test]
+fn stops_the_old_ledger_at_once_when_a_restore_with_other_head_stores_takes_over() {
+    assert_passes(&create_settings(), |world| {
+        for slot in world.list_slots() {
+            let build = Build { head_store_offset: 1, ..Build::default() };
+            world.inject_fault(Fault::InstallBuild { slot, build });
+            keep_signing(world, 1500)?;
+        }
+        take_over_ledger(world)
+    });
+}
+
+/// Loses every disk of an unfinished move, and puts backup 0 in their place.
+fn lose_disks_during_move(world: &mut World) -> Outcome {
+    start_unfinished_move(world)?;
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+    wait_for_seal(world).map(drop)
+}
+
+#[test]
+fn recovers_when_a_restore_during_a_move_loses_its_leader() {
+    for delay_ms in [0, 5, 10, 15, 20, 30, 50, 80] {
+        let report = run_scenario(delay_ms, create_settings(), |world| {
+            lose_disks_during_move(world)?;
+            let request = world.create_restore_request();
+            let (slot, plan) = world.prepare_restore(request)?.expect("the restore is allowed");
+            world.send_to_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch });
+            world.run_for(delay_ms)?;
+            kill(world, vec![NodeId::Replica(slot)], 500);
+            world.run_for(1000)
+        });
+        assert_eq!(report.violation, None, "delay_ms {delay_ms}");
+    }
+}
+
+#[test]
+fn restores_during_a_move_without_the_old_stores_only_if_they_are_declared_lost() {
+    assert_passes(&create_settings(), |world| {
+        lose_disks_during_move(world)?;
+        isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+        let request = world.create_restore_request();
+        let error = world.recover_restored(request.clone())?.expect_err("no head can be claimed");
+        assert!(error.to_string().contains("s3://store-0"), "{error}");
+        let request = RestoreRequest { stores: StoresAssertion::Lost, ..request };
+        world.recover_restored(request)?.expect("the operator's word replaces the old heads");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        sign(world, MAIN_KEY)
     });
 }

@@ -336,3 +336,20 @@ fn catches_a_move_that_does_not_retire_the_old_stores() {
         restore_with_old_stores(world)
     });
 }
+
+#[test]
+fn catches_a_released_head_that_is_accepted_twice() {
+    let mutant = Mutant::AcceptsHeadWithoutReservation;
+    assert_caught(mutant, Property::Reservation, create_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        world.inject_fault(Fault::MoveStores(2));
+        world.wait_for_recovery()?;
+        // The old disk's search starts at the release, and ends in the emptied store.
+        let nodes = vec![list_replicas(world)[0]];
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(3)]));
+        world.run_for(1000)?;
+        world.configure_stores(2);
+        Ok(())
+    });
+}

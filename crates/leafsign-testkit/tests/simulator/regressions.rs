@@ -425,3 +425,21 @@ fn replays_no_binding_of_a_deposed_leader_that_its_peers_refused() {
         assert_eq!(report.violation, None, "seed {seed}");
     }
 }
+
+#[test]
+fn replaces_an_archive_that_altered_memory_wrote_before_a_catch_up() {
+    let mut settings = Settings { log_retention_len: 0, ..create_settings() };
+    settings.timing.checkpoint_interval_ms = 1000;
+    assert_counted("replica_stopped_by_divergence", &settings, |world| {
+        keep_signing(world, 1500)?;
+        let (slots, nodes) = (rank_slots(world), rank_replicas(world));
+        // No peer's digest reaches the altered leader before it needs a catch-up.
+        world.inject_fault(Fault::AlterState { slot: slots[0], state: AlteredState::Both });
+        let request = world.create_sign_request(MAIN_KEY);
+        world.send_request(0, request);
+        world.run_for(30)?;
+        world.inject_fault(Fault::Freeze { nodes: vec![nodes[0]], duration_ms: 6000 });
+        isolate(world, vec![nodes[0]], 6000);
+        keep_signing(world, 5000)
+    });
+}

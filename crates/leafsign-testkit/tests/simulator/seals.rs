@@ -191,3 +191,27 @@ fn reports_no_seal_under_random_delays_with_one_restart() {
         assert_eq!(report.violation, None, "seed {seed}");
     }
 }
+
+#[test]
+fn writes_no_head_while_the_ledger_is_sealed() {
+    assert_passes(&create_tolerant_settings(3), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        keep_signing(world, 200)?;
+        drop_frames_in_flight(world)?;
+        // The reverted logs grow beyond the heads' marks, which they pass by position but not by hash.
+        isolate(world, world.list_stores(), 3000);
+        let nodes = world.list_nodes();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        for _ in 0..100 {
+            send_refused_requests(world, 1);
+            world.run_for(5)?;
+        }
+        world.run_for(3000)?;
+        assert!(wait_for_seal(world)?.contains("rolled back"));
+        world.run_for(1000)?;
+        let write_count = world.get_counters()["head_writes"];
+        world.run_for(8000)?;
+        assert_eq!(world.get_counters()["head_writes"], write_count);
+        Ok(())
+    });
+}

@@ -46,6 +46,11 @@ fn create_record() -> Record {
     }
 }
 
+fn create_redirect() -> HeadRedirect {
+    let (url, slot) = ("s3://bucket/prefix".into(), MAX_ID.slot);
+    HeadRedirect { origin: ORIGIN, store_id: 1, slot, url, nonce: 2, head: Some(HEAD) }
+}
+
 fn is_foreign(name: ObjectName, bytes: &[u8]) -> bool {
     matches!(Content::decode(name, bytes, &create_key()), Content::Foreign(_))
 }
@@ -54,6 +59,7 @@ fn is_foreign(name: ObjectName, bytes: &[u8]) -> bool {
 fn decodes_what_it_encodes() {
     let key = create_key();
     assert_eq!(Head::decode(&HEAD.encode(&key), &key), Ok(HEAD));
+    assert_eq!(HeadRedirect::decode(&create_redirect().encode(&key), &key), Ok(create_redirect()));
     assert_eq!(Record::decode(&create_record().encode(&key), &key), Ok(create_record()));
 }
 
@@ -62,6 +68,7 @@ fn refuses_every_bit_flip_truncation_and_extension() {
     let (key, format_1) = (create_key(), Record { is_format_1: true, ..create_record() });
     for (name, bytes) in [
         (ObjectName::Head(4), HEAD.encode(&key)),
+        (ObjectName::Head(4), create_redirect().encode(&key)),
         (ObjectName::Record, create_record().encode(&key)),
         (ObjectName::Record, format_1.encode(&key)),
     ] {
@@ -84,6 +91,7 @@ fn refuses_another_key_another_name_and_a_later_format() {
     assert!(is_foreign(ObjectName::Head(4), &HEAD.encode(&other_key)));
     assert!(is_foreign(ObjectName::Record, &create_record().encode(&other_key)));
     assert!(is_foreign(ObjectName::Head(3), &HEAD.encode(&key)));
+    assert!(is_foreign(ObjectName::Head(3), &create_redirect().encode(&key)));
     assert!(is_foreign(ObjectName::Record, &HEAD.encode(&key)));
     assert!(is_foreign(ObjectName::Head(4), &create_record().encode(&key)));
 

@@ -1,6 +1,7 @@
 //! The objects' formats and their writers, against stores in memory.
 
 mod formats;
+mod head_transfer;
 mod head_writer;
 mod record_write;
 
