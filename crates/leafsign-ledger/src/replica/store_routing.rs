@@ -19,9 +19,9 @@ impl Replica {
         // A cold start has claimed the heads in the configured stores.
         let placement = self.summary.placement.as_ref().filter(|_| log_epoch <= header.epoch);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
-        let is_committing = self.is_committing();
+        let has_spare_vote = self.has_spare_vote();
         let event =
-            self.stores.observe_stores(now, header.origin, placement, members, is_committing);
+            self.stores.observe_stores(now, header.origin, placement, members, has_spare_vote);
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,
@@ -35,7 +35,7 @@ impl Replica {
         let update = self.raft.get_head_update().filter(|_| self.is_replicating());
         // A memory snapshot can repeat the operating system's random bytes.
         let new_id = create_id(self.config.slot, self.draw_random() ^ self.now.wall_time_ms);
-        let has_spare_vote = self.stores.is_head_moving() && self.has_spare_vote();
+        let has_spare_vote = self.has_spare_vote();
         let deadline = self.stores.advance_stores(self.now, update, new_id, has_spare_vote);
         self.timers.set(Timer::HeadWrite, deadline);
         actions.extend(self.stores.get_objects().take_requests().into_iter().map(Action::Store));
@@ -122,10 +122,12 @@ impl Replica {
         Some(layout)
     }
 
-    /// Returns whether the group goes on committing while this replica's head is in transfer.
+    /// Returns whether this replica's head must move, and the group can commit without it meanwhile.
     fn has_spare_vote(&self) -> bool {
         let ready = self.peers.list_statuses(self.now.monotonic).filter(|status| status.is_ready);
-        self.is_committing() && is_majority(ready.count(), self.config.replica_count)
+        self.stores.is_head_moving()
+            && self.is_committing()
+            && is_majority(ready.count(), self.config.replica_count)
     }
 
     fn route_head_event(&mut self, event: Option<HeadEvent>) {

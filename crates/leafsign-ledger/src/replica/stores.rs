@@ -95,7 +95,7 @@ impl Stores {
         origin: Option<Epoch>,
         placement: Option<&Arc<StorePlacement>>,
         members: &Members,
-        is_committing: bool,
+        has_spare_vote: bool,
     ) -> Option<HeadEvent> {
         self.origin = origin;
         self.select_placement(placement);
@@ -110,7 +110,7 @@ impl Stores {
             log_epoch: self.log_epoch,
             configured_urls: &self.configured.record_urls,
             is_voter: &|id| members.is_voter(id),
-            is_committing,
+            has_spare_vote,
         };
         let address = self.mover.choose_address(&self.objects, context).clone();
         let event = match self.select_head(address) {

@@ -6,9 +6,9 @@ use leafsign_protocol::{Epoch, ReplicaId};
 
 use super::head::Head;
 use super::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
-use super::objects::{Content, Object, ObjectAddress, Objects};
+use super::objects::{Content, ObjectAddress, Objects};
 use super::store_id::compute_store_id;
-use crate::timing::HEAD_READ_INTERVAL;
+use crate::timing::{HEAD_READ_INTERVAL, NODE_TIMEOUT};
 
 #[derive(Clone, Debug)]
 pub struct HeadMover {
@@ -32,8 +32,8 @@ pub struct MoveContext<'a> {
     pub log_epoch: Epoch,
     pub configured_urls: &'a [String],
     pub is_voter: &'a dyn Fn(ReplicaId) -> bool,
-    /// Whether the group commits, so that it can promote a new ID.
-    pub is_committing: bool,
+    /// Whether a majority of the other replicas is ready, so that it can promote a new ID.
+    pub has_spare_vote: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -159,15 +159,17 @@ impl HeadMover {
         {
             return if *state == LocationState::Vacant { Step::Replace } else { Step::Stay };
         }
-        let is_failing = objects.find_object(address).is_some_and(Object::has_failed_repeatedly)
+        // By then every peer knows of the failure, so no two replicas count on each other's vote.
+        let is_failing = objects
+            .find_object(address)
+            .is_some_and(|object| object.get_failure_duration() >= NODE_TIMEOUT)
             || *state == LocationState::Foreign;
         let other_head = HeadSearch { min_sequence: *min_sequence, ..search }
             .find_stored_head(objects, destination);
         let has_replacement = other_head.is_some_and(|head| {
             (context.is_voter)(head.id) || head.vote.term.epoch > context.log_epoch
         });
-        // Without a quorum no new ID is promoted, so only the failing store can return the vote.
-        match self.is_head_lost() || has_replacement || (is_failing && context.is_committing) {
+        match self.is_head_lost() || has_replacement || (is_failing && context.has_spare_vote) {
             true => Step::Replace,
             false => Step::Transfer,
         }

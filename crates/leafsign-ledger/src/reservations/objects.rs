@@ -117,6 +117,7 @@ struct Operation {
 #[derive(Clone, Debug)]
 struct Failure {
     cause: String,
+    first_failed_at: Duration,
     failed_at: Duration,
     is_write: bool,
     is_repeated: bool,
@@ -241,7 +242,9 @@ impl Objects {
                 if !is_repeated {
                     tracing::warn!(object = %address.name, cause, "a reservation store failed");
                 }
-                object.failure = Some(Failure { cause, failed_at: now, is_write, is_repeated });
+                let first_failed_at = object.failure.as_ref().map_or(now, |it| it.first_failed_at);
+                object.failure =
+                    Some(Failure { cause, first_failed_at, failed_at: now, is_write, is_repeated });
                 return;
             }
             (Ok(StoreResult::Written { version }), Some((content, bytes))) => {
@@ -345,8 +348,11 @@ impl Object {
         }
     }
 
-    pub fn has_failed_repeatedly(&self) -> bool {
-        self.failure.as_ref().is_some_and(|failure| failure.is_repeated)
+    /// Returns the time from the first to the last of the failures since the object last worked.
+    pub fn get_failure_duration(&self) -> Duration {
+        self.failure
+            .as_ref()
+            .map_or(Duration::ZERO, |it| it.failed_at.saturating_sub(it.first_failed_at))
     }
 
     /// Returns the smoothed time of a write, or of a read if there was no write.

@@ -23,6 +23,8 @@ pub struct Operator {
     pub has_unfinished_restore: bool,
     /// Every set of stores that a configuration has named; the last is the current one.
     pub store_sets: Vec<usize>,
+    /// The last move puts the head of each slot this many stores after the default one.
+    pub head_store_offset: usize,
     /// Oldest first.
     pub receipts: Vec<Receipt>,
     pub are_teams_suspended: bool,

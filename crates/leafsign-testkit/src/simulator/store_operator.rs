@@ -11,6 +11,7 @@ use super::fault_kinds::Stop;
 use super::network::NodeId;
 use super::operator_state::Reply;
 use super::report::Violation;
+use super::settings::Build;
 use super::store::{STORE_SETS, list_store_urls};
 use super::world::World;
 
@@ -55,8 +56,10 @@ impl World {
         if self.settings.first_version >= leafsign_ledger::state::HEADS_VERSION {
             self.configure_stores(store_set);
             let slot = self.choose_running_slot();
+            self.operator.head_store_offset =
+                self.get_replica(NodeId::Replica(slot)).build.head_store_offset;
             if self.find_operated_replica(slot).is_some() {
-                self.notify_replica(slot, self.create_move_request(slot));
+                self.notify_replica(slot, self.create_move_request());
             }
         }
     }
@@ -84,7 +87,7 @@ impl World {
             }
             self.operator.is_asserting = false;
         } else if !self.is_move_finished() {
-            self.call_replica(leader, self.create_move_request(leader))?.ok();
+            self.call_replica(leader, self.create_move_request())?.ok();
         }
         Ok(())
     }
@@ -156,11 +159,11 @@ impl World {
         })
     }
 
-    /// Returns a move to the configured stores, with the `head_stores` of the configuration of `slot`.
-    fn create_move_request(&self, slot: Slot) -> OperatorRequest {
-        let build = self.replicas[&NodeId::Replica(slot)].build;
+    fn create_move_request(&self) -> OperatorRequest {
+        let build =
+            Build { head_store_offset: self.operator.head_store_offset, ..Build::default() };
         let config =
-            self.settings.create_replica_config(slot, build, self.get_configured_store_set());
+            self.settings.create_replica_config(Slot(0), build, self.get_configured_store_set());
         let options = MoveOptions { head_stores: config.head_stores, are_stores_lost: false };
         OperatorRequest::MoveStores { urls: config.reservation_stores, options: Appended(options) }
     }

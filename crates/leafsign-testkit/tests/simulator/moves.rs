@@ -201,7 +201,8 @@ fn restores_during_a_move_without_the_old_stores_only_if_they_are_declared_lost(
         lose_disks_during_move(world)?;
         isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
         let request = world.create_restore_request();
-        let error = world.recover_restored(request.clone())?.expect_err("no head can be claimed");
+        let plan_request = OperatorRequest::PlanRestore(request.clone());
+        let error = world.call_replica(Slot(0), plan_request)?.expect_err("no head can be read");
         assert!(error.to_string().contains("s3://store-0"), "{error}");
         let request = RestoreRequest { stores: StoresAssertion::Lost, ..request };
         world.recover_restored(request)?.expect("the operator's word replaces the old heads");
