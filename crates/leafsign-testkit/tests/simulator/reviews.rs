@@ -3,7 +3,9 @@
 
 use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest};
-use leafsign_testkit::simulator::{Build, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
+use leafsign_testkit::simulator::{
+    Build, Cut, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario,
+};
 
 use crate::script::*;
 
@@ -172,5 +174,25 @@ fn refills_no_old_ceilings_from_a_resumed_leader() {
         world.inject_fault(Fault::RestoreBackup { slots: slots[1..].to_vec(), backup: 0 });
         wait_for_seal(world)?;
         world.recover_restored(world.create_restore_request()).map(drop)
+    });
+}
+
+#[test]
+fn relays_no_survivor_whose_marks_the_log_lacks() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 2000)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        keep_signing(world, 1000)?;
+        drop_frames_in_flight(world)?;
+        // Only `nodes[1]` hears the survivor, which cannot be elected without its store.
+        let nodes = rank_replicas(world);
+        let (rolled_back, survivor) = (nodes[..2].to_vec(), nodes[2]);
+        let unreachable = vec![nodes[0], NodeId::Signer(0), get_head_store(survivor)];
+        cut_links(world, vec![survivor], unreachable.clone(), Cut::Drop, 12_000);
+        cut_links(world, unreachable, vec![survivor], Cut::Drop, 12_000);
+        let stores = rolled_back.iter().copied().map(get_head_store).collect();
+        let nodes = [rolled_back, stores, vec![NodeId::Signer(0)]].concat();
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        world.run_for(8000)
     });
 }

@@ -60,7 +60,8 @@ impl CampaignGate {
     ) {
         let is_confirmed =
             statuses.iter().any(|status| status.head.0.is_some_and(|head| head.is_confirmed));
-        self.hears_survivor = nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors);
+        self.hears_survivor =
+            nodes.loss.is_none() && nodes.has_continuous_uptime && !is_mutant!(IgnoresSurvivors);
         let has_evidence = is_confirmed || self.hears_survivor;
         // Only a head that was rolled back lets a log win that lacks a committed entry.
         self.may_campaign = nodes.loss.is_none()
