@@ -75,9 +75,10 @@ impl Replica {
             self.decline_all(actions);
         }
         self.summary = summary;
-        if self.is_committing() && self.summary.members.is_promoted(self.raft.get_id()) {
-            self.gate.start_uptime();
+        if self.is_committing() {
+            self.gate.record_commit();
         }
+        self.update_uptime();
         self.compact_log();
         if let Some((slot, digest)) = effects.logged_digest {
             self.checkpoints.record_peer_digest(slot, digest);

@@ -100,6 +100,8 @@ pub struct Replica {
     gate: CampaignGate,
     /// `None` unless a majority answers and no group commits.
     diagnosis: Option<Diagnosis>,
+    /// The counter of the first status report since the diagnosis has been a seal.
+    diagnosis_counter: u64,
     /// The diagnosis, once it is final and this replica has the highest log.
     seal_cause: Option<SealCause>,
     /// Whether the replica with the highest log has a `seal_cause`, so that no campaign can win.
@@ -178,6 +180,7 @@ impl Replica {
             committed_at: None,
             gate: CampaignGate::default(),
             diagnosis: None,
+            diagnosis_counter: 0,
             seal_cause: None,
             is_sealed: false,
             eligibility: QuorumEligibility::new(metadata),

@@ -113,6 +113,11 @@ impl Peers {
         leaders.max_by_key(|status| status.vote)
     }
 
+    /// Returns the counter of this replica's next report.
+    pub fn get_next_counter(&self) -> u64 {
+        self.counter + 1
+    }
+
     /// Returns for how long `slot` has not been heard.
     pub fn get_idle_duration(&self, now: Duration, slot: Slot) -> Duration {
         now.saturating_sub(self.peers.get(&slot).map_or(self.started_at, |peer| peer.heard_at))
@@ -223,6 +228,11 @@ impl Peers {
 impl Peer {
     pub fn get_status(&self) -> &PeerStatus {
         &self.report.status
+    }
+
+    /// Returns whether its status is newer than this replica's report with `counter`.
+    pub fn has_echoed(&self, counter: u64) -> bool {
+        self.report.echo.is_some_and(|echo| echo.counter >= counter)
     }
 
     pub fn get_slot(&self) -> Slot {

@@ -43,7 +43,11 @@ impl Replica {
             heads,
             may_campaign: self.gate.may_campaign(),
         };
-        self.diagnosis = is_lost.then(|| view.diagnose_group());
+        let diagnosis = is_lost.then(|| view.diagnose_group());
+        if !matches!(std::mem::replace(&mut self.diagnosis, diagnosis), Some(Diagnosis::Sealed(_)))
+        {
+            self.diagnosis_counter = self.peers.get_next_counter();
+        }
         self.set_group_lost(is_lost);
         if let Phase::Recovering(cold_start) = &mut self.phase {
             cold_start.watch_stores(now, self.stores.get_objects());
@@ -56,16 +60,27 @@ impl Replica {
         self.is_sealed = self.find_seal_cause().is_some();
     }
 
+    /// A peer's status can be older than a commit or a vote that this replica knows of, so a seal
+    /// rests only on statuses that were sent after it was first diagnosed.
     fn find_final_cause(&self) -> Option<SealCause> {
         let Some(Diagnosis::Sealed(cause)) = self.diagnosis else { return None };
         let mut peers = self.peers.list_answering(self.now.monotonic);
         let may_change = peers.any(|peer| {
-            peer.is_delayed || peer.get_status().head.0.is_some_and(|head| head.is_electable)
+            peer.is_delayed
+                || !peer.has_echoed(self.diagnosis_counter)
+                || peer.get_status().head.0.is_some_and(|head| head.is_electable)
         });
         (self.has_waited_for_election()
             && !may_change
             && self.choose_coordinator() == self.config.slot)
             .then_some(cause)
+    }
+
+    /// Call it when this replica has applied an entry, or has adopted a head.
+    pub(super) fn update_uptime(&mut self) {
+        if self.is_committing() && self.summary.members.is_promoted(self.raft.get_id()) {
+            self.gate.start_uptime();
+        }
     }
 
     /// Returns why the ledger is sealed, as the replica with the highest log sees it.

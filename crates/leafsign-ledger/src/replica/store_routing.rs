@@ -16,8 +16,9 @@ impl Replica {
         let header = &self.summary.header;
         let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
         self.stores.set_log_epoch(log_epoch);
-        // A cold start has claimed the heads in the configured stores.
-        let placement = self.summary.placement.as_ref().filter(|_| log_epoch <= header.epoch);
+        // A later epoch has claimed the heads in the configured stores, and votes with those.
+        let is_replaced = log_epoch > header.epoch || self.has_peer_in_later_epoch();
+        let placement = self.summary.placement.as_ref().filter(|_| !is_replaced);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
         let has_spare_vote = self.has_spare_vote();
         let event =
@@ -122,6 +123,16 @@ impl Replica {
         Some(layout)
     }
 
+    /// Returns whether this history has stopped, and a peer has logged a later epoch of its cluster.
+    fn has_peer_in_later_epoch(&self) -> bool {
+        let header = &self.summary.header;
+        !(self.raft.is_leader() || self.is_committing())
+            && self.peers.list_statuses(self.now.monotonic).any(|status| {
+                status.disk.origin == header.origin
+                    && status.disk.last.is_some_and(|last| last.term.epoch > header.epoch)
+            })
+    }
+
     /// Returns whether this replica's head must move, and the group can commit without it meanwhile.
     fn has_spare_vote(&self) -> bool {
         let ready = self.peers.list_statuses(self.now.monotonic).filter(|status| status.is_ready);
@@ -137,6 +148,7 @@ impl Replica {
             Some(HeadEvent::Adopted(head)) => {
                 tracing::info!(id = %head.id, term = %head.vote.term, "adopting the head");
                 self.raft.adopt_head(now, head);
+                self.update_uptime();
             }
             Some(HeadEvent::Lost) => {
                 tracing::warn!("the head has moved, is missing, or was written by another process");

@@ -66,6 +66,7 @@ impl HeadMover {
 
     pub fn set_destination(&mut self, destination: Option<ObjectAddress>, objects: &Objects) {
         if self.get_destination() != destination.as_ref() {
+            self.step = Step::Stay;
             self.destination = destination.map(|address| (address, objects.get_next_sequence()));
         }
     }
@@ -164,12 +165,14 @@ impl HeadMover {
             .find_object(address)
             .is_some_and(|object| object.get_failure_duration() >= NODE_TIMEOUT)
             || *state == LocationState::Foreign;
+        // The leader may have logged the promotion of a new ID, even if the store works again.
+        let is_given_up = is_failing || self.step == Step::Replace;
         let other_head = HeadSearch { min_sequence: *min_sequence, ..search }
             .find_stored_head(objects, destination);
         let has_replacement = other_head.is_some_and(|head| {
             (context.is_voter)(head.id) || head.vote.term.epoch > context.log_epoch
         });
-        match self.is_head_lost() || has_replacement || (is_failing && context.has_spare_vote) {
+        match self.is_head_lost() || has_replacement || (is_given_up && context.has_spare_vote) {
             true => Step::Replace,
             false => Step::Transfer,
         }

@@ -15,7 +15,7 @@ use leafsign_protocol::{Epoch, is_mutant};
 
 use super::head::Head;
 use super::head_redirect::HeadRedirect;
-use super::objects::{Content, ObjectAddress, Objects};
+use super::objects::{Content, Object, ObjectAddress, Objects};
 use super::placement::resolve_url;
 use super::store_id::compute_store_id;
 
@@ -49,8 +49,11 @@ pub enum LocationState {
     /// The object is missing, or the redirects form a cycle.
     Vacant,
     Stored(Head),
-    /// The address holds the reservation to which this head was released.
-    Released(Head),
+    /// The `revision` of the object is the reservation to which `head` was released.
+    Released {
+        head: Head,
+        revision: u64,
+    },
 }
 
 impl HeadSearch<'_> {
@@ -58,13 +61,15 @@ impl HeadSearch<'_> {
     pub fn locate_head(&self, objects: &Objects, start: &ObjectAddress) -> HeadLocation {
         let (mut address, mut min_sequence) = (start.clone(), self.min_sequence);
         let mut previous: Option<(&HeadRedirect, ObjectAddress)> = None;
+        let get_revision =
+            |address: &_| objects.find_object(address).map_or(0, Object::get_revision);
         for _ in 0..MAX_REDIRECT_COUNT {
             let object = objects.find_object(&address);
             let state = match object.and_then(|object| object.find_content_since(min_sequence)) {
                 None => LocationState::Unread,
                 Some(Content::Missing) => match previous.and_then(|(release, _)| release.head) {
                     Some(head) if is_mutant!(AcceptsHeadWithoutReservation) => {
-                        LocationState::Released(head)
+                        LocationState::Released { head, revision: get_revision(&address) }
                     }
                     _ => LocationState::Vacant,
                 },
@@ -76,7 +81,9 @@ impl HeadSearch<'_> {
                         let released = (earlier.find_released_head(redirect).zip(Some(&address)))
                             .or(redirect.find_released_head(earlier).zip(Some(&earlier_address)));
                         if let Some((head, address)) = released {
-                            let (address, state) = (address.clone(), LocationState::Released(head));
+                            let state =
+                                LocationState::Released { head, revision: get_revision(address) };
+                            let address = address.clone();
                             return HeadLocation {
                                 address,
                                 state,
@@ -85,7 +92,7 @@ impl HeadSearch<'_> {
                         }
                     }
                     // An observation from before the redirect may predate the transfer.
-                    min_sequence = self.min_sequence.max(object.map_or(0, |it| it.get_revision()));
+                    min_sequence = self.min_sequence.max(get_revision(&address));
                     let url = resolve_url(&redirect.url, self.configured_urls).into();
                     let next = ObjectAddress { name: address.name, url };
                     previous = Some((redirect, std::mem::replace(&mut address, next)));
@@ -116,14 +123,16 @@ impl HeadSearch<'_> {
 impl HeadLocation {
     pub fn get_head(&self) -> Option<Head> {
         match self.state {
-            LocationState::Stored(head) | LocationState::Released(head) => Some(head),
+            LocationState::Stored(head) | LocationState::Released { head, .. } => Some(head),
             _ => None,
         }
     }
 
     /// Starts the read of the object if it is due, and the last step of a transfer.
     pub fn advance_location(&self, now: Duration, objects: &mut Objects, max_age: Duration) {
-        if let LocationState::Released(head) = self.state {
+        if let LocationState::Released { head, revision } = self.state
+            && objects.find_object(&self.address).map(Object::get_revision) == Some(revision)
+        {
             let (store_id, counter) = (compute_store_id(&self.address.url), head.counter + 1);
             objects.write_head(now, &self.address, Head { store_id, counter, ..head });
         }

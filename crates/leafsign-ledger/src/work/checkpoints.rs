@@ -167,13 +167,13 @@ fn create_answer(generation: u64, caller: Caller, reply: Option<OperatorReply>) 
     JobOutput::Answer { generation, caller, result: reply.ok_or_else(error) }
 }
 
-/// Returns `None` for a read that failed because of damage or its arguments.
 fn create_divergence_error(offset: u64) -> ReplicaError {
     ReplicaError::Inconsistent(format!(
         "its archive after offset {offset} differs from that of a majority of the replicas"
     ))
 }
 
+/// Returns `None` for a read that failed because of damage or its arguments.
 fn keep_io_error(result: Result<Vec<u8>, StorageError>) -> Result<Option<Bytes>, StorageError> {
     match result {
         Err(error @ StorageError::Io { .. }) => Err(error),

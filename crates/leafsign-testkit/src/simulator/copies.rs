@@ -240,7 +240,7 @@ impl World {
 
     fn replace_objects(&mut self, store_index: usize, objects: StoredObjects) {
         self.stores[store_index].objects = objects;
-        self.checker.stores.reload_store(store_index, &self.stores[store_index]);
+        self.checker.stores.reload_store(self.now_ms, store_index, &self.stores[store_index]);
         let has_live_set = self.find_live_store_set().is_some();
         let causes = &mut self.checker.causes;
         causes.has_damaged_majority |= causes.has_damaged_stores || !has_live_set;

@@ -27,6 +27,13 @@ impl World {
             self.unreachable_until_ms =
                 self.unreachable_until_ms.max(now_ms + duration_ms + RECONNECTION_MS);
         }
+        self.checker.causes.has_failed_store |= matches!(
+            fault,
+            Fault::DegradeStores { .. }
+                | Fault::CutLinks { .. }
+                | Fault::Isolate { .. }
+                | Fault::AddNoise(_)
+        );
         match fault {
             Fault::Stop { nodes, how, downtime_ms } => {
                 nodes.into_iter().for_each(|node| self.stop_node(node, how, downtime_ms))

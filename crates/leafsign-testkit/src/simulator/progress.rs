@@ -3,7 +3,7 @@
 use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::operator::{ReplicaStatus, Role};
+use leafsign_protocol::operator::ReplicaStatus;
 
 use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
@@ -83,7 +83,6 @@ impl World {
             self.may_have_lost_majority
                 || causes.has_copied_replica
                 || causes.has_damaged_majority
-                || self.list_statuses().any(|status| self.has_lost_vote(status))
                 || !is_cold,
             Property::Progress,
             || {
@@ -157,18 +156,12 @@ impl World {
         !nodes.is_empty()
     }
 
-    /// A slot whose head was emptied has no vote until its promotion.
-    fn has_lost_vote(&self, status: &ReplicaStatus) -> bool {
-        let lacks_head = status.head.0.as_ref().is_some_and(|head| head.error.is_some());
-        self.checker.causes.has_damaged_stores
-            && (lacks_head || matches!(status.role, Role::Detached | Role::Learner))
-    }
-
     fn find_allowed_remedy(&self) -> Remedy {
         let truths = self.replicas.values().map(|replica| replica.truth);
-        let voters = self.replicas.values().filter(|replica| {
-            !replica.status.as_ref().is_some_and(|status| self.has_lost_vote(status))
-        });
+        let voters = self
+            .replicas
+            .values()
+            .filter(|replica| !self.checker.stores.has_lost_head(replica.slot));
         let intact_truths = voters
             .map(|replica| replica.truth)
             .filter(|truth| !(truth.may_be_ineligible || truth.is_corrupted || truth.is_altered));

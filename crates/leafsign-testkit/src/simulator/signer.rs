@@ -30,7 +30,7 @@ pub struct SignerProcess {
     pub core: Core,
     pub connection: ConnectionId,
     is_terminating: bool,
-    /// The session at the latest signature.
+    /// The session in which the latest signature was started.
     signing_session_id: Option<SessionId>,
     inbox: Vec<Input>,
     calls: BTreeMap<CallId, Call>,
@@ -125,6 +125,9 @@ impl SignerMachine {
                     }
                     Action::Warn(warning) => tracing::warn!("{warning}"),
                     job @ (Action::Run { .. } | Action::Sign(_)) => {
+                        if matches!(job, Action::Sign(_)) {
+                            process.signing_session_id = Some(process.core.get_session_id());
+                        }
                         process.jobs.push((now_ms + rng.u64(..=settings.max_job_delay_ms), job));
                     }
                 }
@@ -189,9 +192,6 @@ impl SignerProcess {
 
     fn answer_call(&mut self, call_id: CallId, answer: Answer) -> SignerEvent {
         let call = self.calls.remove(&call_id).expect("the core answers each call once");
-        if matches!(answer, Answer::Signature(..)) {
-            self.signing_session_id = Some(self.core.get_session_id());
-        }
         SignerEvent::Answered(call, answer)
     }
 }

@@ -7,7 +7,7 @@ use leafsign_ledger::ReplicaError;
 use leafsign_ledger::replica::Input as ReplicaInput;
 use leafsign_ledger::reservations::{StoreRequest, StoreResponse, StoreResult};
 use leafsign_ledger::state::CLUSTER_VERSION;
-use leafsign_protocol::signer::SignerMessage;
+use leafsign_protocol::signer::{Readiness, SignerMessage};
 use leafsign_protocol::{Address, ConnectionId, Priority, decode, encode};
 use leafsign_signer::core::{CallId, Input};
 
@@ -41,8 +41,10 @@ impl World {
             }
         }
         trace::set_context(self.now_ms, None);
-        let lacking_count =
-            self.replicas.values().filter(|replica| replica.truth.may_lack_vote).count();
+        let lacking = self.replicas.values().filter(|replica| {
+            replica.truth.may_lack_vote || self.checker.stores.has_lost_head(replica.slot)
+        });
+        let lacking_count = lacking.count();
         self.may_have_lost_majority |= lacking_count >= self.settings.get_majority_count()
             || (lacking_count > 0 && self.now_ms < self.unreachable_until_ms);
         if self.now_ms % STATUS_INTERVAL_MS < self.settings.step_ms {
@@ -148,7 +150,7 @@ impl World {
         if let Ok(StoreResult::Written { .. }) = result {
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
             tracing::debug!(?caller, "write {}", address.name);
-            self.checker.check_store_write(store_index, store.read_object(address.name))?;
+            self.checker.check_store_write(now_ms, store_index, store.read_object(address.name))?;
         }
         if self.rng.u8(..100) < degradation.lost_reply_percent {
             result = Err("the connection was closed before the reply".into());
@@ -362,6 +364,12 @@ impl World {
         for (node, replica) in &mut self.replicas {
             if replica.poll_status(self.now_ms, &self.checker.history) {
                 self.checker.count_event("promotions");
+            }
+            if let Some(status) = replica.status.as_ref()
+                && let Some(mark) = status.applied.filter(|_| status.readiness == Readiness::Ready)
+            {
+                let logged_at_ms = self.checker.history.get_entry(mark).logged_at_ms;
+                self.checker.stores.record_promotion(status.id, logged_at_ms);
             }
             replica.status.iter().for_each(|status| {
                 tracing::trace!(?node, "{}", super::progress::describe_status(status))

@@ -92,14 +92,18 @@ impl World {
         Ok(())
     }
 
-    /// Returns the set of stores of which a majority holds a record that is not retired.
+    /// Returns the set of stores of which a majority holds a record that is neither retired nor replaced.
     pub(super) fn find_live_store_set(&self) -> Option<usize> {
         self.operator.store_sets.iter().copied().rfind(|store_set| {
             let (indexes, ids) =
                 (STORE_SETS[*store_set], compute_store_ids(&list_store_urls(*store_set)));
             let records = indexes.iter().filter_map(|index| self.stores[*index].read_record());
-            let live =
-                records.filter(|record| record.store_ids == ids && record.successor_urls.is_none());
+            let generation = records.clone().map(|record| record.generation).max();
+            let live = records.filter(|record| {
+                record.store_ids == ids
+                    && record.successor_urls.is_none()
+                    && Some(record.generation) == generation
+            });
             is_majority(live.count(), indexes.len())
         })
     }

@@ -55,13 +55,12 @@ impl Claim {
     pub fn get_epoch(&self) -> Epoch {
         self.vote.term.epoch
     }
+}
 
-    fn create_id(&self, slot: Slot) -> ReplicaId {
-        match slot == self.vote.leader.slot {
-            true => self.vote.leader,
-            false => ReplicaId { slot, nonce: self.entropy.wrapping_add(slot.0.into()) },
-        }
-    }
+/// Returns the ID of a head that a claim creates. Even the leader's is new if its head has vanished
+/// since the vote was chosen: that head may still exist, and one ID must never be in two stores.
+fn create_id(slot: Slot, entropy: u64) -> ReplicaId {
+    ReplicaId { slot, nonce: entropy.wrapping_add(slot.0.into()) }
 }
 
 impl ClaimedStores {
@@ -135,7 +134,7 @@ impl ClaimedStores {
     ) -> Option<Ballot> {
         let heads = self.locate_heads(objects, None, 0).swap_remove(slot.0.into());
         let head = heads.find_head().filter(|_| !is_failing(objects, &heads))?;
-        let leader = head.map_or(ReplicaId { slot, nonce: entropy }, |head| head.id);
+        let leader = head.map_or(create_id(slot, entropy), |head| head.id);
         Some(Ballot { term: Term { epoch, number: 0 }, leader })
     }
 
@@ -151,7 +150,7 @@ impl ClaimedStores {
         let is_bootstrap = origin == claim.get_epoch();
         let slot_heads = self.locate_heads(objects, Some(origin).filter(|_| !is_bootstrap), 0);
         for ((slot, heads), address) in (0..).map(Slot).zip(slot_heads).zip(&self.heads) {
-            let new_id = claim.create_id(slot);
+            let new_id = create_id(slot, claim.entropy);
             let result = heads.advance_claim(now, objects, origin, claim.vote, new_id, entropy);
             if let Err(epoch) = result {
                 return ClaimProgress::Overtaken(epoch);
@@ -227,7 +226,7 @@ impl ClaimedStores {
             .and_then(|object| object.get_content())
         {
             Some(Content::Head(head)) if head.vote == claim.vote => head.id,
-            _ => ReplicaId { slot, nonce: !claim.create_id(slot).nonce },
+            _ => ReplicaId { slot, nonce: !create_id(slot, claim.entropy).nonce },
         };
         (0..).map(Slot).zip(&self.heads).map(find_id).collect()
     }

@@ -1,6 +1,6 @@
 //! Why replicas that hear each other elect no leader. A pure function of their reports.
 
-use leafsign_protocol::{ReplicaId, Slot};
+use leafsign_protocol::{Epoch, ReplicaId, Slot};
 
 use super::report::{HeadsAssessment, NodeReport};
 use crate::consensus::{Log, is_majority};
@@ -72,7 +72,7 @@ impl GroupView<'_> {
             };
         };
         let is_counted = |head: Head, floor| {
-            head.id == id && self.is_electing_epoch(&head) && self.log.counts_vote(head.mark, floor)
+            head.id == id && self.is_in_log_epoch(status) && self.log.counts_vote(head.mark, floor)
         };
         match status.head.0.map(|report| (report.access, report.vote_floor)) {
             Some((HeadAccess::Unavailable, _)) => VoteOutcome::Delayed,
@@ -94,8 +94,10 @@ impl GroupView<'_> {
     /// A quorum would vote for this log, but its owner also needs a vote of its own to campaign.
     fn diagnose_candidate(&self) -> Diagnosis {
         let (own, members) = (self.statuses[0], self.log.get_members());
-        let own_head = own.find_owned_head().filter(|head| self.is_electing_epoch(head));
-        if own_head.is_some() && members.is_voter(own.disk.id) {
+        if own.find_owned_head().is_some()
+            && self.is_in_log_epoch(own)
+            && members.is_voter(own.disk.id)
+        {
             return Diagnosis::Electable;
         }
         let mut voters = self.list_counted_statuses().filter(|it| members.is_voter(it.disk.id));
@@ -129,18 +131,19 @@ impl GroupView<'_> {
     /// Returns why no quorum would vote for this log even if every replica answered.
     fn describe_refusals(&self) -> SealCause {
         let mut heads = self.statuses.iter().filter_map(|status| status.find_head());
-        let loss = self.nodes.loss.or(heads.clone().find_map(|head| find_loss(self.log, &head)));
+        let loss = self.nodes.loss.or(heads.find_map(|head| find_loss(self.log, &head)));
         let eligible_count = self.nodes.count_eligible_disks();
-        let is_claimed =
-            |head: &Head| self.log.get_members().is_voter(head.id) && !self.is_electing_epoch(head);
+        let claimed = self.statuses.iter().find(|status| {
+            self.log.get_members().is_voter(status.disk.id) && !self.is_in_log_epoch(status)
+        });
         if let Some(loss) = loss {
             self.describe_loss(loss)
         } else if !is_majority(eligible_count, self.nodes.replica_count) {
             self.describe_disk_count(eligible_count)
         } else if !self.has_heads {
             SealCause::UpgradePending
-        } else if let Some(head) = heads.find(is_claimed) {
-            SealCause::RolledBack(Loss::LaterEpoch(head.vote.term.epoch))
+        } else if let Some(status) = claimed {
+            SealCause::RolledBack(Loss::LaterEpoch(get_vote_epoch(status)))
         } else {
             SealCause::StoresEmpty
         }
@@ -168,10 +171,15 @@ impl GroupView<'_> {
         statuses.filter(|status| self.predict_vote(status.disk.id) == VoteOutcome::Counted)
     }
 
-    /// A head that a later epoch has claimed takes no part in this log's elections.
-    fn is_electing_epoch(&self, head: &Head) -> bool {
-        head.vote.term.epoch <= self.log.get_last_ballot().term.epoch
+    /// A replica that has voted in a later epoch takes no part in this log's elections.
+    fn is_in_log_epoch(&self, status: &PeerStatus) -> bool {
+        get_vote_epoch(status) <= self.log.get_last_ballot().term.epoch
     }
+}
+
+/// A process follows a leader before its head does.
+fn get_vote_epoch(status: &PeerStatus) -> Epoch {
+    status.find_head().map_or(status.vote, |head| head.vote.max(status.vote)).term.epoch
 }
 
 /// Returns the mark of `head` if `log` does not pass it.

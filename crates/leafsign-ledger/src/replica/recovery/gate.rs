@@ -9,6 +9,8 @@ use crate::replica::messages::PeerStatus;
 /// The default is the state of a process that has just started.
 #[derive(Clone, Debug, Default)]
 pub struct CampaignGate {
+    /// Whether this process has applied an entry of a group that commits.
+    has_seen_commit: bool,
     has_continuous_uptime: bool,
     is_confirmed: bool,
     /// Whether this replica hears a node with continuous uptime, which its peers may not.
@@ -32,13 +34,18 @@ impl CampaignGate {
         self.may_campaign
     }
 
-    /// Call it when this process applies an entry as a promoted member of a group that commits.
+    /// Call it when this process applies an entry of a group that commits.
+    pub fn record_commit(&mut self) {
+        self.has_seen_commit = true;
+    }
+
+    /// Call it while this process is a promoted member of a group that commits.
     pub fn start_uptime(&mut self) {
-        self.has_continuous_uptime = true;
+        self.has_continuous_uptime |= self.has_seen_commit;
     }
 
     pub fn end_uptime(&mut self) {
-        self.has_continuous_uptime = false;
+        (self.has_seen_commit, self.has_continuous_uptime) = (false, false);
     }
 
     /// Records an operator's `recover --nothing-lost`, or this replica's cold start.

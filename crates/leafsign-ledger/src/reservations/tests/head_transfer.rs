@@ -115,7 +115,7 @@ fn finds_a_head_from_its_first_store_after_each_step_of_a_transfer() {
     assert_eq!(run_requests(&mut objects).address, source);
     assert!(advance_transfer(now, &mut objects, &source, &destination, 8));
     let location = run_requests(&mut objects);
-    assert!(matches!(location.state, LocationState::Released(_)), "{location:?}");
+    assert!(matches!(location.state, LocationState::Released { .. }), "{location:?}");
     location.advance_location(now, &mut objects, Duration::MAX);
     let location = run_requests(&mut objects);
     assert!(matches!(location.state, LocationState::Stored(_)) && location.address == destination);

@@ -101,9 +101,10 @@ impl Checker {
                 )
             })?;
         }
-        // A skip by time leaves the keys that its data lacks out of the new stores.
-        let is_reserved =
-            self.stores.is_reserved(public_key, leaf, self.causes.has_asserted_store_loss);
+        // A skip by time leaves out the keys that its data lacks, and a rollback revives a retired set.
+        let accepts_any_set =
+            self.causes.has_asserted_store_loss || self.causes.store_rollback_ms.is_some();
+        let is_reserved = self.stores.is_reserved(public_key, leaf, accepts_any_set);
         ensure(is_reserved, Property::Reservation, || {
             format!("no majority of the stores reserves leaf {leaf} of key {key_name}")
         })?;

@@ -64,6 +64,8 @@ pub struct Causes {
     pub has_copied_replica: bool,
     pub has_faulty_builder: bool,
     pub has_altered_state: bool,
+    /// A store was degraded, or links were cut or lossy.
+    pub has_failed_store: bool,
     pub has_damaged_stores: bool,
     /// More than one store was damaged, or the only one, or one was rolled back.
     pub has_damaged_majority: bool,

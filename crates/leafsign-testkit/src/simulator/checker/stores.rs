@@ -25,6 +25,10 @@ pub struct StoreContents {
     heads: BTreeMap<(usize, Slot), Head>,
     /// The last value of each ID, also while it is in transfer or lost.
     latest_heads: BTreeMap<ReplicaId, Head>,
+    /// When a slot last lost its head or got a new ID, until it serves with the one that it has now.
+    lost_heads: BTreeMap<Slot, u64>,
+    /// The slots whose head is released and not accepted yet, so that it needs two stores.
+    released_slots: BTreeSet<Slot>,
     /// By slot, every mark that a head of it has held.
     marks: Vec<Vec<Mark>>,
 }
@@ -35,14 +39,30 @@ impl StoreContents {
     }
 
     /// Call it after a fault has replaced the objects of `store`.
-    pub fn reload_store(&mut self, store_index: usize, store: &Store) {
+    pub fn reload_store(&mut self, now_ms: u64, store_index: usize, store: &Store) {
         self.records.remove(&store_index);
         self.records.extend(store.read_record().map(|record| (store_index, record)));
         for slot in (0..self.marks.len() as u8).map(Slot) {
-            match store.read_object(ObjectName::Head(slot.0)) {
+            let earlier = match store.read_object(ObjectName::Head(slot.0)) {
                 Content::Head(head) => self.heads.insert((store_index, slot), head),
                 _ => self.heads.remove(&(store_index, slot)),
             };
+            if earlier.is_some() || self.released_slots.contains(&slot) {
+                self.lost_heads.insert(slot, now_ms);
+            }
+        }
+    }
+
+    /// Returns whether the head of `slot` was lost or replaced, and no other has been promoted since.
+    pub fn has_lost_head(&self, slot: Slot) -> bool {
+        self.lost_heads.contains_key(&slot)
+    }
+
+    /// Call it when the replica `id` is ready, and has applied an entry that was logged at `logged_at_ms`.
+    pub fn record_promotion(&mut self, id: ReplicaId, logged_at_ms: u64) {
+        let is_later = self.lost_heads.get(&id.slot).is_some_and(|lost_ms| *lost_ms < logged_at_ms);
+        if is_later && self.heads.values().any(|head| head.id == id) {
+            self.lost_heads.remove(&id.slot);
         }
     }
 
@@ -66,12 +86,13 @@ impl StoreContents {
 impl Checker {
     pub fn check_store_write(
         &mut self,
+        now_ms: u64,
         store_index: usize,
         content: Content,
     ) -> Result<(), Violation> {
         match content {
             Content::Record(record) => self.check_record(store_index, record),
-            Content::Head(head) => self.check_head(store_index, head),
+            Content::Head(head) => self.check_head(now_ms, store_index, head),
             Content::Redirect(redirect) => self.check_redirect(store_index, &redirect),
             content => panic!("a replica wrote {content:?}"),
         }
@@ -89,12 +110,17 @@ impl Checker {
     }
 
     /// Checks that a head never goes back (H3).
-    fn check_head(&mut self, store_index: usize, head: Head) -> Result<(), Violation> {
+    fn check_head(&mut self, now_ms: u64, store_index: usize, head: Head) -> Result<(), Violation> {
         self.count_event("head_writes");
         tracing::debug!(id = %head.id, vote = %head.vote.term, mark = ?head.mark.map(|mark| mark.position.index));
         self.stores.marks[usize::from(head.id.slot.0)].extend(head.mark);
         let latest = self.stores.latest_heads.insert(head.id, head);
         let earlier = self.stores.heads.insert((store_index, head.id.slot), head);
+        self.stores.released_slots.remove(&head.id.slot);
+        // During a move, a replica gives up a head whose store has failed for a while.
+        if latest.is_none() && !head.is_claimed() && self.causes.has_failed_store {
+            self.stores.lost_heads.insert(head.id.slot, now_ms);
+        }
         if let Some(latest) = latest.filter(|latest| latest.store_id != head.store_id) {
             return self.check_transfer(latest, head);
         }
@@ -144,6 +170,7 @@ impl Checker {
     ) -> Result<(), Violation> {
         tracing::debug!(?redirect);
         let earlier = self.stores.heads.remove(&(store_index, redirect.slot));
+        self.stores.released_slots.extend(redirect.head.map(|_| redirect.slot));
         ensure(redirect.head.is_none() || redirect.head == earlier, Property::Reservation, || {
             format!("{redirect:?} replaced {earlier:?}")
         })
