@@ -7,7 +7,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Bindings against a plain lease with a timeout](lease-and-timeout.md): the price of one round trip per request.
 - [The log holds the leader's decisions](decisions.md), which every replica checks.
-- [Heads](heads.md): Raft's durable state in the stores.
+- [Heads](heads.md): Raft's durable state in the stores. Its move of the heads is **replaced** by the next entry.
+- [A head moves with its ID](head-transfer.md), so a move costs no vote.
 - [Confirmed checkpoints](confirmed-checkpoints.md): no copy of altered memory.
 - [Reservations outside the cluster](reservations.md). **Replaced** by [heads](heads.md), except the ceilings.
 - [Cold start on an unmodified Raft library](cold-start.md). **Replaced** by [an own core](consensus.md) and [heads](heads.md).
