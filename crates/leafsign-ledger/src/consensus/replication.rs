@@ -127,7 +127,10 @@ impl Raft {
                     && now < follower.heard_at + timeout + self.config.heartbeat_interval
             })
         };
-        if !self.log.get_members().has_quorum(is_heard) {
+        // A leader whose own ID was replaced is promoted again only as a follower.
+        let is_removed = !self.log.get_members().is_voter(self.id)
+            && self.log.is_membership_committed(self.commit_count);
+        if is_removed || !self.log.get_members().has_quorum(is_heard) {
             return self.resign(now);
         }
         let (commit, successor) = (self.get_commit_mark(), self.election.successor);

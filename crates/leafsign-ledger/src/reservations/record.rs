@@ -41,7 +41,7 @@ pub struct Record {
     /// Sorted by ID.
     #[serde(skip)]
     pub keys: Vec<RecordedKey>,
-    /// Counts the moves that led to this set of stores.
+    /// Rises with each move, and with each cold start that finds no record.
     #[serde(skip)]
     pub generation: u64,
     /// The stores that replace this set, if it is retired.

@@ -3,7 +3,7 @@
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    Build, CopySource, Fault, MAIN_KEY, NodeId, Stop, World, run_scenario,
+    Build, CopySource, Fault, MAIN_KEY, NodeId, Settings, Stop, World, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -208,5 +208,42 @@ fn restores_during_a_move_without_the_old_stores_only_if_they_are_declared_lost(
         world.recover_restored(request)?.expect("the operator's word replaces the old heads");
         world.run_for(UNSEAL_NOTICE_MS)?;
         sign(world, MAIN_KEY)
+    });
+}
+
+#[test]
+fn moves_to_stores_that_a_lost_history_has_retired() {
+    assert_passes(&create_settings(), |world| {
+        for store_set in [2, 0, 2] {
+            world.inject_fault(Fault::MoveStores(store_set));
+            world.wait_for_recovery()?;
+        }
+        world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+        restore_backup(world, 0)?;
+        world.inject_fault(Fault::MoveStores(0));
+        world.wait_for_recovery()
+    });
+}
+
+#[test]
+fn starts_an_epoch_whose_followers_still_have_heads_in_the_old_stores() {
+    assert_passes(&Settings { log_retention_len: 0, ..create_settings() }, |world| {
+        keep_signing(world, 1500)?;
+        take_backup(world)?;
+        // The move retires the old stores, and cannot fill the new ones.
+        refuse_writes(world, vec![3, 4, 5], 2000);
+        world.inject_fault(Fault::MoveStores(DESTINATIONS[0]));
+        world.run_for(1900)?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        world.inject_fault(Fault::RestoreBackup { slots: vec![Slot(0)], backup: 1 });
+        wait_for_seal(world)?;
+        // The followers' catch-up outlasts the leader's wait for a quorum.
+        world.inject_fault(Fault::LimitBandwidth { bytes_per_ms: 20, duration_ms: 20_000 });
+        let stores = StoresAssertion::Lost;
+        let request = RestoreRequest { stores, ..world.create_restore_request() };
+        world.recover_restored(request)?.expect("the new epoch serves");
+        Ok(())
     });
 }

@@ -176,3 +176,28 @@ pub fn commits_a_joint_change_only_with_both_majorities() {
         assert!(group.is_committed(joint));
     }
 }
+
+#[test]
+fn resigns_once_it_has_committed_the_replacement_of_its_own_id() {
+    let mut group = Group::with_leader();
+    let old_head = group.heads[1];
+    group.recreate_head(1);
+    while !group.get_raft(1).get_log().get_members().is_voter(group.heads[1].id) {
+        group.expire_timer(0);
+        group.deliver_frames(&ALL);
+        group.flush_log(1);
+        group.write_head(1);
+    }
+    // The replica returns to its old head, which is a voter until the joint change ends.
+    group.heads[1] = old_head;
+    group.restart_process(1, group.processes[1].disk.clone());
+    group.restart_process(0, group.processes[0].disk.clone());
+    assert!(group.run_election(1, &ALL));
+    for _ in 0..20 {
+        if group.get_raft(1).is_leader() {
+            group.expire_timer(1);
+        }
+        group.run_until_idle(&ALL);
+    }
+    assert!(!group.get_raft(1).is_voter() && !group.get_raft(1).is_leader());
+}

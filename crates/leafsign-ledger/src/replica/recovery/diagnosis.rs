@@ -92,6 +92,7 @@ impl GroupView<'_> {
     }
 
     /// A quorum would vote for this log, but its owner also needs a vote of its own to campaign.
+    /// Whether a shorter log can win depends on its membership, so each peer reports that itself.
     fn diagnose_candidate(&self) -> Diagnosis {
         let (own, members) = (self.statuses[0], self.log.get_members());
         if own.find_owned_head().is_some()
@@ -100,16 +101,8 @@ impl GroupView<'_> {
         {
             return Diagnosis::Electable;
         }
-        let mut voters = self.list_counted_statuses().filter(|it| members.is_voter(it.disk.id));
-        let marks = voters.clone().filter_map(|status| Some(status.find_head()?.mark?.position));
-        let required_position = marks.max().max(self.nodes.highest_commit);
-        let epoch = self.log.get_last_ballot().term.epoch;
-        let has_other_candidate = voters.any(|status| {
-            status.disk.last >= required_position
-                && status.disk.last.is_some_and(|last| last.term.epoch == epoch)
-        });
         match own.head.0.map(|report| report.access) {
-            Some(HeadAccess::Missing | HeadAccess::Owned(_)) if !has_other_candidate => {
+            Some(HeadAccess::Missing | HeadAccess::Owned(_)) => {
                 Diagnosis::Sealed(self.describe_disk_count(0))
             }
             _ => Diagnosis::Unavailable,

@@ -209,7 +209,9 @@ pub fn plan_recovery(
     };
     let generation = match stores.generation {
         Some(generation) => generation,
-        None => state.extension.placement.as_ref().map_or(0, |placement| placement.generation + 1),
+        // The lost history may have moved on, and a move overwrites only lower generations.
+        None if state.extension.placement.is_some() => epoch.number,
+        None => 0,
     };
     let mut decisions = vec![Decision::StartEpoch(Box::new(start))];
     let version = header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
