@@ -116,9 +116,13 @@ impl Checker {
         self.stores.marks[usize::from(head.id.slot.0)].extend(head.mark);
         let latest = self.stores.latest_heads.insert(head.id, head);
         let earlier = self.stores.heads.insert((store_index, head.id.slot), head);
-        self.stores.released_slots.remove(&head.id.slot);
+        let is_other_head =
+            |(index, slot): &(usize, Slot)| *index != store_index && *slot == head.id.slot;
+        let has_other_head = self.stores.released_slots.remove(&head.id.slot)
+            || self.stores.heads.keys().any(is_other_head);
         // During a move, a replica gives up a head whose store has failed for a while.
-        if latest.is_none() && !head.is_claimed() && self.causes.has_failed_store {
+        if latest.is_none() && !head.is_claimed() && has_other_head && self.causes.has_failed_store
+        {
             self.stores.lost_heads.insert(head.id.slot, now_ms);
         }
         if let Some(latest) = latest.filter(|latest| latest.store_id != head.store_id) {
