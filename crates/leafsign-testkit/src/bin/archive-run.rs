@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use futures_util::future::try_join_all;
 use leafsign_ledger::storage::{
     Archive, BindingRecord, OsFileSystem, Record, StorageOptions, parse_records, read_document,
     write_document,
@@ -16,6 +17,7 @@ use leafsign_protocol::{decode, encode};
 use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, copy_directory, wait_until};
 
 const SAMPLE_COUNT: usize = 20;
+const CONCURRENT_SEARCH_COUNT: usize = 100;
 const CHECKPOINT_VERSION: u32 = 1;
 
 /// Pads the archive of three replicas on loopback, and times a restart, audit searches through a
@@ -126,6 +128,17 @@ fn measure_searches(cluster: &Cluster, template: &BindingRecord, binding_count: 
         let (median, max) = (latencies[SAMPLE_COUNT / 2], latencies[SAMPLE_COUNT - 1]);
         println!("search by {name}: median {median:.1?}, maximum {max:.1?}");
     }
+    let search_digest = async |_| {
+        let binding = create_binding(template, fastrand::u64(..binding_count));
+        let digest = Some(hex::encode(binding.message_digest));
+        let page = client.search_audit(&AuditQuery { digest, ..AuditQuery::default() }).await?;
+        ensure!(page.records.len() == 1, "{binding:?}: {page:?}");
+        Ok(())
+    };
+    evict_files(cluster)?;
+    let start_time = Instant::now();
+    runtime.block_on(try_join_all((0..CONCURRENT_SEARCH_COUNT).map(search_digest)))?;
+    println!("{CONCURRENT_SEARCH_COUNT} searches at once: {:.1?}", start_time.elapsed());
     Ok(())
 }
 

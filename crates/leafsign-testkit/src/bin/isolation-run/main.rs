@@ -42,6 +42,9 @@ struct Args {
     /// Each team has 1,000 grants and a login rule
     #[arg(long, default_value_t = 3000)]
     team_count: usize,
+    /// Further tokens, which expire after a second and stay in the state for an hour
+    #[arg(long, default_value_t = 0)]
+    expired_token_count: usize,
     /// Sessions of stand-in signers, which only send heartbeats
     #[arg(long, default_value_t = 600)]
     session_count: usize,
@@ -161,6 +164,9 @@ impl Bench {
         };
         let teams = stream::iter(0..*team_count).map(create_team);
         let tokens: Vec<_> = teams.buffered(SETUP_CONCURRENCY).try_collect().await?;
+        let create_token = |_| self.admin.create_token("team-0", Some(1));
+        let expired_tokens = stream::iter(0..self.args.expired_token_count).map(create_token);
+        expired_tokens.buffer_unordered(SETUP_CONCURRENCY).try_for_each(async |_| Ok(())).await?;
         let create_request = |_| BatchRequest { request_id: None, message: create_message() };
         self.admin.sign_batch("key-00000", &Vec::from_iter((0..32).map(create_request))).await?;
         eprintln!("created {key_count} keys and {team_count} teams in {:.1?}", start.elapsed());
