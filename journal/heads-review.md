@@ -1,6 +1,6 @@
 # Review of the heads' implementation
 
-A model-made review, by a model that wrote none of the reviewed code. It then wrote the fixes below, which nobody else has reviewed.
+A model-made review, by a model that wrote none of the reviewed code. It then wrote the fixes below, which [a second review](#the-second-review) has read.
 
 ## Problem
 [The models](heads-model.md) check the rules, and the simulator checks the code under the faults that its authors thought of. Both gave every replica the same configuration,
@@ -47,3 +47,39 @@ every signature is compared with the first one of its leaf. Two limits for alter
 | The test that an operator hears at once of a lost epoch was deleted. | Open. |
 
 With the fixes and the tighter oracle, seeds 0 to 1,599 show no violation.
+
+## The second review
+Model-made, by a model that wrote none of the reviewed code. It read the ledger's last 25 commits before 7f0b35d except the renames and refactorings, the checks that changed since 0.2.0,
+and the changes up to b3f336f to consensus, moves, the reply queue, the oracle and the links' cryptography. It ran only the two scenarios below, and the simulator's scenarios about seals and survivors.
+
+### Defects
+| | trace | effect | state |
+|---|---|---|---|
+| 8 | Two regions go back with their stores. The third replica survives without its store, and only one of the two hears it. That one sees the loss, but still reports a survivor (a030cc5), so the other campaigns, and gets its vote. | A committed fork in 4 of 4 seeds, although a connected node had the lost mark. No signature from it was observed. | Fixed: a replica that sees a loss relays no survivor. |
+| 9 | A leader is cut off, and the others restore an older backup. It discards its history, but keeps the index of its last unchecked entry, for which every reply waits (ef840d8). | It is ready, and answers nothing until the new log reaches that index. | The reply queue must be reset with the state. The scenario passes with that. |
+| 10 | A head now keeps its ID in a move. A retired store is rolled back, and a replica starts with an old disk or configuration. By argument only. | The live ID votes with an old mark. | A limit: retired stores must not be restored either. |
+
+Defect 9 did not show with instant jobs, since the peers' checks then arrive before the leader has applied the entry. It needs `max_job_delay_ms`.
+
+No sequence was found that reuses a leaf, changes a retry or overstates the remaining leaves while the stores are intact. That covers the transfer of a head, entries relayed with a vote,
+duplicated writes of a head, reused log segments, and lookups that overtake entries.
+
+### The changed checks
+| check | verdict |
+|---|---|
+| The simulator's `has_lost_vote` | **Looser, inside T14.** After any move or emptied store, one replica that called itself detached excused a seal of a healthy majority. Replaced: the simulator now tracks each slot's lost head itself. |
+| The exemption for voided bindings (367c63b) | It remains only in the scenario `upgrade`, whose restores all use 0.2.0's data (S6). |
+| The frozen signer | As strict. A freeze is repeated only if the status showed no lease; one must still hold the full lease, and others must spend its leaves. |
+| Signer churn | As strict. A wait for a tree job now guarantees what the last assertion checked. |
+| The step "one region" | Looser: an operator may refill. A rolled-back store is outside T14, and P1 to P5 are still checked. It refills after 5 s, even if the status does not advise that. |
+| The repair of a retried binding | **Looser, inside P3.** It no longer requires that a follower waits, although a follower that is the signer's home answers the retry. |
+| Frames under loss and a firewall | **Looser.** It repeats until a run has no reset, so it misses a defect that resets most links. It should repeat only after a measured stall of its process. |
+| An exhausted key's filters | Looser: one replica must load a filter, not all. No promise covers that. |
+| A backup of 0.1.0, a stale store, the margin of 9.5 s | They follow limits that the manual states. |
+| The signer's overload model | Its clients now wait 250 ms longer after a refusal of admission. The limits are unchanged. |
+| Skips after a crash, `--nothing-lost` after a rollback, the links' random conditions | Stricter. |
+
+### The links' cipher suite
+It removes a stated limit: with GCM, a resumed snapshot revealed the XOR of records that can hold seeds. The AEAD is AWS-LC's, behind the provider interface of rustls;
+the project owns only the record adapter and a private suite number. The hybrid post-quantum exchange is still the only group, and release 0.2.0 negotiates AES-256-GCM in both directions (by reading).
+The chained checksum detects an accidental splice of two histories, not a deliberate one.
