@@ -7,7 +7,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 
 use crate::replica::Input;
 use crate::work::{
-    Applier, ApplyOutput, ApplyTask, Completion, Job, JobContext, JobQueueKind, LogTask, LogWriter,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobContext, JobQueueKind, LogTask, LogWriter,
     Task,
 };
 
@@ -92,8 +92,10 @@ fn apply_tasks_in_order(
     job_senders: &JobSenders,
     inputs: &Sender<Input>,
 ) -> Result<(), crate::ReplicaError> {
-    let mut outputs = Vec::new();
-    for task in queue {
+    let (mut tasks, mut outputs) = (ApplyQueue::default(), Vec::new());
+    loop {
+        queue.try_iter().take(queue.len()).for_each(|task| tasks.push_task(task));
+        let Some(task) = tasks.pop_task().or_else(|| queue.recv().ok()) else { return Ok(()) };
         applier.run_task(task, &mut outputs)?;
         for output in outputs.drain(..) {
             match output {
@@ -104,7 +106,6 @@ fn apply_tasks_in_order(
             }
         }
     }
-    Ok(())
 }
 
 fn start_job_threads(

@@ -4,10 +4,11 @@
 //! | worker | owns | order |
 //! |---|---|---|
 //! | [`LogWriter`] | the log's files and the metadata | that of the tasks |
-//! | [`Applier`] | the applied state and the archive | that of the tasks |
+//! | [`Applier`] | the applied state and the archive | that of the [`ApplyQueue`] |
 //! | [`Job`] | nothing; it reads snapshots and the archive | any |
 
 mod applier;
+mod apply_queue;
 mod audit;
 mod checkpoints;
 mod describe;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use leafsign_protocol::Mark;
 
 pub use self::applier::{Applier, ApplyOutput, ApplyTask, Read};
+pub use self::apply_queue::ApplyQueue;
 pub use self::describe::AdminQuery;
 pub use self::jobs::{
     Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter,
