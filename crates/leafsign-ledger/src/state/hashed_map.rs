@@ -4,6 +4,7 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
 use std::ops::{Bound, Index};
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -13,12 +14,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Clone, Debug)]
 pub struct HashedMap<K, V> {
     values: HashMap<K, V, FixedState>,
-    sorted_keys: BTreeSet<K>,
+    /// Clones share it, so changing a value of a clone copies only `values`.
+    sorted_keys: Arc<BTreeSet<K>>,
 }
 
 impl<K, V> Default for HashedMap<K, V> {
     fn default() -> Self {
-        Self { values: HashMap::default(), sorted_keys: BTreeSet::new() }
+        Self { values: HashMap::default(), sorted_keys: Arc::default() }
     }
 }
 
@@ -39,7 +41,7 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
         V: Default,
     {
         self.values.entry(key).or_insert_with_key(|key| {
-            self.sorted_keys.insert(key.clone());
+            Arc::make_mut(&mut self.sorted_keys).insert(key.clone());
             V::default()
         })
     }
@@ -53,12 +55,12 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) {
-        self.sorted_keys.insert(key.clone());
+        Arc::make_mut(&mut self.sorted_keys).insert(key.clone());
         self.values.insert(key, value);
     }
 
     pub fn remove(&mut self, key: &K) {
-        self.sorted_keys.remove(key);
+        Arc::make_mut(&mut self.sorted_keys).remove(key);
         self.values.remove(key);
     }
 
@@ -90,7 +92,7 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
 
     /// Calls `update` on each value, in key order.
     pub fn update_values(&mut self, mut update: impl FnMut(&mut V)) {
-        for key in &self.sorted_keys {
+        for key in self.sorted_keys.iter() {
             update(self.values.get_mut(key).expect("every sorted key has a value"));
         }
     }
@@ -98,7 +100,8 @@ impl<K: Clone + Hash + Ord, V> HashedMap<K, V> {
 
 impl<K: Clone + Hash + Ord, V> From<BTreeMap<K, V>> for HashedMap<K, V> {
     fn from(map: BTreeMap<K, V>) -> Self {
-        Self { sorted_keys: map.keys().cloned().collect(), values: map.into_iter().collect() }
+        let sorted_keys = Arc::new(map.keys().cloned().collect());
+        Self { sorted_keys, values: map.into_iter().collect() }
     }
 }
 

@@ -1,9 +1,10 @@
 //! Collections of disjoint leaf ranges.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// The end of each range, by its start. No two ranges overlap or touch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -12,16 +13,10 @@ pub struct RangeSet(BTreeMap<u64, u64>);
 /// Ranges in the order of their use: a lease, or a key's returned leaves.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RangeQueue {
-    ranges: Ranges,
+    /// None is empty. A lease is refilled before its last range ends, so two are inline: spending a
+    /// leaf then reads no heap memory, and copying a key after a snapshot allocates none per lease.
+    ranges: SmallVec<[Range<u64>; 2]>,
     leaf_count: u64,
-}
-
-/// Non-empty ranges, encoded as one sequence. The first is inline, so spending a leaf reads no heap memory.
-#[derive(Clone, Debug, Default)]
-struct Ranges {
-    /// Empty only if `rest` is empty too.
-    first: Range<u64>,
-    rest: VecDeque<Range<u64>>,
 }
 
 impl RangeSet {
@@ -54,24 +49,19 @@ impl RangeQueue {
             return;
         }
         self.leaf_count += range.end - range.start;
-        let Ranges { first, rest } = &mut self.ranges;
-        match rest.back_mut().unwrap_or(first) {
-            last if last.start == last.end => *last = range,
-            last if last.end == range.start => last.end = range.end,
-            _ => rest.push_back(range),
+        match self.ranges.last_mut() {
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => self.ranges.push(range),
         }
     }
 
     /// Removes and returns the first leaves, at most `max_len`, if any.
     pub fn pop_front(&mut self, max_len: u64) -> Option<Range<u64>> {
-        let Ranges { first, rest } = &mut self.ranges;
-        if first.start == first.end {
-            return None;
-        }
+        let first = self.ranges.first_mut()?;
         let taken = first.start..first.end.min(first.start + max_len);
         first.start = taken.end;
         if first.start == first.end {
-            *first = rest.pop_front().unwrap_or_default();
+            self.ranges.remove(0);
         }
         self.leaf_count -= taken.end - taken.start;
         Some(taken)
@@ -79,19 +69,18 @@ impl RangeQueue {
 
     /// Keeps the first `kept_count` leaves and appends the others to `target`.
     pub fn move_tail(&mut self, kept_count: u64, target: &mut Self) {
-        let mut source = std::mem::take(self);
-        while self.leaf_count < kept_count
-            && let Some(range) = source.pop_front(kept_count - self.leaf_count)
-        {
-            self.push_range(range);
+        for range in std::mem::take(self).ranges {
+            let middle = range.end.min(range.start.saturating_add(kept_count - self.leaf_count));
+            self.push_range(range.start..middle);
+            target.push_range(middle..range.end);
         }
-        source.iter().for_each(|range| target.push_range(range.clone()));
     }
 
     /// Removes `range` and returns true, if one of the queue's ranges holds all of it.
     pub fn take_range(&mut self, range: &Range<u64>) -> bool {
         let holds_range = |own: &Range<u64>| own.start <= range.start && range.end <= own.end;
-        if self.ranges.first.start == range.start && holds_range(&self.ranges.first) {
+        if self.ranges.first().is_some_and(|first| first.start == range.start && holds_range(first))
+        {
             return self.pop_front(range.end - range.start).is_some();
         }
         self.iter().any(holds_range) && self.remove_range(range) > 0
@@ -105,25 +94,6 @@ impl RangeQueue {
             self.push_range(range.start.max(removed.end)..range.end);
         }
         source.leaf_count - self.leaf_count
-    }
-}
-
-impl Ranges {
-    fn iter(&self) -> impl Iterator<Item = &Range<u64>> {
-        (!self.first.is_empty()).then_some(&self.first).into_iter().chain(&self.rest)
-    }
-}
-
-impl Serialize for Ranges {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter())
-    }
-}
-
-impl<'de> Deserialize<'de> for Ranges {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut rest = VecDeque::deserialize(deserializer)?;
-        Ok(Self { first: rest.pop_front().unwrap_or_default(), rest })
     }
 }
 
