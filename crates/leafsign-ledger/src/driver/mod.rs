@@ -21,11 +21,13 @@ use self::workers::Workers;
 use crate::disk::{self, Disk};
 use crate::replica::{Action, Input, Now, Replica};
 use crate::storage::FileSystem;
+use crate::timing::BATCH_INTERVAL;
 use crate::work::{Applier, LogWriter, Metrics};
 use crate::{ReplicaConfig, ReplicaError};
 
-/// Inputs between two polls, so that a flood of frames does not delay the timers.
-const MAX_INPUT_COUNT: usize = 512;
+/// The longest time between two polls while inputs wait. A request needs a poll at each of its
+/// steps, and the timers need one too.
+const POLL_INTERVAL: Duration = BATCH_INTERVAL.checked_div(4).unwrap();
 
 /// What a replica needs from its machine, beside its disk.
 pub trait Host: Send + Sync + 'static {
@@ -152,21 +154,23 @@ impl EventLoop {
         loop {
             let timeout =
                 self.replica.get_deadline().saturating_sub(self.host.get_monotonic_time());
-            let first_input = self.inputs.recv_timeout(timeout).ok();
+            let mut next_input = self.inputs.recv_timeout(timeout).ok();
             let mut now = read_now(&*self.host);
-            let inputs = self.inputs.clone();
-            for input in first_input
-                .into_iter()
-                .chain(inputs.try_iter().take(MAX_INPUT_COUNT))
-                .chain([Input::Poll])
-            {
-                // Read for each input, so that a pause never lies between a clock check and its step.
-                (now.wall_time_ms, now.monotonic) =
-                    (self.host.get_wall_time_ms(), self.host.get_monotonic_time());
-                self.replica.handle_input(now, input, &mut actions);
+            let poll_at = now.monotonic + POLL_INTERVAL;
+            loop {
+                let is_poll = next_input.is_none();
+                self.replica.handle_input(now, next_input.unwrap_or(Input::Poll), &mut actions);
                 if let Some(result) = actions.drain(..).find_map(|action| self.run_action(action)) {
                     return result;
                 }
+                if is_poll {
+                    break;
+                }
+                next_input =
+                    if now.monotonic < poll_at { self.inputs.try_recv().ok() } else { None };
+                // Read for each input, so that a pause never lies between a clock check and its step.
+                (now.wall_time_ms, now.monotonic) =
+                    (self.host.get_wall_time_ms(), self.host.get_monotonic_time());
             }
         }
     }

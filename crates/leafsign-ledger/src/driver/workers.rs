@@ -7,8 +7,8 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 
 use crate::replica::Input;
 use crate::work::{
-    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobContext, JobQueueKind, LogTask, LogWriter,
-    Task,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobContext, JobQueueKind,
+    LogTask, LogWriter, Task,
 };
 
 /// The replica bounds each queue.

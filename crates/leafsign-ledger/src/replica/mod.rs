@@ -59,7 +59,7 @@ use self::key_builds::KeyBuilds;
 use self::leader::Leader;
 use self::maintenance::{Checkpoints, DiskMonitor, Exports, Scrub};
 use self::marks::Marks;
-use self::messages::{PeerFrame, PeerMessage};
+use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
 use self::migration::RecordCheck;
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
@@ -80,7 +80,7 @@ use crate::work::{AppliedSummary, ApplyTask, Job, LogTask, Read, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Bytes of entries in one task of the applier, so that the leader's lookups run between tasks.
-const MAX_APPLY_BYTES: usize = 256 << 10;
+const MAX_APPLY_BYTES: usize = MAX_ENTRY_BYTES / 2;
 
 #[derive(Clone, Debug)]
 pub struct Replica {
