@@ -1,4 +1,7 @@
 //! The Raft log: consecutively indexed, opaque records in segment files.
+//!
+//! New segments overwrite the files of purged ones. A sync of blocks that were written before needs
+//! no commit of the file system's journal (journal/raft-log.md).
 
 mod durability;
 mod recovery;
@@ -7,6 +10,7 @@ mod segment;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use self::durability::{Durability, Manifest};
 use self::segment::Segment;
@@ -22,6 +26,8 @@ pub struct RaftLog {
     manifest: Manifest,
     /// Contiguous from `manifest.first_index`; none is empty.
     segments: Vec<Segment>,
+    /// Segments of the latest purge, which the manifest on disk excludes. A restart deletes them.
+    spare_segments: Arc<Mutex<Vec<Segment>>>,
     durability: Arc<Durability>,
 }
 
@@ -30,8 +36,9 @@ impl RaftLog {
     pub fn open(file_system: Arc<dyn FileSystem>, options: &StorageOptions) -> Result<Self> {
         let (manifest, segments) = recovery::recover_log(&*file_system, options)?;
         let durability = Arc::new(Durability::open(file_system.clone(), manifest)?);
-        let segment_len = options.log_segment_len;
-        let mut log = Self { file_system, segment_len, manifest, segments, durability };
+        let (segment_len, spare_segments) = (options.log_segment_len, Arc::default());
+        let mut log =
+            Self { file_system, segment_len, manifest, segments, spare_segments, durability };
         log.create_sync_job().run()?;
         Ok(log)
     }
@@ -63,7 +70,11 @@ impl RaftLog {
                 segment.append_record(synced_index, payload)
             }
             _ => {
-                let mut segment = Segment::create(&*self.file_system, self.manifest.salt, index)?;
+                let (spare, salt) = (self.spare_segments.lock().pop(), self.manifest.salt);
+                let mut segment = match spare {
+                    Some(spare) => spare.recycle(&*self.file_system, salt, index)?,
+                    None => Segment::create(&*self.file_system, salt, index)?,
+                };
                 segment.append_record(synced_index, payload)?;
                 self.segments.push(segment);
                 Ok(())
@@ -104,7 +115,7 @@ impl RaftLog {
     }
 
     /// Drops the segments that have only synced records before `index`, except the last segment.
-    /// The job makes that durable and deletes their files.
+    /// The job makes that durable, keeps them as spares, and deletes the unused earlier spares.
     pub fn purge_before(&mut self, index: u64) -> SyncJob {
         let sync_job = self.create_sync_job();
         // Until the job has run, a restart reads the dropped segments, which no later sync covers.
@@ -116,11 +127,12 @@ impl RaftLog {
         let purged: Vec<Segment> = self.segments.drain(..count).collect();
         self.manifest.first_index = self.segments[0].get_first_index();
         let (file_system, manifest) = (self.file_system.clone(), self.manifest);
-        let durability = self.durability.clone();
+        let (durability, spare_segments) = (self.durability.clone(), self.spare_segments.clone());
         SyncJob::new(move || {
             sync_job.run()?;
             durability.advance_manifest(manifest)?;
-            purged.into_iter().try_for_each(|segment| file_system.remove_file(&segment.get_name()))
+            let unused = std::mem::replace(&mut *spare_segments.lock(), purged);
+            unused.into_iter().try_for_each(|segment| file_system.remove_file(&segment.get_name()))
         })
     }
 

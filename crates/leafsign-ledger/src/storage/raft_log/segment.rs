@@ -23,6 +23,28 @@ impl Segment {
         Ok(Self { file, salt, first_index, offsets: vec![0] })
     }
 
+    /// Returns an empty segment in this one's file. The old records stay until they are overwritten,
+    /// but none has an index from `first_index` on under `salt`, so a scan ignores them.
+    pub fn recycle(
+        self,
+        file_system: &dyn FileSystem,
+        salt: u64,
+        first_index: u64,
+    ) -> Result<Self> {
+        assert!(
+            salt != self.salt || first_index >= self.get_next_index(),
+            "first_index {first_index} does not follow the records of {}",
+            self.get_name()
+        );
+        let name = format_name(salt, first_index);
+        file_system.rename_file(&self.get_name(), &name)?;
+        // The errors of a handle name the path that it was opened with.
+        let file = file_system.open_file(&name)?;
+        let file =
+            file.ok_or_else(|| StorageError::from_corruption(&name, "the file is missing"))?;
+        Ok(Self { file, salt, first_index, offsets: vec![0] })
+    }
+
     /// Takes the valid records at the start of `file`. Also returns the highest `synced_index` of
     /// any record header in the file, including those after a damaged record.
     pub fn scan(file: Arc<dyn File>, salt: u64, first_index: u64) -> Result<(Self, u64)> {
@@ -34,9 +56,15 @@ impl Segment {
             segment.offsets.push(offset as u64);
             synced_index = synced_index.max(header.synced_index);
         }
-        let later_headers =
-            bytes[offset..].windows(HEADER_LEN).filter_map(|window| Header::decode(window, salt));
-        Ok((segment, later_headers.map(|header| header.synced_index).fold(synced_index, u64::max)))
+        while let Some(window) = bytes.get(offset..offset + HEADER_LEN) {
+            let header = Header::decode(window, salt);
+            synced_index =
+                synced_index.max(header.as_ref().map_or(0, |header| header.synced_index));
+            // The records of a recycled file are skipped whole, which is faster.
+            let old_header = header.filter(|header| header.index < first_index);
+            offset += old_header.map_or(1, |header| HEADER_LEN + header.payload_len as usize);
+        }
+        Ok((segment, synced_index))
     }
 
     pub fn get_file(&self) -> &Arc<dyn File> {

@@ -58,10 +58,39 @@ fn purges_whole_segments_and_counts_bytes() {
     let job = log.purge_before(7);
     assert_eq!((log.get_first_index(), list_segments(&disk).len()), (6, 4));
     job.run().unwrap();
-    assert_eq!(list_segments(&disk).len(), 2);
     assert_eq!([0, 7, 12, 99].map(|index| log.get_len_from(index)), [600, 500, 0, 0]);
     disk.lose_power(0);
     assert_eq!(open_log(&disk).unwrap().get_first_index(), 6);
+    assert_eq!(list_segments(&disk).len(), 2);
+}
+
+#[test]
+fn reuses_the_files_of_the_latest_purge_only() {
+    let disk = create_synced_disk();
+    let mut log = open_log(&disk).unwrap();
+    log.purge_before(6).run().unwrap();
+    let used_len = disk.get_used_len();
+    log.append(12, &[12; 72]).unwrap();
+    assert_eq!((disk.get_used_len(), list_segments(&disk).len()), (used_len, 4));
+    log.purge_before(9).run().unwrap();
+    assert_eq!(list_segments(&disk).len(), 3);
+    disk.lose_power(0);
+    assert_eq!(read_records(&open_log(&disk).unwrap()), [9, 10, 11, 12].map(|byte| [byte; 72]));
+}
+
+#[test]
+fn detects_damage_in_a_reused_file_without_watermark() {
+    let disk = create_synced_disk();
+    let mut log = open_log(&disk).unwrap();
+    log.purge_before(9).run().unwrap();
+    for index in 12..14 {
+        log.append(index, &[0; 30]).unwrap();
+        log.create_sync_job().run().unwrap();
+    }
+    disk.remove_file("log-watermark").unwrap();
+    assert_eq!(open_log(&disk.deep_copy()).unwrap().get_next_index(), 14);
+    disk.flip_bit(&list_segments(&disk).pop().unwrap(), 0);
+    assert!(is_corrupt(open_log(&disk)));
 }
 
 #[test]
