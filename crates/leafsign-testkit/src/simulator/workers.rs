@@ -8,7 +8,8 @@ use fastrand::Rng;
 use leafsign_ledger::state::LedgerState;
 use leafsign_ledger::storage::{Archive, FileSystem, RaftLog};
 use leafsign_ledger::work::{
-    Applier, ApplyOutput, ApplyTask, Completion, Job, JobQueueKind, LogTask, LogWriter, Task,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobQueueKind, LogTask, LogWriter,
+    Task,
 };
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::{Mark, MessageDigest, encode};
@@ -26,8 +27,9 @@ pub struct Workers {
     log_tasks: Vec<LogTask>,
     /// The end of the running group commit, and the count of `log_tasks` in it.
     log_group: Option<(u64, usize)>,
-    /// With the time at which each ends.
-    apply_tasks: VecDeque<(u64, ApplyTask)>,
+    apply_tasks: ApplyQueue,
+    /// The time at which the applier finishes each of its next tasks.
+    apply_end_times_ms: VecDeque<u64>,
     jobs: Vec<(u64, Job)>,
     /// That queue has one thread, so its jobs end in order.
     checkpoint_end_ms: u64,
@@ -75,7 +77,8 @@ impl Workers {
             max_delay_ms,
             log_tasks: Vec::new(),
             log_group: None,
-            apply_tasks: VecDeque::new(),
+            apply_tasks: ApplyQueue::default(),
+            apply_end_times_ms: VecDeque::new(),
             jobs: Vec::new(),
             checkpoint_end_ms: 0,
             copied_records: Vec::new(),
@@ -124,7 +127,8 @@ impl Workers {
             Task::Apply(task) => {
                 // Applying needs no fsync, so it is usually prompt.
                 let delay_ms = if self.rng.u8(..8) == 0 { self.draw_delay_ms() } else { 0 };
-                self.apply_tasks.push_back((now_ms + delay_ms, task));
+                self.apply_end_times_ms.push_back(now_ms + delay_ms);
+                self.apply_tasks.push_task(task);
             }
             Task::Job(job) => {
                 let mut end_ms = now_ms + self.draw_delay_ms();
@@ -165,7 +169,8 @@ impl Workers {
             completions
                 .extend(self.log_writer.run_tasks(self.log_tasks.drain(..task_count), &mut jobs)?);
         }
-        while let Some((_, task)) = self.apply_tasks.pop_front_if(|(end_ms, _)| *end_ms <= due_ms) {
+        while self.apply_end_times_ms.pop_front_if(|end_ms| *end_ms <= due_ms).is_some() {
+            let task = self.apply_tasks.pop_task().expect("each end time has a task");
             for output in self.run_apply_task(task)? {
                 match output {
                     ApplyOutput::Completion(completion) => completions.push(*completion),
