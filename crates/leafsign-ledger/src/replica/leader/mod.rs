@@ -61,8 +61,8 @@ use crate::timing::{BATCH_INTERVAL, IDLE_ENTRY_INTERVAL};
 use crate::work::{AppliedSummary, ApplyTask, Task};
 use crate::{ReplicaConfig, ReplicaError};
 
-/// Under full load, the applier looks rounds up while this thread decides others. These are about
-/// 50 ms of work, so that a pause of either thread does not leave the other idle.
+/// The applier looks rounds up while this thread starts and decides others. If they are full, these
+/// are about 50 ms of work, so that a pause of either thread does not leave the other idle.
 const MAX_ROUND_COUNT: usize = 16;
 /// Over 140 ms at 100 MB a second.
 const MAX_UNAPPLIED_BYTES: usize = 16 << 20;
@@ -204,8 +204,7 @@ impl Leader {
             let is_full = context.proposal_queue.get_byte_count() >= MAX_ENTRY_BYTES;
             let is_sealing = self.is_sealing();
             // A change must not be logged before the requests that were authorized without it.
-            if !self.rounds.is_empty()
-                && (is_sealing || !is_full || !context.proposal_queue.is_next_signing())
+            if !self.rounds.is_empty() && (is_sealing || !context.proposal_queue.is_next_signing())
             {
                 break;
             }
