@@ -4,6 +4,10 @@ use std::collections::VecDeque;
 
 use super::applier::{ApplyTask, Read};
 
+/// Lookups wait for a longer backlog of entries. The leader would otherwise go on deciding for the
+/// followers' signers faster than it applies, and only its own signers would wait.
+const MAX_OVERTAKEN_COUNT: usize = 8;
+
 /// A request passes the applier up to four times: for its lookup, its entry, and its signer's
 /// fetches of a tree and of leaves. Only its entry must wait for the earlier entries.
 ///
@@ -22,7 +26,7 @@ impl ApplyQueue {
             task,
             ApplyTask::LookUp { .. } | ApplyTask::Read(Read::Tree { .. } | Read::Leaves { .. })
         );
-        let overtaken = self.tasks.range(self.ordered_count..).rev();
+        let overtaken = self.tasks.range(self.ordered_count..).rev().take(MAX_OVERTAKEN_COUNT);
         let overtaken =
             overtaken.take_while(|task| overtakes_entries && matches!(task, ApplyTask::Apply(_)));
         self.tasks.insert(self.tasks.len() - overtaken.count(), task);
@@ -70,6 +74,13 @@ mod tests {
         let mut queue = ApplyQueue::default();
         push_tasks(&mut queue, "aa1a2sa3");
         assert_eq!(pop_tasks(&mut queue, 9), "12aaas3a");
+    }
+
+    #[test]
+    fn makes_lookups_wait_for_a_long_backlog() {
+        let (mut queue, overtaken) = (ApplyQueue::default(), "a".repeat(MAX_OVERTAKEN_COUNT));
+        push_tasks(&mut queue, &format!("aa{overtaken}1a2"));
+        assert_eq!(pop_tasks(&mut queue, usize::MAX), format!("aa1a2{overtaken}"));
     }
 
     #[test]
