@@ -56,7 +56,7 @@ and the changes up to b3f336f to consensus, moves, the reply queue, the oracle a
 | | trace | effect | state |
 |---|---|---|---|
 | 8 | Two regions go back with their stores. The third replica survives without its store, and only one of the two hears it. That one sees the loss, but still reports a survivor (a030cc5), so the other campaigns, and gets its vote. | A committed fork in 4 of 4 seeds, although a connected node had the lost mark. No signature from it was observed. | Fixed: a replica that sees a loss relays no survivor. |
-| 9 | A leader is cut off, and the others restore an older backup. It discards its history, but keeps the index of its last unchecked entry, for which every reply waits (ef840d8). | It is ready, and answers nothing until the new log reaches that index. | The reply queue must be reset with the state. The scenario passes with that. |
+| 9 | A leader is cut off, and the others restore an older backup. It discards its history, but keeps the index of its last unchecked entry, for which every reply waits (ef840d8). | It is ready, and answers nothing until the new log reaches that index. | Fixed: the reply queue is reset with the state. |
 | 10 | A head now keeps its ID in a move. A retired store is rolled back, and a replica starts with an old disk or configuration. By argument only. | The live ID votes with an old mark. | A limit: retired stores must not be restored either. |
 
 Defect 9 did not show with instant jobs, since the peers' checks then arrive before the leader has applied the entry. It needs `max_job_delay_ms`.

@@ -151,7 +151,7 @@ impl Replica {
                 (*summary.members).clone(),
             );
             self.dispatched_count = summary.get_applied_count();
-            self.marks = Default::default();
+            (self.marks, self.replies) = Default::default();
             let (slot, replica_count) = (self.config.slot, self.config.replica_count);
             self.checkpoints =
                 Checkpoints::new(slot, replica_count, self.dispatched_count, summary.archive_len);

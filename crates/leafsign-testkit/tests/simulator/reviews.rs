@@ -196,3 +196,21 @@ fn relays_no_survivor_whose_marks_the_log_lacks() {
         world.run_for(8000)
     });
 }
+
+#[test]
+fn answers_from_a_former_leader_whose_history_was_replaced_by_a_shorter_one() {
+    assert_passes(&Settings { max_job_delay_ms: 20, ..create_settings() }, |world| {
+        world.run_for(60_000)?;
+        let (slots, nodes) = (rank_slots(world), rank_replicas(world));
+        isolate(world, vec![nodes[0]], 60_000);
+        world.inject_fault(Fault::RestoreBackup { slots: slots[1..].to_vec(), backup: 0 });
+        wait_for_seal(world)?;
+        recover_restored(world)?;
+        world.wait_for_recovery()?;
+        let others = nodes[1..].to_vec();
+        cut_links(world, vec![NodeId::Signer(0)], others, Cut::Drop, 8000);
+        world.run_for(2000)?;
+        assert!(try_sign(world, 0, MAIN_KEY, 3000)?, "the former leader did not answer");
+        Ok(())
+    });
+}
