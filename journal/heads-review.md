@@ -73,7 +73,7 @@ duplicated writes of a head, reused log segments, and lookups that overtake entr
 | Signer churn | As strict. A wait for a tree job now guarantees what the last assertion checked. |
 | The step "one region" | Looser: an operator may refill. A rolled-back store is outside T14, and P1 to P5 are still checked. It refills after 5 s, even if the status does not advise that. |
 | The repair of a retried binding | **Looser, inside P3.** It no longer requires that a follower waits, although a follower that is the signer's home answers the retry. |
-| Frames under loss and a firewall | **Looser.** It repeats until a run has no reset, so it misses a defect that resets most links. It should repeat only after a measured stall of its process. |
+| Frames under loss and a firewall | **Looser.** It repeated until a run had no reset, which misses a defect that resets most links. The earlier test is back. |
 | An exhausted key's filters | Looser: one replica must load a filter, not all. No promise covers that. |
 | A backup of 0.1.0, a stale store, the margin of 9.5 s | They follow limits that the manual states. |
 | The signer's overload model | Its clients now wait 250 ms longer after a refusal of admission. The limits are unchanged. |

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_protocol::{Address, Priority, Slot};
-use leafsign_testkit::cluster::wait_until;
+use leafsign_testkit::cluster::{WAIT_TIMEOUT, wait_until};
 use leafsign_testkit::faults::network::{Loss, Network};
 use leafsign_testkit::link_credentials::{issue_certificates, load_credentials};
 use leafsign_transport::{Link, Path, Server};
@@ -21,13 +21,6 @@ fn create_frame(priority: Priority, index: usize) -> Bytes {
 #[test]
 fn delivers_every_frame_in_order_while_loss_and_a_firewall_come_and_go() {
     let network = Network::enter_namespace();
-    // A link may reset when its machine stalls for seconds, and then promises nothing.
-    wait_until("a run without a reset", || exchange_frames(&network));
-}
-
-/// Returns `None` if the link has reset.
-fn exchange_frames(network: &Network) -> Option<()> {
-    network.update_conditions(|_, _, conditions| conditions.loss = Loss::default());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
     let directory = tempfile::tempdir().unwrap();
@@ -43,8 +36,7 @@ fn exchange_frames(network: &Network) -> Option<()> {
     let on_reply = move |frame| drop(reply_sender.send(frame));
     let link = Link::connect(address.to_string(), Slot(0), link_credentials, on_reply);
     let peer = Address::Replica(Slot(1));
-    let get_numbers = || link.get_connection_number().zip(server.get_connection_number(peer));
-    let first_numbers = wait_until("the link is up", get_numbers);
+    wait_until("the link is up", || link.get_connection_number());
 
     let lossy = Loss { loss_percent: 10.0, reorder_percent: 10.0, ..Loss::default() };
     let firewall = Loss { block_udp: true, ..Loss::default() };
@@ -67,15 +59,11 @@ fn exchange_frames(network: &Network) -> Option<()> {
         for frames in [&requests, &replies] {
             let mut counts = [0; PRIORITIES.len()];
             while counts != [FRAME_COUNT; PRIORITIES.len()] {
-                let frame = wait_until("a frame or a reset", || {
-                    let frame = frames.try_recv().ok();
-                    if get_numbers() == Some(first_numbers) { frame.map(Some) } else { Some(None) }
-                })?;
+                let frame = frames.recv_timeout(WAIT_TIMEOUT).unwrap();
                 let channel = usize::from(frame[0]);
                 assert_eq!(frame, create_frame(PRIORITIES[channel], counts[channel]));
                 counts[channel] += 1;
             }
         }
     }
-    Some(())
 }

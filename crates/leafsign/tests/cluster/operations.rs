@@ -104,8 +104,10 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
     let names: Vec<_> = words.filter(|word| word.starts_with("leafsign_")).collect();
     assert!(names.len() > 30, "only {names:?} were found");
     for name in names {
-        // A forecast exists only once the key has a recent rate.
-        let is_exported = exported.contains(name) || name.ends_with("exhaustion_timestamp_seconds");
+        // A forecast needs a recent rate, and a store's certificate TLS; postgres.rs checks the latter.
+        let is_exported = exported.contains(name)
+            || name.ends_with("exhaustion_timestamp_seconds")
+            || name == "leafsign_store_certificate_expiry_timestamp_seconds";
         assert!(is_exported, "no node exports {name}");
     }
 
