@@ -3,11 +3,14 @@
 //! It uses `h2` without hyper, for two reasons. The receive window can then start small, which
 //! bounds the memory of unread bodies. And all streams run in the connection's task, so the replies
 //! of one batch wake one task and leave in one write.
+//!
+//! Most connections carry one small request. So the frames that open a connection are held back to
+//! leave with the first reply, which saves two writes and a wake-up for their acknowledgement.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::http::Response;
 use axum::http::header::{CONTENT_LENGTH, DATE};
@@ -18,6 +21,7 @@ use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use hyper::body::{Body, Frame, SizeHint};
+use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::account::ReplyBuffer;
@@ -36,6 +40,12 @@ const MAX_POLL_REQUEST_COUNT: usize = 16;
 /// Stream errors in the life of a connection, after which it is closed with all its requests.
 /// Frames of cancelled streams count, so an ordinary client causes thousands in one failover.
 const MAX_ERROR_RESET_COUNT: usize = 1 << 20;
+/// How long the opening frames wait for a request. Some proxies send none before they have them.
+const REQUEST_HOLD_DURATION: Duration = ATTEMPT_TIMEOUT.checked_div(100).unwrap();
+/// How long they wait for the first reply. The answer to a PING waits with them.
+const REPLY_HOLD_DURATION: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
+/// A client can send a body of this length without the opening frames (RFC 9113, section 6.9.2).
+const DEFAULT_WINDOW_BYTES: u64 = 65_535;
 
 /// A request's body. A reset is an error whatever its code, so no truncated message is signed.
 struct StreamBody {
@@ -50,7 +60,10 @@ pub(super) async fn serve_http2(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     shutdown: impl Future<Output = ()>,
 ) {
-    let stream = Cork::new(stream);
+    let stream = Cork::new(stream, REQUEST_HOLD_DURATION);
+    if std::env::var_os("X_NO_HOLD").is_some() {
+        stream.end_hold()
+    }
     drop(stream.run_protocol(pin!(serve_streams(connection, &stream, shutdown))).await);
 }
 
@@ -76,7 +89,7 @@ async fn serve_streams(
     };
     let mut streams = FuturesUnordered::new();
     let mut refusals = RefusalQueue::new(connection);
-    let mut is_window_wide = false;
+    let (mut is_window_wide, mut has_had_request) = (false, false);
     poll_fn(|context| {
         if shutdown.as_mut().poll(context).is_ready() {
             protocol.graceful_shutdown();
@@ -84,7 +97,9 @@ async fn serve_streams(
         ready!(refusals.poll_refusals(context));
         let mut request_count = 0;
         loop {
-            while let Poll::Ready(Some(_)) = streams.poll_next_unpin(context) {}
+            while let Poll::Ready(Some(_)) = streams.poll_next_unpin(context) {
+                stream.end_hold();
+            }
             if !is_window_wide && connection.account.wide_window.get().is_some() {
                 is_window_wide = true;
                 protocol.set_target_window_size(WIDE_WINDOW_BYTES);
@@ -102,14 +117,21 @@ async fn serve_streams(
                     return Poll::Pending;
                 }
             };
+            let announced_len = request.headers().get(CONTENT_LENGTH);
+            let remaining_len = announced_len.and_then(|value| value.to_str().ok()?.parse().ok());
+            let is_small = request.body().is_end_stream()
+                || remaining_len.is_some_and(|len| len <= DEFAULT_WINDOW_BYTES);
+            if !std::mem::replace(&mut has_had_request, true) && is_small {
+                stream.extend_hold(REPLY_HOLD_DURATION);
+            } else {
+                stream.end_hold();
+            }
             let is_admitted = connection.admit_request(&request);
             if !is_admitted && discard_body(request.body_mut()) {
                 refusals.push_stream(sender);
                 continue;
             }
             request_count += 1;
-            let announced_len = request.headers().get(CONTENT_LENGTH);
-            let remaining_len = announced_len.and_then(|value| value.to_str().ok()?.parse().ok());
             let request = request.map(|stream| StreamBody { stream, remaining_len });
             streams.push(send_response(connection.handle_request(request, is_admitted), sender));
         }
