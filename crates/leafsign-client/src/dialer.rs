@@ -14,7 +14,7 @@ use hyper_util::client::legacy::connect::proxy::{SocksV4, SocksV5, Tunnel};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tower::{BoxError, Service, ServiceExt};
@@ -26,6 +26,8 @@ use crate::{ClientConfig, Error};
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 const HTTP1_PROTOCOL: &[u8] = b"http/1.1";
 const DEFAULT_PROXY_PORT: u16 = 1080;
+/// rustls alone reads 4 KiB per system call, which is about one signature.
+const READ_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -161,7 +163,8 @@ where
     C: Service<Uri, Error: Into<BoxError>>,
     C::Response: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
 {
-    Ok(Box::new(TokioIo::new(connector.oneshot(target).await.map_err(Into::into)?)))
+    let stream = TokioIo::new(connector.oneshot(target).await.map_err(Into::into)?);
+    Ok(Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, stream)))
 }
 
 fn format_causes(error: BoxError) -> String {

@@ -31,7 +31,7 @@ use crate::pool::{Pool, count_runtime_threads, estimate_pass_cost};
 use crate::spool::{Chunk, SpoolFile};
 
 /// Chunks of a spooled message that wait for one hasher, and that it hashes in one turn.
-const MAX_HASHED_CHUNK_COUNT: usize = 4;
+const MAX_HASHED_CHUNK_COUNT: usize = 2;
 /// Least time between two searches for callers that have gone, each after a step. It is short so
 /// that a cancelled replay is dropped before its subtree is computed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);

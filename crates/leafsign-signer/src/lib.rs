@@ -18,6 +18,7 @@ mod page_thread;
 mod poll_queue;
 mod pool;
 mod process;
+mod read_ahead;
 mod spool;
 mod state_file;
 

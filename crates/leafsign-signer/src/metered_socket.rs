@@ -11,6 +11,8 @@ use std::thread::LocalKey;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::read_ahead::ReadAhead;
+
 /// With TLS and the kernel's copy, these take about one time slice of the poll queue.
 const MAX_POLL_BYTES: usize = 128 << 10;
 
@@ -20,7 +22,16 @@ thread_local! {
     static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-pub(crate) struct MeteredSocket<S>(pub S);
+pub(crate) struct MeteredSocket<S> {
+    socket: S,
+    read_ahead: ReadAhead,
+}
+
+impl<S> MeteredSocket<S> {
+    pub fn new(socket: S) -> Self {
+        Self { socket, read_ahead: ReadAhead::default() }
+    }
+}
 
 /// Call it before each poll of a future that uses a [`MeteredSocket`].
 pub(crate) fn reset_byte_counts() {
@@ -51,9 +62,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self(socket), earlier_bytes) = (self.get_mut(), buffer.filled().len());
+        let (Self { socket, read_ahead }, earlier_bytes) = (self.get_mut(), buffer.filled().len());
         let read = |context: &mut Context<'_>| {
-            let poll = Pin::new(socket).poll_read(context, buffer);
+            let poll = read_ahead.poll_read(socket, context, buffer);
             poll.map_ok(|()| buffer.filled().len() - earlier_bytes)
         };
         poll_metered(&READ_BYTES, context, read).map_ok(drop)
@@ -66,7 +77,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let Self(socket) = self.get_mut();
+        let Self { socket, .. } = self.get_mut();
         poll_metered(&WRITTEN_BYTES, context, |context| Pin::new(socket).poll_write(context, bytes))
     }
 
@@ -75,22 +86,22 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self(socket) = self.get_mut();
+        let Self { socket, .. } = self.get_mut();
         poll_metered(&WRITTEN_BYTES, context, |context| {
             Pin::new(socket).poll_write_vectored(context, slices)
         })
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
+        self.socket.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.socket).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
 
@@ -103,7 +114,7 @@ mod tests {
 
     #[test]
     fn limits_each_direction_until_the_next_poll() {
-        let (mut socket, mut buffer) = (MeteredSocket(join(repeat(1), Vec::new())), [0; 1024]);
+        let (mut socket, mut buffer) = (MeteredSocket::new(join(repeat(1), Vec::new())), [0; 1024]);
         for _ in 0..2 {
             reset_byte_counts();
             let read = || socket.read(&mut buffer).now_or_never();

@@ -16,7 +16,7 @@ use crate::core::{Client, create_unavailable_problem};
 
 /// Bytes on their way to or from all files. Beyond them, messages wait in turn.
 const MEMORY_BYTES: usize = 16 << 20;
-const READ_BYTES: u64 = 512 << 10;
+const READ_BYTES: u64 = 1 << 20;
 /// File operations at once, each of which takes a thread.
 const MAX_OPERATION_COUNT: usize = 4;
 

@@ -105,7 +105,7 @@ async fn accept_tls(
     if socket.ready(Interest::READABLE).await?.is_read_closed() {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    tls.accept(MeteredSocket(socket)).await
+    tls.accept(MeteredSocket::new(socket)).await
 }
 
 async fn serve_http1(

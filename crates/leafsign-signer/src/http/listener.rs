@@ -5,7 +5,6 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -230,10 +229,11 @@ impl Listener {
         let connection =
             Connection::new(self.server.clone(), self.connection_count, self.memory.clone());
         let connection = Arc::new(connection);
-        let serve = self.acceptor.serve_socket(connection.clone(), socket);
+        // Each future that wraps an unboxed one holds it twice, and copies it.
+        let mut serve = Box::pin(self.acceptor.serve_socket(connection.clone(), socket));
         let (polls, account) = (self.server.api.engine.polls.clone(), connection.account.clone());
         self.registry.spawn_connection(connection, async move {
-            polls.run_future(pin!(serve), || account.get_flow()).await
+            polls.run_future(serve.as_mut(), || account.get_flow()).await
         });
     }
 
