@@ -185,9 +185,9 @@ impl Verifier<'_> {
             })
         };
         let advice = match MESSAGE_FORMS
-            .into_iter()
+            .into_par_iter()
             .filter(|&form| form != self.args.prehash)
-            .find(is_valid)
+            .find_any(is_valid)
         {
             Some(None) => "; it signs the file's own bytes, so remove --prehash",
             Some(Some(Prehash::Sha256)) => "; it signs the file's digest, so pass --prehash sha256",
