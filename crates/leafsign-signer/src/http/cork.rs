@@ -97,3 +97,43 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &Cork<S> {
         Pin::new(&mut *self.stream.lock()).poll_flush(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// The protocol writes at 0 s and at 1 s, and calls `update_hold` in between.
+    #[tokio::test(start_paused = true)]
+    async fn writes_leave_together_when_the_hold_ends() {
+        type UpdateHold = fn(&Cork<tokio::io::DuplexStream>);
+        let cases: [(u64, UpdateHold, (u64, &[u8])); 4] = [
+            (2, |_| {}, (2, b"ab")),
+            (2, |cork| cork.extend_hold(Duration::from_secs(5)), (6, b"ab")),
+            (2, |cork| cork.end_hold(), (1, b"ab")),
+            (0, |cork| cork.extend_hold(Duration::from_secs(5)), (0, b"a")),
+        ];
+        for (hold_seconds, update_hold, expected) in cases {
+            let ((stream, mut peer), started_at) = (duplex(BUFFER_BYTES), Instant::now());
+            let cork = Cork::new(stream, Duration::from_secs(hold_seconds));
+            let protocol = pin!(async {
+                (&cork).write_all(b"a").await.unwrap();
+                (&cork).flush().await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+                update_hold(&cork);
+                (&cork).write_all(b"b").await.unwrap();
+                std::future::pending::<()>().await
+            });
+            let mut bytes = Vec::new();
+            tokio::select! {
+                result = cork.run_protocol(protocol) => panic!("the protocol ended with {result:?}"),
+                result = peer.read_buf(&mut bytes) => assert!(result.is_ok()),
+            }
+            assert_eq!((started_at.elapsed().as_secs(), &bytes[..]), expected);
+        }
+    }
+}

@@ -61,9 +61,6 @@ pub(super) async fn serve_http2(
     shutdown: impl Future<Output = ()>,
 ) {
     let stream = Cork::new(stream, REQUEST_HOLD_DURATION);
-    if std::env::var_os("X_NO_HOLD").is_some() {
-        stream.end_hold()
-    }
     drop(stream.run_protocol(pin!(serve_streams(connection, &stream, shutdown))).await);
 }
 

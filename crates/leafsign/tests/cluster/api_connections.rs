@@ -13,11 +13,12 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::json;
 use sha2::{Digest, Sha256};
+use tokio::io::AsyncReadExt;
 use tokio::runtime::Runtime;
 
 use crate::api_fixture::*;
 
-async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
+async fn connect_tls(cluster: &Cluster) -> tokio_rustls::client::TlsStream<tokio::net::TcpStream> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(cluster.get_ca_path()).unwrap()).unwrap();
     let mut config = rustls::ClientConfig::builder_with_provider(
@@ -34,9 +35,13 @@ async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
     let stream = connector.connect(address.ip().into(), socket).await.unwrap();
     let key_exchange = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
     assert_eq!(key_exchange.name(), rustls::NamedGroup::X25519MLKEM768);
+    stream
+}
+
+async fn connect_http2(cluster: &Cluster) -> SendRequest<Bytes> {
     let (sender, connection) = h2::client::Builder::new()
         .initial_connection_window_size(1 << 26)
-        .handshake(stream)
+        .handshake(connect_tls(cluster).await)
         .await
         .unwrap();
     tokio::spawn(connection);
@@ -173,6 +178,19 @@ fn refuses_a_body_that_is_not_the_plain_message() {
 }
 
 /// As load balancers do: HTTP/1.0 or 1.1, with or without ALPN, and a body in chunks.
+#[test]
+fn sends_its_settings_to_a_client_that_waits_for_them() {
+    const SETTINGS_TYPE: u8 = 4;
+    let (cluster, _) = start_cluster("");
+    let read_frame_head = async {
+        let mut head = [0; 9];
+        let mut stream = connect_tls(&cluster).await;
+        tokio::time::timeout(WAIT_TIMEOUT, stream.read_exact(&mut head)).await.unwrap().unwrap();
+        head
+    };
+    assert_eq!(Runtime::new().unwrap().block_on(read_frame_head)[3], SETTINGS_TYPE);
+}
+
 #[test]
 fn signs_for_proxies_that_speak_only_http1() {
     let (cluster, api) = start_cluster("");
