@@ -11,7 +11,7 @@ use leafsign_protocol::{ErrorCode, MessageDigest};
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::budgets::WIDE_WINDOW_BYTES;
 use super::extract::Caller;
@@ -28,6 +28,9 @@ const MAX_MEMORY_MESSAGE_BYTES: u64 = 256 << 10;
 const MAX_ADMIN_BODY_BYTES: u64 = 1 << 20;
 /// Chunks between the network and the thread that writes the spool file.
 const MAX_QUEUED_CHUNK_COUNT: usize = 32;
+/// How long a chunk waits for others. Handing chunks to the two threads takes four wake-ups, which
+/// cost as much as decrypting 128 KiB.
+const GATHER_TIMEOUT: Duration = Duration::from_millis(2);
 /// A body must not stall for this long, nor fall further behind `MIN_BYTES_PER_SECOND`.
 pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
@@ -221,6 +224,13 @@ impl BodyReader {
         let write_file = async {
             let (mut hasher, mut queued) = (Sha256::new(), Vec::new());
             while chunk_receiver.recv_many(&mut queued, MAX_QUEUED_CHUNK_COUNT).await > 0 {
+                let gather_chunks = async {
+                    while let room @ 1.. = MAX_QUEUED_CHUNK_COUNT - queued.len()
+                        && chunk_receiver.recv_many(&mut queued, room).await > 0
+                    {
+                    }
+                };
+                let _ = timeout(GATHER_TIMEOUT, gather_chunks).await;
                 let chunks: Arc<[Chunk]> = queued.drain(..).collect();
                 let byte_count = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
                 let hashed_chunks = chunks.clone();
