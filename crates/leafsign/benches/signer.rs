@@ -213,6 +213,7 @@ impl Fixture {
     ) -> (&'static str, Measurement) {
         let duration = Duration::from_secs(args.seconds);
         let offer_rate = |rate, mode| {
+            self.wait_for_trees();
             self.measure_during(OPEN_LOOP_WARM_UP, duration, || self.run_open_loop(rate, mode))
         };
         match load {
@@ -232,6 +233,14 @@ impl Fixture {
                 };
                 (label, offer_rate(rate, mode))
             }
+        }
+    }
+
+    /// Returns once the signer has built the trees that an earlier load left to build.
+    fn wait_for_trees(&self) {
+        let mut built_count = None;
+        while built_count.replace(self.read_counters()[1]) != built_count {
+            std::thread::sleep(OPEN_LOOP_WARM_UP);
         }
     }
 
