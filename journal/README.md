@@ -19,7 +19,9 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [An own Raft core](consensus.md), which the simulator can clone.
 - [Follower commit counting](follower-commit.md) saves a round trip.
-- [The pause when the leader changes](failover.md).
+- [The pause when the leader changes](failover.md). Its elections are **replaced** by [an own core](consensus.md).
+- [The slowest request of a failover](failover-tail.md), with heads.
+- [Duplicated and pipelined writes of a head](head-writes.md).
 - [A region without its replica](shortcut.md).
 - [Overload of the ledger](ledger-congestion.md).
 - [The ledger's apply task](ledger-apply.md).

@@ -31,6 +31,7 @@ and a second run could finish without retiring the old stores. A moved head gets
 **The successor does not write its own vote on suspicion.** That would save one write per failover, but its raised vote deposes a live leader, so every stall of its one link would cost an election.
 
 **Not built:** the first append together with the campaign, and pipelined writes for slow buckets. The model accepts both under conditions.
+[failover-tail.md](failover-tail.md) and [head-writes.md](head-writes.md) say why neither pays.
 
 ## What went wrong
 | found by | defect | fix |

@@ -49,6 +49,9 @@ fn upgrades_under_load_without_a_failure_and_restores_the_previous_data() {
 
     fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
     restart_nodes_under_load(&fixture, &signatures);
+    for node in fixture.cluster.list_nodes() {
+        assert!(!node.read_log().contains("ignoring a frame"), "{} got a new message", node.name);
+    }
     for (request_id, expected) in signatures.lock().iter() {
         let retry = sign_request(&fixture, &fixture.client, request_id);
         assert!(
