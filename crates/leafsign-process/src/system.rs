@@ -7,6 +7,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// They take 1 MiB of the kernel's memory.
+const PREALLOCATED_DESCRIPTOR_COUNT: usize = 1 << 17;
+
 /// The operating system's clocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SystemClock;
@@ -64,5 +67,15 @@ pub fn prepare_node_process() -> io::Result<()> {
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // macOS reports no maximum, and refuses a limit above OPEN_MAX.
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum })?)
+    setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum })?;
+    grow_descriptor_table();
+    Ok(())
+}
+
+/// Linux doubles the table on demand, and with several threads then waits tens of milliseconds for
+/// RCU. That would stop the thread that accepts a burst of connections, and all its requests.
+fn grow_descriptor_table() {
+    let last_descriptor = get_descriptor_limit().min(PREALLOCATED_DESCRIPTOR_COUNT) - 1;
+    // After a failure the table still grows on demand.
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last_descriptor as i32);
 }
