@@ -28,6 +28,9 @@ use crate::{Credentials, Role, versions};
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Datagrams to take before the other work gets a turn.
 const BATCH_DATAGRAM_COUNT: usize = 32;
+/// Of the 128 units after which Tokio makes a task yield. A long frame then holds the thread for
+/// about 200 KiB at a time, and not for 2 MiB.
+const ITERATION_BUDGET_COST: usize = 8;
 const MAX_DATAGRAM_LEN: usize = 16 << 10;
 
 pub(crate) struct Connection {
@@ -148,6 +151,9 @@ impl Connection {
                 let record_time = self.send_records(context, &mut has_progress)?;
                 if has_progress || queue.exchange(&mut self.session, Some(context.waker()))? {
                     budget.made_progress();
+                    for _ in 1..ITERATION_BUDGET_COST {
+                        ready!(tokio::task::coop::poll_proceed(context)).made_progress();
+                    }
                     continue;
                 }
                 let (is_silent, silence_deadline) = self.liveness.check_progress(
