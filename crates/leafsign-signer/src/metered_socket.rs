@@ -1,13 +1,15 @@
 //! A socket that moves at most [`MAX_POLL_BYTES`] each way in one poll of its connection.
 //!
 //! One poll of an upload or of a long reply would otherwise move megabytes, in which the thread
-//! serves no other connection.
+//! serves no other connection. Small requests take far more time per byte, so reading also stops at
+//! the poll's deadline.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::thread::LocalKey;
+use std::time::Instant;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -15,11 +17,14 @@ use crate::read_ahead::ReadAhead;
 
 /// With TLS and the kernel's copy, these take about one time slice of the poll queue.
 const MAX_POLL_BYTES: usize = 128 << 10;
+/// A poll reads this much whatever the time, so that it makes progress.
+const MIN_POLL_BYTES: usize = 4 << 10;
 
 // Each direction has its own count, so that neither can starve the other.
 thread_local! {
     static READ_BYTES: Cell<usize> = const { Cell::new(0) };
     static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
+    static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 pub(crate) struct MeteredSocket<S> {
@@ -34,7 +39,8 @@ impl<S> MeteredSocket<S> {
 }
 
 /// Call it before each poll of a future that uses a [`MeteredSocket`].
-pub(crate) fn reset_byte_counts() {
+pub(crate) fn start_poll(deadline: Instant) {
+    DEADLINE.set(Some(deadline));
     READ_BYTES.set(0);
     WRITTEN_BYTES.set(0);
 }
@@ -67,6 +73,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
             let poll = read_ahead.poll_read(socket, context, buffer);
             poll.map_ok(|()| buffer.filled().len() - earlier_bytes)
         };
+        if READ_BYTES.get() >= MIN_POLL_BYTES && Some(Instant::now()) >= DEADLINE.get() {
+            READ_BYTES.set(MAX_POLL_BYTES);
+        }
         poll_metered(&READ_BYTES, context, read).map_ok(drop)
     }
 }
@@ -115,10 +124,10 @@ mod tests {
     #[test]
     fn limits_each_direction_until_the_next_poll() {
         let (mut socket, mut buffer) = (MeteredSocket::new(join(repeat(1), Vec::new())), [0; 1024]);
-        for _ in 0..2 {
-            reset_byte_counts();
+        for (seconds, read_bytes) in [(3600, MAX_POLL_BYTES), (0, MIN_POLL_BYTES)] {
+            start_poll(Instant::now() + std::time::Duration::from_secs(seconds));
             let read = || socket.read(&mut buffer).now_or_never();
-            assert_eq!(std::iter::from_fn(read).take(1000).count(), MAX_POLL_BYTES / 1024);
+            assert_eq!(std::iter::from_fn(read).take(1000).count(), read_bytes / 1024);
             let write = || socket.write(&buffer).now_or_never();
             assert_eq!(std::iter::from_fn(write).take(1000).count(), MAX_POLL_BYTES / 1024);
         }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::core::Client;
-use crate::metered_socket::reset_byte_counts;
+use crate::metered_socket::start_poll;
 
 /// A hundred times the cost of checking the sockets.
 const TIME_SLICE: Duration = Duration::from_micros(200);
@@ -82,7 +82,7 @@ impl PollQueue {
             let permit = self.acquire_permit(&get_flow).await;
             let started_at = Instant::now();
             filter.state.swap(RUNNING, SeqCst);
-            reset_byte_counts();
+            start_poll(started_at + TIME_SLICE);
             let poll = future.as_mut().poll(&mut Context::from_waker(&waker));
             let used_time = USED_TIME.take() + started_at.elapsed();
             match used_time < TIME_SLICE {
