@@ -1,6 +1,7 @@
 //! The archive in running replicas: its scrub and repair, its filters, and audit searches.
 
 use std::collections::BTreeSet;
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -97,6 +98,32 @@ fn leader_waits_for_the_repair_of_a_retried_binding() {
         first.read_log().contains("applying waits for the repair").then_some(())
     });
     recorded.assert_nothing_lost();
+}
+
+/// A follower reads a retried binding only as a signer's home, so the signers get no other replica.
+#[test]
+fn follower_waits_for_the_repair_of_a_retried_binding() {
+    let recorded = RecordedCluster::start();
+    let cluster = &recorded.fixture.cluster;
+    let leader = cluster.wait_for_leader();
+    let [follower, intact] = [1, 2].map(|step| cluster.get_ledger((leader + step) % 3));
+    let silent_listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let get_address = |(node, listener): (&Node, &TcpListener)| match node.name == follower.name {
+        true => node.address.to_string(),
+        false => listener.local_addr().unwrap().to_string(),
+    };
+    let addresses = Vec::from_iter(cluster.ledgers.iter().zip(&silent_listeners).map(get_address));
+    for signer in &cluster.signers {
+        signer.edit_config([("ledgers", addresses.clone().into())]);
+        signer.restart();
+    }
+    cluster.wait_until_ready();
+    wait_until("the follower's applier has waited", || {
+        flip_binding_bit(follower, "round-0-7");
+        recorded.assert_retries_match(1);
+        assert_repaired(follower, intact);
+        follower.read_log().contains("applying waits for the repair").then_some(())
+    });
 }
 
 #[test]
