@@ -32,6 +32,11 @@ use clap::Parser;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::{MIN_WIRE_VERSION, RELEASE, WIRE_VERSION};
 
+/// A replica frees most memory on another thread than the one that allocated it, which costs the
+/// system's allocator a quarter of the leader's loop (journal/capacity.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!(
         "{RELEASE}\nwire version {WIRE_VERSION} (oldest accepted: {MIN_WIRE_VERSION})\ncluster version {CLUSTER_VERSION}"

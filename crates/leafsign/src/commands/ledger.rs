@@ -29,6 +29,9 @@ pub struct Args {}
 pub fn run(_args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let config_path = prepare_node(options)?;
     let config = LedgerConfig::load(config_path)?;
+    // The allocator's `no_thp` disables them for the whole process, but the archive's index asks for them.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(false);
     // The pool builds top trees, which must not delay consensus. Linux keeps a priority per thread.
     rayon::ThreadPoolBuilder::new()
         .thread_name(|index| format!("tree-{index}"))

@@ -58,7 +58,7 @@ struct Args {
     #[arg(long, value_delimiter = ',', default_value = "0,1")]
     cores: Vec<usize>,
     /// Each node's RLIMIT_DATA, which covers its heap and its threads' stacks
-    #[arg(long, default_value_t = 1024)]
+    #[arg(long, default_value_t = 2048)]
     max_memory_mib: u64,
 }
 
