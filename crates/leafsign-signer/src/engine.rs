@@ -188,6 +188,11 @@ impl Engine {
         self.state.lock().core.admit_sign_request(SystemClock.get_monotonic_time(), &token_hash)
     }
 
+    pub fn set_handshakes_waiting(&self, are_waiting: bool) {
+        self.pool.set_handshakes_waiting(are_waiting);
+        self.handle_input(Input::HandshakesWaiting(are_waiting));
+    }
+
     pub fn read_core<T>(&self, read: impl FnOnce(&Core) -> T) -> T {
         read(&self.state.lock().core)
     }

@@ -147,6 +147,8 @@ pub enum Input {
     /// The callers of these sign requests have gone. Those not yet at the ledger or in a job are
     /// refused at once, which frees their share of the queues.
     Abandon(BTreeSet<CallId>),
+    /// Whether new connections wait for the cores from now on.
+    HandshakesWaiting(bool),
     /// The time has reached [`Core::get_next_deadline`]. An early one is harmless.
     Timeout,
     /// Refuse new requests, finish the others, then close the session; see [`Core::is_closed`].
@@ -277,6 +279,9 @@ impl Core {
             Input::SignJobsFinished(receipts) => self.finish_sign_jobs(receipts, context),
             Input::SignJobDetached(permit) => self.signing.cancel_permit(permit),
             Input::Abandon(call_ids) => self.abandon_calls(&call_ids, context),
+            Input::HandshakesWaiting(are_waiting) => {
+                self.signing.are_handshakes_waiting = are_waiting
+            }
             Input::Timeout => {}
             Input::Shutdown => self.leave_service(Service::ShuttingDown),
         }

@@ -36,6 +36,7 @@ pub(super) struct SigningQueue {
     /// Of the signatures that were computed, so that callers who leave do not raise it.
     rate: ServiceRate,
     thread_count: usize,
+    pub are_handshakes_waiting: bool,
     waiters: BTreeMap<Dependency, Vec<BoundRequest>>,
     /// The permits of the subtrees that are being computed for requests.
     subtree_permits: BTreeMap<SubtreeId, Permit>,
@@ -75,6 +76,7 @@ impl SigningQueue {
             stage,
             rate,
             thread_count,
+            are_handshakes_waiting: false,
             waiters: BTreeMap::new(),
             subtree_permits: BTreeMap::new(),
         }
@@ -167,7 +169,7 @@ impl Core {
             self.dispatch_request(bound, context);
         }
         self.signing.record_work(context.time.monotonic, 0);
-        if !self.signing.stage.queue.is_empty() {
+        if !self.signing.stage.queue.is_empty() || self.signing.are_handshakes_waiting {
             self.tree_jobs.record_backlog();
         }
     }

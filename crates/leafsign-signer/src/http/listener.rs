@@ -31,10 +31,12 @@ const MIN_WINDOW_PER_THREAD: usize = 4;
 const MAX_WINDOW_PER_THREAD: usize = 16;
 /// The other half of the client's timeout is for its request.
 const HANDSHAKE_DEADLINE: Duration = ATTEMPT_TIMEOUT.checked_div(2).unwrap();
-/// Sockets accepted in one pass, per handshake of the window. During overload it bounds the time
-/// spent on refusals, and the kernel ignores further connection attempts at almost no cost.
+/// Sockets accepted in one pass, which takes about half of `TARGET_DELAY`.
+const MAX_ACCEPT_COUNT: usize = 512;
+/// The same during overload, per handshake of the window. It bounds the time spent on refusals,
+/// and the kernel ignores further connection attempts at almost no cost.
 const ACCEPT_RATIO: usize = 4;
-/// The length of the kernel's queue, which holds bursts. During overload it would only grow stale.
+/// The length of the kernel's queue, which holds bursts.
 const BACKLOG_COUNT: i32 = 4096;
 const OVERLOAD_BACKLOG_PER_THREAD: i32 = 128;
 /// Unsent bytes that the kernel takes for one connection. By default it takes megabytes from a
@@ -127,10 +129,11 @@ impl Listener {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
+            self.resize_backlog();
             let permit = self.start_handshakes();
             let are_waiting = !self.stage.queue.is_empty();
             if std::mem::replace(&mut were_handshakes_waiting, are_waiting) != are_waiting {
-                self.server.api.engine.pool.set_handshakes_waiting(are_waiting);
+                self.server.api.engine.set_handshakes_waiting(are_waiting);
             }
             // This resumes once the runtime has polled the sockets, and has served the new ones.
             tokio::task::yield_now().await;
@@ -166,7 +169,11 @@ impl Listener {
         let first_socket = first_socket.transpose()?;
         let mut next_socket =
             first_socket.map(|(socket, address)| (Socket::Registered(socket), address.ip()));
-        for _ in 0..ACCEPT_RATIO * self.stage.window.get_limit() {
+        let accept_count = match self.stage.is_overloaded(now) {
+            true => ACCEPT_RATIO * self.stage.window.get_limit(),
+            false => MAX_ACCEPT_COUNT,
+        };
+        for _ in 0..accept_count {
             if next_socket.is_none() && self.make_room() {
                 next_socket = self.accept_socket()?;
             }
@@ -199,13 +206,15 @@ impl Listener {
         self.next_shed_at = now + HEARTBEAT_INTERVAL;
         let sockets = self.stage.shed_items(now, |&(_, deadline)| now >= deadline);
         self.server.api.metrics.count_refused_connections(sockets.len());
-        if self.is_backlog_short != self.stage.is_overloaded(now) {
-            self.toggle_backlog();
-        }
     }
 
-    fn toggle_backlog(&mut self) {
-        self.is_backlog_short = !self.is_backlog_short;
+    /// The kernel's queue is first-in, first-out, so a standing one would deliver each socket just
+    /// as its client times out.
+    fn resize_backlog(&mut self) {
+        let is_short = self.is_queue_full() || self.stage.is_overloaded(self.started_at.elapsed());
+        if std::mem::replace(&mut self.is_backlog_short, is_short) == is_short {
+            return;
+        }
         let backlog_count = match self.is_backlog_short {
             true => OVERLOAD_BACKLOG_PER_THREAD * self.thread_count as i32,
             false => BACKLOG_COUNT,
