@@ -23,7 +23,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The slowest request of a failover](failover-tail.md), with heads.
 - [Duplicated and pipelined writes of a head](head-writes.md).
 - [A region without its replica](shortcut.md).
-- [Overload of the ledger](ledger-congestion.md).
+- [Overload of the ledger](ledger-congestion.md). Its fixed target is **replaced** by the next entry.
+- [Backlog instead of delay](backlog.md): what may shrink a signer's window, and recovery from pauses.
 - [The ledger's apply task](ledger-apply.md).
 - [Bounds at ten times the size](bounds.md).
 

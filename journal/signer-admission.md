@@ -2,7 +2,7 @@
 
 **Problem.** Release 0.2.0 controlled only sign requests, and only after parsing them. Nothing limited handshakes, so three times the capacity in new connections gave a goodput of 0% to 1%.
 A refusal cost so much that kept connections fell to 62% to 79%. A message of 30 MiB counted as one signature, and lists bypassed every queue.
-This replaces the rule for refusal in [signer-overload.md](signer-overload.md), and the scheduler of [signer-cpu.md](signer-cpu.md).
+[backlog.md](backlog.md) replaces its allowance for bursts and its window of pages. This replaces the rule for refusal in [signer-overload.md](signer-overload.md), and the scheduler of [signer-cpu.md](signer-cpu.md).
 
 **Method.** `cargo bench -p leafsign --bench overload`, `isolation` and `signer`, with one signer on two cores of an otherwise idle 32-vCPU AMD EPYC VM with AVX-512, on loopback.
 Two or three benchmarks shared that VM, on different cores, and the capacity varied by a fifth between runs. Phases of 6 to 15 s span only one or two trees, so a goodput can exceed 100%.
