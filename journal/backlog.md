@@ -66,7 +66,23 @@ Traces of `leafsign_stage_*` during `--bench overload` showed these causes:
 
 A wrong guess was that those sockets were already closed. The connection's first poll had checked that all along, and an earlier check changed nothing.
 
-RESULTS
+`--bench overload --seconds 14 --pauses-ms 2000`, three runs on an otherwise idle 32-vCPU EPYC VM, with both kinds of connection at the same time on different cores.
+The first column is from [signer-admission.md](signer-admission.md), and was not run alternately. Each column also has the changes of [the pool](signer-pool.md) up to its time, and the last those of the polls.
+
+| | before | the first row's change | all changes |
+|---|---|---|---|
+| Kept connections: seconds to normal latency after the replicas' pause | 6.2, 4.2 | 1.7, 1.4, 3.2 | **3.6**, 1.1, 1.5 |
+| After the signer's pause | over 7 | over 7, 4.9, 4.1 | 1.6, 1.4, 1.3 |
+| Failed calls | 1 to 15 | 0 to 79 | 0 |
+| Goodput at three times the capacity | 91%, 98%, 88% | 66%, 93%, 91% | **72%, 89%, 86%** |
+| New connections: seconds after the replicas' pause | over 7, 4.3 | over 7 | **4.7, 4.7, 5.8** |
+| After the signer's pause | 3.7, 3.8 | over 7 | **3.3, 4.3, 5.4** |
+| Goodput at three times the capacity | 93% to 103% | 91%, 99%, 90% | 93%, 80%, 92% |
+
+- Handshakes have no reserve to spend, so their bound is 4.5 s. With kept connections the peak is 1.8 times the capacity, so a pause above about 3 s cannot drain in 2 s.
+- The run of 3.6 s built in its second second; its trees were presumably not yet ahead.
+- **90% is missed with kept connections**, and the cause is not isolated. By calculation, 30,000 refusals a second at 10 µs take 15% of two cores. A job now also takes a whole thread,
+  so the signing rate alternates by a factor of 2.5, and a queue of 250 ms can then outlast a timeout. Issuing slices in proportion to signatures was not tried again.
 
 ## Quiet teams
 A client with few requests may borrow the next batch token, and skips the cores' window, since the pool is fair too. One batch per token bounds a flood at 15 MB/s, which replaced the limit for refused clients.
