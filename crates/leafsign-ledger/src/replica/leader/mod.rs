@@ -29,9 +29,11 @@ mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Ballot, TeamId, is_mutant};
 
@@ -104,6 +106,8 @@ pub struct Leader {
     trees: TreeWork,
     uploads: Uploads,
     rule_index: rule_index::RuleIndex,
+    /// No admin token descends from these, so the next check need not visit every such token.
+    applied_revocations: Option<Arc<RevokedCertificates>>,
     certification: Certification,
     reserving: Reserving,
     store_commands: StoreCommands,
@@ -154,6 +158,7 @@ impl Leader {
             trees: TreeWork::default(),
             uploads: Uploads::default(),
             rule_index: Default::default(),
+            applied_revocations: None,
             certification: Certification::new(&state),
             reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),

@@ -46,7 +46,11 @@ impl Leader {
         }
         let entry = &mut self.entry;
         store_commands::record_moved_heads(entry, summary, &cluster.settled_slots);
-        tokens::revoke_operator_tokens(entry, &cluster.revoked_certificates);
+        let is_current = |applied| Arc::ptr_eq(applied, &cluster.revoked_certificates);
+        if !self.applied_revocations.as_ref().is_some_and(is_current) {
+            tokens::revoke_operator_tokens(entry, &cluster.revoked_certificates);
+            self.applied_revocations = Some(cluster.revoked_certificates.clone());
+        }
         self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
         self.sessions.expire_sessions(entry, config.timing.get_session_timeout());
         self.key_sweep.check_next_keys(entry, &mut self.leases, config.policy.block_slice_count);
@@ -180,6 +184,8 @@ impl Leader {
                 tokens::decide_admin_token_change(entry, origin, operation_id, change, None)
             }
             Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
+                // The operator's replica may not know yet that `certificate` is revoked.
+                self.applied_revocations = None;
                 tokens::decide_admin_token_change(
                     entry,
                     origin,
