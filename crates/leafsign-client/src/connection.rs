@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Message;
-use crate::cork::Cork;
 use crate::dialer::{Dialer, HTTP2_PROTOCOL};
 use crate::error::TransportError;
 use crate::message::RequestBody;
@@ -227,7 +226,7 @@ async fn connect(
         .initial_connection_window_size(MAX_REPLY_LEN as u32)
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
-        .handshake(TokioIo::new(Cork::new(stream)))
+        .handshake(TokioIo::new(stream))
         .await
         .map_err(create_error)?;
     tokio::spawn(connection);

@@ -19,6 +19,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tower::{BoxError, Service, ServiceExt};
 
+use crate::cork::Cork;
 use crate::error::TransportError;
 use crate::tls::{create_tls_config, load_system_roots};
 use crate::{ClientConfig, Error};
@@ -52,7 +53,7 @@ impl Dialer {
         &self,
         authority: &Authority,
         address_offset: usize,
-    ) -> Result<TlsStream<Box<dyn Stream>>, TransportError> {
+    ) -> Result<TlsStream<Cork<Box<dyn Stream>>>, TransportError> {
         let host = authority.host().trim_matches(['[', ']']);
         let server_name = ServerName::try_from(host.to_owned())
             .map_err(|error| TransportError::Certificate(error.to_string()))?;
@@ -64,15 +65,18 @@ impl Dialer {
             Some(proxy) => (self.open_tunnel(&proxy, target, address_offset).await)
                 .map_err(|error| format!("proxy {}: {}", proxy.uri(), format_causes(error))),
         };
-        let stream = stream.map_err(TransportError::Connect)?;
-        self.tls_connector.connect(server_name, stream).await.map_err(|error| {
-            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-                Some(rustls::Error::InvalidCertificate(_)) => {
-                    TransportError::Certificate(error.to_string())
+        let stream = Cork::new(stream.map_err(TransportError::Connect)?);
+        let mut stream =
+            self.tls_connector.connect(server_name, stream).await.map_err(|error| {
+                match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                    Some(rustls::Error::InvalidCertificate(_)) => {
+                        TransportError::Certificate(error.to_string())
+                    }
+                    _ => TransportError::Connect(error.to_string()),
                 }
-                _ => TransportError::Connect(error.to_string()),
-            }
-        })
+            })?;
+        stream.get_mut().0.end_handshake();
+        Ok(stream)
     }
 
     async fn open_tunnel(
