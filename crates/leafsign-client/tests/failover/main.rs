@@ -26,12 +26,22 @@ fn create_client(mocks: &MockSigners) -> Client {
     Client::new(mocks.config.clone()).unwrap()
 }
 
-/// Returns the number of first attempts at each endpoint. The messages are not small, since small
-/// ones go in runs whose lengths depend on the timing.
+/// Starts all calls before any reply can change an endpoint's state. The messages are not small,
+/// since small ones go in runs whose lengths depend on the timing.
+async fn send_burst(client: &Client, call_count: usize) -> Vec<UnverifiedReply<bytes::Bytes>> {
+    let mut calls = Vec::new();
+    for _ in 0..call_count {
+        let mut call = Box::pin(client.sign_unverified("key", Some("id"), vec![0; 4096]));
+        assert!(futures_util::FutureExt::now_or_never(&mut call).is_none());
+        calls.push(call);
+    }
+    futures_util::future::join_all(calls).await
+}
+
+/// Returns the number of first attempts at each endpoint.
 async fn count_first_attempts<const N: usize>(client: &Client, call_count: usize) -> [usize; N] {
     let mut counts = [0; N];
-    let calls = (0..call_count).map(|_| client.sign_unverified("key", Some("id"), vec![0; 4096]));
-    for reply in futures_util::future::join_all(calls).await {
+    for reply in send_burst(client, call_count).await {
         counts[reply.attempts[0].endpoint_index] += 1;
     }
     counts

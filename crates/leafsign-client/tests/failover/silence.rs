@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use http::Method;
 use leafsign_client::Client;
 
 use crate::mock::{Action, MockSigners};
-use crate::{count_first_attempts, create_client, send_sample};
+use crate::{count_first_attempts, create_client, send_burst};
 
 /// Starts a region `near` of 8 signers and a region `far` of 4, and a connected client. Signers
 /// whose index is below the returned counter are silent.
@@ -25,7 +24,10 @@ async fn start_two_regions() -> (MockSigners, Client, Arc<AtomicUsize>) {
     mocks.add_region("near", 0..8);
     mocks.add_region("far", 8..12);
     let client = create_client(&mocks);
-    while client.probe_endpoints().await < 12 {}
+    // The timeouts follow each endpoint's least round trip, so all must be sampled without a stall.
+    for _ in 0..20 {
+        while client.probe_endpoints().await < 12 {}
+    }
     (mocks, client, silent_count)
 }
 
@@ -46,7 +48,7 @@ async fn wait_for_first_attempts(client: &Client, indexes: Range<usize>) -> [usi
 async fn leaves_silent_region_before_attempt_timeout() {
     let (_mocks, client, silent_count) = start_two_regions().await;
     silent_count.store(8, Ordering::SeqCst);
-    for reply in join_all((0..40).map(|_| send_sample(&client))).await {
+    for reply in send_burst(&client, 40).await {
         reply.result.unwrap();
         let indexes: Vec<_> = reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect();
         assert!(indexes[0] < 8 && indexes[1] >= 8, "{indexes:?}");
@@ -76,7 +78,7 @@ async fn stays_in_region_during_election() {
     mocks.add_region("near", 0..8);
     let client = create_client(&mocks);
     while client.probe_endpoints().await < 12 {}
-    for reply in join_all((0..40).map(|_| send_sample(&client))).await {
+    for reply in send_burst(&client, 40).await {
         assert!(reply.attempts.iter().take(2).all(|attempt| attempt.endpoint_index < 8));
     }
     assert_eq!(count_first_attempts::<12>(&client, 40).await[..8], [5; 8]);
