@@ -111,7 +111,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn writes_leave_together_when_the_hold_ends() {
         type UpdateHold = fn(&Cork<tokio::io::DuplexStream>);
-        let cases: [(u64, UpdateHold, (u64, &[u8])); 4] = [
+        /// The second and the bytes of the first write.
+        type Expected = (u64, &'static [u8]);
+        let cases: [(u64, UpdateHold, Expected); 4] = [
             (2, |_| {}, (2, b"ab")),
             (2, |cork| cork.extend_hold(Duration::from_secs(5)), (6, b"ab")),
             (2, |cork| cork.end_hold(), (1, b"ab")),
