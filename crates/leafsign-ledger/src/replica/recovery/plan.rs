@@ -210,7 +210,9 @@ pub fn plan_recovery(
     let generation = match stores.generation {
         Some(generation) => generation,
         // The lost history may have moved on, and a move overwrites only lower generations.
-        None if state.extension.placement.is_some() => epoch.number,
+        None if let Some(placement) = &state.extension.placement => {
+            epoch.number.max(placement.generation + 1)
+        }
         None => 0,
     };
     let mut decisions = vec![Decision::StartEpoch(Box::new(start))];
