@@ -16,13 +16,11 @@ impl Replica {
         let header = &self.summary.header;
         let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
         self.stores.set_log_epoch(log_epoch);
-        // A later epoch has claimed the heads in the configured stores, and votes with those.
         let is_replaced = log_epoch > header.epoch || self.has_peer_in_later_epoch();
-        let placement = self.summary.placement.as_ref().filter(|_| !is_replaced);
+        self.stores.set_placement(self.summary.placement.as_ref(), is_replaced);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
         let has_spare_vote = self.has_spare_vote();
-        let event =
-            self.stores.observe_stores(now, header.origin, placement, members, has_spare_vote);
+        let event = self.stores.observe_stores(now, header.origin, members, has_spare_vote);
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,

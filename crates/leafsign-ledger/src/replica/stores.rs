@@ -30,6 +30,8 @@ pub struct Stores {
     has_other_configuration: bool,
     objects: Objects,
     records: RecordSet,
+    /// Those of a replaced placement. The later epoch may have claimed these, or the configured ones.
+    replaced_records: Option<RecordSet>,
     /// Every record must be observed from this sequence on.
     requested_sequence: u64,
     mover: HeadMover,
@@ -51,6 +53,7 @@ impl Stores {
             placement: None,
             has_other_configuration: false,
             records: RecordSet::new(&configured.record_urls),
+            replaced_records: None,
             requested_sequence: 0,
             head_store_id: compute_store_id(&address.url),
             mover: HeadMover::new(address.clone(), &objects),
@@ -88,18 +91,29 @@ impl Stores {
         }
     }
 
-    /// Follows the applied state, and returns what the latest observation of the head means.
+    /// Follows the applied state. `is_replaced` says that a later epoch has started, whose heads are
+    /// in the stores that its coordinator was configured with.
+    pub fn set_placement(&mut self, placement: Option<&Arc<StorePlacement>>, is_replaced: bool) {
+        self.select_placement(placement.filter(|_| !is_replaced));
+        self.replaced_records = placement.filter(|_| is_replaced).map(|placement| {
+            self.replaced_records.take().unwrap_or_else(|| {
+                RecordSet::new(
+                    &placement.layout.resolve_urls(&self.configured.record_urls).record_urls,
+                )
+            })
+        });
+    }
+
+    /// Returns what the latest observation of the head means.
     pub fn observe_stores(
         &mut self,
         now: Duration,
         origin: Option<Epoch>,
-        placement: Option<&Arc<StorePlacement>>,
         members: &Members,
         has_spare_vote: bool,
     ) -> Option<HeadEvent> {
         self.origin = origin;
-        self.select_placement(placement);
-        if placement.is_none() {
+        if self.placement.is_none() {
             self.mover.set_start(self.find_recorded_address());
         }
         if let HeadState::Replaceable(Some(head)) = self.head.get_state() {
@@ -147,7 +161,9 @@ impl Stores {
             }
         }
         let objects = &mut self.objects;
-        self.records.refresh_records(now.monotonic, objects, self.requested_sequence, max_age);
+        for records in self.replaced_records.iter().chain([&self.records]) {
+            records.refresh_records(now.monotonic, objects, self.requested_sequence, max_age);
+        }
         let update = update.filter(|_| !is_release_due);
         let deadline = self.head.advance_head(now.monotonic, now.wall_time_ms, objects, update);
         self.mover.refresh_objects(now.monotonic, objects);
@@ -329,12 +345,13 @@ impl Stores {
 
     /// Returns where the latest record has this slot's head, or else the configuration.
     fn find_recorded_address(&self) -> ObjectAddress {
-        let records = self.records.list_objects(&self.objects).filter_map(|(store_id, object)| {
-            match self.classify_record(store_id, object) {
+        let sets = self.replaced_records.iter().chain([&self.records]);
+        let objects = sets.flat_map(|records| records.list_objects(&self.objects));
+        let records =
+            objects.filter_map(|(store_id, object)| match self.classify_record(store_id, object) {
                 RecordState::Valid(record) | RecordState::Moved(record) => Some(record),
                 _ => None,
-            }
-        });
+            });
         let latest = records.max_by_key(|record| (record.owner, record.generation));
         match latest.and_then(|record| record.head_urls.get(usize::from(self.slot.0))) {
             Some(url) => ObjectAddress {

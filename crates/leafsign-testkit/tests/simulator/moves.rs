@@ -247,3 +247,25 @@ fn starts_an_epoch_whose_followers_still_have_heads_in_the_old_stores() {
         Ok(())
     });
 }
+
+#[test]
+fn finds_the_heads_of_a_new_epoch_after_a_restart_with_other_stores() {
+    for delay_ms in [10, 15, 20, 25, 30, 40] {
+        let report = run_scenario(delay_ms, create_settings(), |world| {
+            keep_signing(world, 500)?;
+            world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+            wait_for_seal(world)?;
+            let request = world.create_restore_request();
+            let (slot, plan) = world.prepare_restore(request)?.expect("the restore is allowed");
+            world.send_to_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch });
+            world.run_for(delay_ms)?;
+            world.configure_stores(DESTINATIONS[0]);
+            kill(world, list_replicas(world), 0);
+            world.run_for(3000)?;
+            let seal = world.find_seal().unwrap_or_default();
+            assert!(!seal.contains("lost their heads"), "{seal}");
+            Ok(())
+        });
+        assert_eq!(report.violation, None, "delay_ms {delay_ms}");
+    }
+}

@@ -199,7 +199,7 @@ fn check_destination(
             Some(Content::Record(record))
                 if record.owner > header.epoch || record.generation > generation =>
             {
-                "a later history of this ledger has used it".into()
+                "another history of this ledger has used it. Name another store; only if that history has stopped permanently, empty this one".into()
             }
             Some(Content::Record(_) | Content::Missing) => continue,
             _ => object.get_error()?.into(),

@@ -127,7 +127,8 @@ impl GroupView<'_> {
         let loss = self.nodes.loss.or(heads.find_map(|head| find_loss(self.log, &head)));
         let eligible_count = self.nodes.count_eligible_disks();
         let claimed = self.statuses.iter().find(|status| {
-            self.log.get_members().is_voter(status.disk.id) && !self.is_in_log_epoch(status)
+            self.log.get_members().is_voter(status.disk.id)
+                && get_vote_epoch(status) > self.log.get_last_ballot().term.epoch
         });
         if let Some(loss) = loss {
             self.describe_loss(loss)
@@ -164,9 +165,9 @@ impl GroupView<'_> {
         statuses.filter(|status| self.predict_vote(status.disk.id) == VoteOutcome::Counted)
     }
 
-    /// A replica that has voted in a later epoch takes no part in this log's elections.
+    /// A replica takes part only in the elections of its vote's epoch.
     fn is_in_log_epoch(&self, status: &PeerStatus) -> bool {
-        get_vote_epoch(status) <= self.log.get_last_ballot().term.epoch
+        get_vote_epoch(status) == self.log.get_last_ballot().term.epoch
     }
 }
 

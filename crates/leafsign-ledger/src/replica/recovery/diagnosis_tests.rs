@@ -168,3 +168,14 @@ fn tells_lost_heads_from_an_unfinished_upgrade() {
     fixture.nodes.participants[1..].iter_mut().for_each(|disk| disk.is_quorum_eligible = false);
     assert_eq!(fixture.diagnose(&accesses), TOO_FEW_DISKS);
 }
+
+#[test]
+fn counts_no_voter_of_an_earlier_epoch() {
+    let (mut fixture, epoch) = (Fixture::new(), Epoch { number: 9, nonce: 0 });
+    let vote = Ballot { term: Term { epoch, number: 0 }, leader: fixture.heads[0].id };
+    fixture.log.append(Entry::new(fixture.log.get_last(), vote, 0, None, &[]));
+    fixture.heads[0].vote = vote;
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(SealCause::StoresEmpty));
+    fixture.heads[1].vote = vote;
+    assert_eq!(fixture.diagnose_owned(), Diagnosis::Electable);
+}
