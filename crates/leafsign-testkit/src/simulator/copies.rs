@@ -187,6 +187,8 @@ impl World {
                 *original = ReplicaMachine { build: original.build, ..copy };
             }
             (original.truth.is_rolled_back, original.truth.lost_data_at_ms) = (true, Some(now_ms));
+            // A frame of the other process ends the uptime of the one that remains (S7).
+            (original.truth.has_continuous_uptime, original.truth.started_at_ms) = (false, now_ms);
         }
         self.replicas
             .keys()

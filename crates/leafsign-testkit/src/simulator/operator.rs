@@ -249,6 +249,7 @@ impl World {
         self.checker.count_event("careless_recoveries");
         if self.is_live_set_configured() && self.rng.u8(..5) == 0 {
             self.checker.count_event("careless_refills");
+            self.checker.causes.has_false_refill = true;
             let request = OperatorRequest::RefillStores { are_stores_lost: true };
             return self.call_coordinator(request).map(drop);
         }

@@ -1,9 +1,9 @@
 //! Checks that the service recovers once the faults stop, by the cheapest way that is promised.
 
 use leafsign_ledger::state::HEADS_VERSION;
-use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
+use leafsign_protocol::{ErrorCode, Mark};
 
 use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
@@ -170,11 +170,25 @@ impl World {
             processes.filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
         let is_held =
             |commit| log_ends.clone().any(|end| self.checker.history.is_ancestor(commit, end));
-        if truths.clone().any(|truth| truth.is_rolled_back)
+        // A copy of a replica has acknowledged entries that ended with it, and that may be committed.
+        let passes_most_marks = |end: Mark| {
+            let passed = self.checker.stores.list_last_marks().filter(|mark| {
+                mark.is_none_or(|mark| {
+                    mark.position.ballot() < end.position.ballot()
+                        || self.checker.history.is_ancestor(mark, end)
+                })
+            });
+            passed.count() >= self.settings.get_majority_count()
+        };
+        let causes = self.checker.causes;
+        let is_claimed = |commit: Mark| self.checker.stores.has_claim_after(commit.epoch());
+        if (causes.has_copied_replica && !log_ends.clone().any(passes_most_marks))
+            || (causes.has_false_refill && self.checker.last_commit.is_some_and(is_claimed))
+            || truths.clone().any(|truth| truth.is_rolled_back)
             || !self.checker.last_commit.is_none_or(is_held)
             || intact_truths.clone().count() < self.settings.get_majority_count()
             || self.checker.has_unrestored_branch
-            || self.checker.causes.has_damaged_majority
+            || causes.has_damaged_majority
             || self.operator.has_unfinished_restore
         {
             return Remedy::Restore;

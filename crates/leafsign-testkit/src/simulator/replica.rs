@@ -48,6 +48,7 @@ pub struct ReplicaTruth {
     pub may_lack_vote: bool,
     /// The process has been ready with an entry that was logged after its start, and has seen no clock gap (S7).
     pub has_continuous_uptime: bool,
+    /// When the process started, resumed, saw a clock gap, or lost its copy.
     pub started_at_ms: u64,
     /// The disk went back in time, and the replica has not been ready since.
     pub is_rolled_back: bool,
@@ -167,7 +168,7 @@ impl ReplicaMachine {
         let workers =
             Workers::resume(&memory.config, disk, image, rng.fork(), settings.max_job_delay_ms);
         let workers = workers.expect("an image's disk is intact");
-        self.truth.resumed_at_ms = Some(now_ms);
+        (self.truth.resumed_at_ms, self.truth.started_at_ms) = (Some(now_ms), now_ms);
         self.process = Some(Process { id: rng.u64(..), memory, workers, rng });
     }
 
@@ -241,6 +242,7 @@ impl ReplicaMachine {
             assert!(poll_count < MAX_POLL_COUNT, "{} is in a busy loop", self.slot);
             if memory.record_clocks(now) {
                 (self.truth.may_lack_vote, self.truth.has_continuous_uptime) = (true, false);
+                self.truth.started_at_ms = now_ms;
             }
             for input in memory.inputs.drain(..).chain([Input::Poll]) {
                 memory.replica.handle_input(

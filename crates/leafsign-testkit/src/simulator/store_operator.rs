@@ -12,7 +12,7 @@ use super::network::NodeId;
 use super::operator_state::Reply;
 use super::report::Violation;
 use super::settings::Build;
-use super::store::{STORE_SETS, list_store_urls};
+use super::store::{STORE_SETS, list_store_urls, parse_store_index};
 use super::world::World;
 
 impl World {
@@ -87,7 +87,16 @@ impl World {
             }
             self.operator.is_asserting = false;
         } else if !self.is_move_finished() {
-            self.call_replica(leader, self.create_move_request())?.ok();
+            let reply = self.call_replica(leader, self.create_move_request())?;
+            // Once the faults have ended, no other history runs.
+            if let Err(OperatorError::Refused(cause)) = reply
+                && self.schedule.is_none()
+                && let Some((text, _)) = cause.split_once(": another history")
+                && let Some((_, url)) = text.rsplit_once(' ')
+            {
+                self.checker.count_event("emptied_destinations");
+                self.erase_disk(NodeId::Store(parse_store_index(url)));
+            }
         }
         Ok(())
     }

@@ -75,6 +75,8 @@ pub struct Causes {
     pub are_stores_lost: bool,
     /// The operator has passed `--stores-lost`, truly or not. That restore skips by time.
     pub has_asserted_store_loss: bool,
+    /// The operator has passed `--stores-lost` to a refill although the stores were intact.
+    pub has_false_refill: bool,
 }
 
 #[derive(Default)]

@@ -7,7 +7,7 @@ use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{
     CeilingId, Content, Head, HeadRedirect, ObjectName, Record, RecordedMark,
 };
-use leafsign_protocol::{Mark, ReplicaId, Slot};
+use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
@@ -51,6 +51,16 @@ impl StoreContents {
                 self.lost_heads.insert(slot, now_ms);
             }
         }
+    }
+
+    /// Returns, by slot, the mark that was last written to a head of it.
+    pub fn list_last_marks(&self) -> impl Iterator<Item = Option<Mark>> {
+        self.marks.iter().map(|marks| marks.last().copied())
+    }
+
+    /// Returns whether a cold start has claimed a head for an epoch after `epoch`.
+    pub fn has_claim_after(&self, epoch: Epoch) -> bool {
+        self.heads.values().any(|head| head.vote.term.epoch > epoch)
     }
 
     /// Returns whether the head of `slot` was lost or replaced, and no other has been promoted since.
