@@ -40,10 +40,10 @@ every signature is compared with the first one of its leaf. Two limits for alter
 | No check required a record's mark to continue, although it guards the upgrade. | Restored. |
 | The careless operator never asserted a refill falsely. | Added; 118 times in 1,200 seeds. |
 | The independent check of the upgrade no longer killed all replicas of a mixed cluster. | Running that step found 7. Restored, as was a step with one stale and one silent store. |
-| A retired set of stores counts as reserving a leaf, and any emptied store turns that check off. | Open. A later restore's bound is still checked. |
-| Any rolled-back store excuses every fork until the run ends. | Open; see 4. |
+| A retired set of stores counts as reserving a leaf, and any emptied store turns that check off. | [Tightened](simulator.md#changes-to-the-checks). |
+| Any rolled-back store excuses every fork until the run ends. | [Tightened](simulator.md#changes-to-the-checks). |
 | The simulator's previous release is this build at cluster version 2, so every voter has a head. | Open. Only real processes test a mixed cluster. |
-| No random fault copies a store, rolls back a single one, or varies `head_stores`. No seed commits a seal. | Open. Scripted scenarios do each. |
+| No random fault copies a store, rolls back a single one, or varies `head_stores`. No seed commits a seal. | Random faults now vary `head_stores`. Scripted scenarios do the rest. |
 | The test that an operator hears at once of a lost epoch was deleted. | Open. |
 
 With the fixes and the tighter oracle, seeds 0 to 1,599 show no violation.

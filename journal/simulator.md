@@ -122,7 +122,7 @@ The reply path of 0.2.0 has the same condition. Every reply now waits until a pe
 The last run made 17 million signatures, with 181,000 memory reverts, 33,000 clones and drills, 28,000 moves, 45,000 restores and 7,000 refills. In 26 runs a store was rolled back unreported, and the resulting violation was exempted.
 It took 23 minutes on a shared 32-core machine.
 
-**The goal of 100,000 seeds without a failure is not reached.** The failures that were read:
+These failures were read at the time. [The next section](#the-last-stalls) fixes the open ones, and takes the widened check back.
 
 | seeds | cause | state |
 |---|---|---|
@@ -133,6 +133,52 @@ It took 23 minutes on a shared 32-core machine.
 | 6041865 | A restore during a move lost its leader before the followers had caught up. | Open; `NotReady` without a seal |
 
 Two more pass with the corrected check, and the other seven were not read. A changed move shifts every later event, so a replay on eba2720 says little; there, 6020666 and 6085969 fail.
+
+## The last stalls
+Most of those failures had one cause, which [head-transfer.md](head-transfer.md) removes. The searches below ran on 8-core EPYC VMs in the `simulation` profile, at about 4 seeds a second per core.
+*Focused* seeds used an uncommitted patch: every seed moves its stores, and faults come two to three times as often.
+
+| code | ordinary seeds | failures | focused seeds | failures |
+|---|---|---|---|---|
+| the transfer and the tighter checks | 36,000 | 2 | 34,000 | 9 |
+| with their fixes | 67,000 | 1 | 44,000 | 3 |
+| b3f336f and b1d1978 | 113,000 | 8 | 41,000 | 2 |
+RUNS
+None reused a leaf. Each defect of the product:
+
+| symptom | cause | fix | scenario |
+|---|---|---|---|
+| A catch-up never ended. | Altered memory had written other archive records, so the copy began inside a record. At a boundary it would have kept the wrong ones. | The copy starts at the last confirmed checkpoint, and compares. | yes |
+| Sealed replicas voted forever. | A pre-vote compares positions, and a vote compares hashes. | No campaign while the ledger is sealed. | yes |
+| "The stores have lost their heads" for 100 ms. | A commit was compared with statuses that were older than it. | A seal needs a status from each peer that answers a report sent after the diagnosis. | no |
+| `NotReady` without a seal after a restore. | The followers still used their old heads. They had followed the new leader, yet counted as electable. | They use the heads of the latest record once a peer has logged a later epoch. The diagnosis reads the process's vote. | yes |
+| The same, caused by that fix. | It looked only in the configured stores. | It also reads those of the log. | yes |
+| The same, after a rollback. | The diagnosis counted a voter of an earlier epoch. | The epochs must be equal. | unit test |
+| The same, with emptied stores. | A replica without a head guessed that a shorter log could win, by the wrong membership. | The guess is deleted; each peer reports that itself. | no |
+| A leader stayed `NotReady`. | It had committed the replacement of its own ID, and only followers are promoted. | It resigns. | unit test |
+| "Every node has restarted" beside a survivor. | Its uptime began only if it had its head when it applied an entry. | Either may come first. | no |
+| A move was refused after a skip by time. | The lost history had retired the destination with a higher generation. | Such a restore takes its epoch's number as the generation. | yes |
+| A frozen key answered 503 forever. | Every shortcut was sent twice once a commit took over 250 ms. | d5670be | no |
+
+`diagnose_group` now predicts each vote with the election's own `Log::counts_vote`, and one `assess_heads` serves the gate, the diagnosis and the restore.
+It keeps both earlier conditions, since each detects a rollback that the other misses: a quorum of known voters behind a commit, or no head at all with it.
+
+### Changes to the checks
+| tighter | before |
+|---|---|
+| The simulator records itself which slot has lost its head, until that slot's promotion. | Any move or emptied store excused every replica that reported no vote. |
+| A leaf must be reserved by the latest filled set of stores, unless a store was rolled back or declared lost. | A retired set counted, and one emptied store turned the check off. |
+| A rollback of stores excuses only a fork that begins before it. | It excused every later fork. |
+| Every transfer keeps the head's value, and its ID in one store. Random builds and moves vary `head_stores`. | Neither existed. |
+
+| looser | why the scenario has no healthy majority, or no truthful operator |
+|---|---|
+| A slot has no vote while a new ID replaces a head in another store, in a run with failing stores or links. | That head's store has failed. This is what remains of the first row above. |
+| A restore is allowed after a copy of a replica, if no log passes the marks of most heads. | The copy acknowledged entries that ended with it. The manual states this limit. |
+| A restore is allowed if a false `refill-stores --stores-lost` has claimed a head. | The operator's assertion was false. |
+| A process is a survivor only by an entry that was logged after its last clock gap, resume or split. A signer's session counts only if a signature began in it. | The check took reverted processes for survivors, which S7 forbids. |
+
+The simulated operator changed too. It takes a store with an earlier generation for lost, and after the faults it empties a destination that an abandoned restore has used, as the refusal advises.
 
 ## The first simulator
 This section describes the simulator of release 0.1.0, which ran the Raft library on paused tokio runtimes.
