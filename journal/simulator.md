@@ -143,7 +143,7 @@ Most of those failures had one cause, which [head-transfer.md](head-transfer.md)
 | the transfer and the tighter checks | 36,000 | 2 | 34,000 | 9 |
 | with their fixes | 67,000 | 1 | 44,000 | 3 |
 | b3f336f and b1d1978 | 113,000 | 8 | 41,000 | 2 |
-RUNS
+
 None reused a leaf. Each defect of the product:
 
 | symptom | cause | fix | scenario |

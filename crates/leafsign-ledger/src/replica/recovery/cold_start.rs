@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
-use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, is_mutant};
+use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mutant};
 
 use super::claims::{Claim, ClaimProgress, ClaimedStores};
 use super::diagnosis::find_loss;
@@ -247,6 +247,10 @@ impl ColdStart {
                     // A memory snapshot can repeat the operating system's random bytes.
                     let entropy = context.now.entropy ^ context.now.wall_time_ms;
                     check_progress(self.stores.claim_heads(now, context.objects, &claim, entropy))?;
+                    let leader = claim.vote.leader;
+                    if !self.stores.list_voters(context.objects, &claim).contains(&leader) {
+                        return Err(create_own_head_error(leader.slot));
+                    }
                     Step::ClaimingRecords(claim)
                 }
                 Step::ClaimingRecords(claim) => {
@@ -350,12 +354,7 @@ impl ColdStart {
     ) -> Result<Claim, AttemptError> {
         let (slot, entropy) = (context.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
-        let vote = vote.ok_or_else(|| {
-            AttemptError::Unavailable(format!(
-                "{slot} has the highest log, but cannot read its head. Repair that store, or stop \
-                 {slot} to go on from the next highest log."
-            ))
-        })?;
+        let vote = vote.ok_or_else(|| create_own_head_error(slot))?;
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
         Ok(Claim { vote, record, creates_records, needs_all_stores, entropy })
     }
@@ -392,6 +391,13 @@ impl RecoveryError {
     fn needs_stores(&self) -> bool {
         matches!(self, Self::Sealed(SealCause::StoresUnavailable) | Self::NeedsAllStores)
     }
+}
+
+fn create_own_head_error(slot: Slot) -> AttemptError {
+    AttemptError::Unavailable(format!(
+        "{slot} has the highest log, but cannot claim its head. Repair that store, or stop {slot} to \
+         go on from the next highest log."
+    ))
 }
 
 /// Returns a mark or an epoch in the stores that the log lacks.
