@@ -29,7 +29,7 @@ The measured excess is about ten steps of 3 to 16 ms.
 |---|---|---|---|
 | A signer resends its batches by [the shortcut](shortcut.md), to the successor and to the voter, which answers | central, simulated | 440 | 379 to 385 |
 | Close to its deadline, a signer computes a missing subtree while it fetches it | central's slowest, from the answer to the signing, traced | 25 or more | 0 to 9 |
-| The vote follows the entries that the successor has not acknowledged | the successor lacks entries, S3 Standard's times: it leads at | 447 (its voter does) | as with equal logs, 292 to 335 |
+| The vote follows the entries that the successor has not acknowledged | the time of the election if the successor lacks entries, at S3 Standard's times | 447, in one traced run | that of equal logs, 289 to 335 |
 | A former leader waits for the check of its own entries only | leadership's return, west, simulated, the worst of 4 seeds | +113 | +66 |
 | Placement adds the queue on the link to a candidate | a queue of 70 ms in front of central, simulated | no rule against a return | leadership stays in west |
 | The head's rate limit allows bursts | from a follower's append to its head, median of 3 runs | 2.4 to 4.2 | 2.5 to 3.4, within the noise |
@@ -38,6 +38,19 @@ The relay replaces the rule by which a successor with a shorter log voted for th
 It needs no change of the models: a relayed entry is a late append, and the `heads` model lets any process hold any log.
 
 The leader's own sum of round trips includes no queue. Its appends may cause that queue, which would follow the leadership and move it again.
+
+## Result
+5761685 against d5670be, in three alternating runs of release builds without LTO on a quiet 32-vCPU EPYC VM:
+`fault-run --replicas 3 --signers 15 --rate 4500 --keys 8 --stores postgres random leader-power-loss --interval 10`. No promise was violated.
+
+| slowest request, ms | before | after |
+|---|---|---|
+| central | 541, 541, 549 | 416, 426, 408 |
+| west | 406, 403, 412 | 408, 440, 420 |
+| europe | 344, 342, 344 | 346, 346, 342 |
+
+The host delayed the vCPUs most in the run with 440. The same runs of `scripts/dev-load --rate 6000 --duration 6` had a p50 of 10.2, 11.5 and 10.5 ms before, and 9.9, 12.2 and 10.0 after.
+So the bursts of the head's writes gained nothing measurable on loopback either.
 
 ## Not built
 - **The first append with the campaign gains nothing.** West would commit at 272 ms instead of 346. But it may answer only after europe has checked its decisions, and europe checks by applying.
