@@ -403,3 +403,28 @@ Seed 11 ran every scenario on a release build of a030cc5, and six of them with P
 After eba2720, a development build of f41443c passed `criu` (127,121 signatures) and `stores` with PostgreSQL, and `take-over`, `restores`, `key-losses`, `short` and `control`. The other scenarios were not repeated.
 
 Not covered: real buckets, lost unsynced writes, a full disk, clock jumps, roles and logins under faults, clones during a move or an upgrade, and a return to 0.1.0 before a restore.
+
+## Release 0.3.0
+A model-made round, by a model that wrote none of the service. No limit, timing or seed of an existing step changed.
+
+| promise or change | what was missing | now |
+|---|---|---|
+| H8: any process can finish a head's transfer, so a move costs no vote | Interruptions came after a random delay, so nothing showed that one fell between the three writes. | `moves-stalled`: a new store accepts 0 or 1 writes of its head. Then that replica or another loses its disk, all crash, or all disks go back. |
+| The ledger finishes a started move by itself, and signs meanwhile | Every step repeated the command. | `moves-stalled` never does. It applies the rule `pause`, and then shuts the old stores. |
+| H6: a restore claims the heads where the record has them | No second cluster ran during a move. | `moves-take-over`: four take-overs of a stalled move. Each is first refused with the old configuration, and without `--take-over`. |
+| A vote carries the successor's missing entries | No follower lagged on purpose. | `leaders` kills the leader 15 times, 30 to 500 ms after cutting its link to one follower. |
+| `duplicate_head_writes` | No scenario set it. | `--duplicate-head-writes`, for any scenario |
+| Data of 0.1.0 is always restored with the skip by time | No return to 0.1.0 | `first-release`: upgrade, return, sign, restore. Each phase's leaves must be above all earlier ones. |
+| Links after a memory revert; the overload control | Nothing | `qemu-majority` and `overload-*`, unchanged. Clients cannot observe the links' cipher. |
+
+The new steps have had no second review, and only `moves-stalled` has been seen to fail on a defect.
+
+### Before the last fixes
+Seed 11 ran every scenario on a release build of 11a2a69, at load averages of 66 to 204 on 32 cores; some also with PostgreSQL or duplicated writes (one of those with seed 12).
+**No run violated P1 to P5.** 42 of 48 runs passed, among them `links` and `qemu-majority`, which had failed with this seed. The checker rejected all 36 edited histories.
+
+| run | failure | outcome |
+|---|---|---|
+| `moves-stalled`, twice | The new store of the restore's coordinator refused its head. `recover --restored` claimed the other heads, and failed with "the prepared restore has expired; run the command again". | 3b3e67b names the store and the remedy, but the restore still needs that head. **The step was changed:** it demanded success at once, and now also accepts an error that names the replica to stop, if the restore then succeeds while the store still refuses. A last step always stalls the coordinator's head. |
+| `qemu` | No key creation finished within 90 s, while the guest's replicas reached term 141. | The load rose to 200. At 105 to 150, the same build had 4 leaders in four trials and passed; 0.2.0 beside it had 7. |
+| `first-release`, three times | The check's own mistakes: a missing binary, a configuration from the wrong release, and a build of b27ba6c, which precedes 0.1.0 and has another data format. | It passed with ef22d01. |

@@ -23,6 +23,7 @@ from checker import check_history
 from cluster import Cluster
 from control import CONTROL_RULES, OPTIONAL_CONTROL_RULES, run_control
 from faults import Faults, run_faults
+from first_release import run_return_to_first_release
 from history import Finding, History
 from interface import run_interface
 from key_losses import run_key_losses
@@ -35,6 +36,7 @@ from postgres import PostgresServer
 from restores import run_restores
 from short import run_short_scenario
 from snapshots import PARTIAL_REVERTS, run_snapshots
+from stalled_moves import run_stalled_moves, run_take_over_during_moves
 from store_faults import StoreFaults
 from store_moves import run_store_moves
 from upgrade import run_interrupted_upgrade, run_upgrade
@@ -43,11 +45,11 @@ from wrong_answers import run_take_over, run_wrong_answers
 FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
     "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
-    "overload-3", "overload-5", "interface", "control",
+    "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
 UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2")
-SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *UPGRADE_SET, "short")
+SCENARIOS = (*FULL_SET, *SNAPSHOT_SET, *UPGRADE_SET, "first-release", "short")
 MUTANT_CHECKS = {"dev-a": check_mutants, "restores": check_restore_mutants, "overload-3": check_overload_mutants}
 SCENARIO_TIMEOUT_S = 600
 
@@ -60,11 +62,13 @@ def main() -> int:
         "--scenario",
         action="append",
         choices=SCENARIOS,
-        help="default: all but `short`, `criu` and `qemu*`, in parallel",
+        help="default: all but `short`, `first-release`, `criu` and `qemu*`, in parallel",
     )
     parser.add_argument(
         "--previous-binary", type=Path, help="the previous release, which adds the scenarios `upgrade*`"
     )
+    parser.add_argument("--first-binary", type=Path, help="release 0.1.0, for the scenario `first-release`")
+    parser.add_argument("--duplicate-head-writes", action="store_true", help="set `duplicate_head_writes` in the spec")
     parser.add_argument("--step", default="", metavar="TEXT", help="run only the steps whose names contain TEXT")
     parser.add_argument("--postgres", action="store_true", help="use PostgreSQL stores in place of mock buckets")
     parser.add_argument("--keep-output", action="store_true", help="keep logs and histories of a run that passes too")
@@ -72,6 +76,8 @@ def main() -> int:
     names = arguments.scenario or (*FULL_SET, *(UPGRADE_SET if arguments.previous_binary else ()))
     if set(UPGRADE_SET) & set(names) and not arguments.previous_binary:
         parser.error("the scenarios `upgrade*` need --previous-binary")
+    if "first-release" in names and not arguments.first_binary:
+        parser.error("the scenario `first-release` needs --first-binary")
     output_directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
     with ProcessPoolExecutor(len(names)) as pool:
         runs = [pool.submit(check_scenario, name, arguments, output_directory / name) for name in names]
@@ -94,9 +100,9 @@ def check_scenario(name: str, arguments: argparse.Namespace, directory: Path) ->
     directory.mkdir()
     history = History()
     binary = arguments.binary.resolve(strict=True)
-    cluster = Cluster(
-        arguments.previous_binary.resolve(strict=True) if name in UPGRADE_SET else binary, directory, history
-    )
+    initial_binaries = dict.fromkeys(UPGRADE_SET, arguments.previous_binary) | {"first-release": arguments.first_binary}
+    cluster = Cluster(initial_binaries.get(name, binary).resolve(strict=True), directory, history)
+    cluster.ledger_settings = "duplicate_head_writes = true\n" if arguments.duplicate_head_writes else ""
     cluster.step_filter = arguments.step
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -137,6 +143,9 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
     if name in SNAPSHOT_SET:
         run_snapshots(cluster, seed, name)
         return
+    if name == "first-release":
+        run_return_to_first_release(cluster, binary)
+        return
     if name in ("dev-a", "dev-b", "interface"):
         cluster.start_dev()
     else:
@@ -154,6 +163,10 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
             run_faults(cluster, seed, LivenessFaults)
         case "moves-a" | "moves-b":
             run_store_moves(cluster, seed, "ab".index(name[-1]))
+        case "moves-stalled":
+            run_stalled_moves(cluster, seed)
+        case "moves-take-over":
+            run_take_over_during_moves(cluster, seed)
         case "key-losses":
             run_key_losses(cluster, seed)
         case "restores" | "stores-lost":

@@ -116,6 +116,10 @@ class Cluster:
         self.postgres: PostgresServer | None = None
         # Scenarios of independent steps run only those whose names contain this text.
         self.step_filter = ""
+        # Release 0.1.0 has no stores, and gets its default settings.
+        self.is_first_release = False
+        # Further lines of the spec's table `[ledger]`.
+        self.ledger_settings = ""
         # Precedes the arguments of every process, for example to enter a namespace.
         self.command_prefix: list[str] = []
         # The address of each node that is not at `LOOPBACK_ADDRESS`.
@@ -211,11 +215,14 @@ class Cluster:
             f"max_clock_error_ms = {self.max_clock_error_s * 1000}",
         ]
         spec = self.directory / "spec.toml"
-        spec.write_text(
+        settings = (
             f"reservation_stores = {json.dumps(store_urls)}\n"
-            f'data_root = "{self.root}/data"\n'
-            f"[ledger]\nmin_free_bytes = {MIN_FREE_BYTES}\ntiming = {{ {', '.join(tolerances)}, checkpoint_interval_ms = 3000 }}\n"
+            f"[ledger]\nmin_free_bytes = {MIN_FREE_BYTES}\n{self.ledger_settings}"
+            f"timing = {{ {', '.join(tolerances)}, checkpoint_interval_ms = 3000 }}\n"
             f"[signer]\nthreads = 2\n{tolerances[0]}\n{tolerances[1]}\n"
+        )
+        spec.write_text(
+            f'data_root = "{self.root}/data"\n{"" if self.is_first_release else settings}'
             f'[[regions]]\nname = "local"\nledgers = [{", ".join(ledgers)}]\nsigners = [{", ".join(signers)}]\n'
         )
         self.run_command(0, "cluster", "init", spec, "--output-directory", self.root, *init_options)

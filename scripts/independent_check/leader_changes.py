@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cluster import send_signal
-from faults import Faults, pause_nodes
+from faults import Faults, expect_liveness, pause_nodes
 
 REPETITION_COUNT = 15
 
@@ -18,6 +18,7 @@ class LeaderChanges(Faults):
             "the leader is paused for 1 s, repeatedly": partial(self.pause_leaders, 1),
             "the leader is cut off from its peers, repeatedly": self.isolate_leaders,
             "the leader is restarted with SIGTERM, repeatedly": self.restart_leaders,
+            "the leader is killed while a follower lags, repeatedly": self.kill_leaders_with_lagging_follower,
         }
 
     def pause_leaders(self, duration_s: float) -> None:
@@ -37,6 +38,23 @@ class LeaderChanges(Faults):
 
     def cut_peer_links(self, name: str) -> None:
         self.cluster.relay.cut_links(lambda *pair: name in pair and all("ledger" in node for node in pair))
+
+    def kill_leaders_with_lagging_follower(self) -> None:
+        """If that follower is the successor, only the other one has the last committed entries."""
+        for _ in range(REPETITION_COUNT):
+            leader = self.cluster.find_leader()
+            follower = self.generator.choice([node for node in self.cluster.ledgers if node is not leader])
+            self.cut_one_link(leader.name, follower.name)
+            time.sleep(self.generator.choice((0.03, 0.06, 0.1, 0.5)))
+            self.cluster.kill_nodes([leader])
+            with expect_liveness(self.cluster.history, f"{leader.name} is killed while {follower.name} lags"):
+                self.workload.wait_until_signing()
+            self.cluster.relay.heal_links()
+            self.cluster.start_nodes([leader])
+            self.cluster.wait_until_ready()
+
+    def cut_one_link(self, sender: str, receiver: str) -> None:
+        self.cluster.relay.cut_links(lambda *pair: pair == (sender, receiver))
 
     def restart_leaders(self) -> None:
         for _ in range(REPETITION_COUNT):

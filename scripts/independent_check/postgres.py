@@ -100,7 +100,7 @@ class PostgresStore(Store):
                     loses_response = fault == StoreFault.LOSES_WRITE_RESPONSES
                     if fault == StoreFault.DELAYS_WRITES:
                         await asyncio.sleep(WRITE_DELAY_S)
-                    if fault == StoreFault.REFUSES_WRITES:
+                    if fault == StoreFault.REFUSES_WRITES or not self._admit_write(body):
                         # The server answers an unknown statement's name with an error.
                         body = body.replace(second, b"?" * len(second), 1)
                 server_writer.write(header + body)

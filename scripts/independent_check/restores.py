@@ -298,15 +298,18 @@ class Restores:
 
     def run_recover(self, expected_status: int | None, *options: object) -> bool:
         """Returns whether the command succeeded."""
+        result = self.run_recover_command(*options)
+        if expected_status is not None:
+            self.history.expect_equal(
+                f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, expected_status
+            )
+        return result.returncode == 0
+
+    def run_recover_command(self, *options: object) -> subprocess.CompletedProcess[str]:
         earlier = ("--receipt", self.receipts[-1]) if self.receipts else ("--no-earlier-restore",)
         if self.loses_stores:
             options = ("--stores-lost", *earlier, *options)
         self.receipts.append(self.cluster.directory / f"receipt-{len(self.receipts)}.json")
         self.sealed.end = time.monotonic()
         options = ("--restored", "--receipt-output", self.receipts[-1], "--yes", *options)
-        result = recover_accepting_key_loss(self.cluster, *options)
-        if expected_status is not None:
-            self.history.expect_equal(
-                f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, expected_status
-            )
-        return result.returncode == 0
+        return recover_accepting_key_loss(self.cluster, *options)

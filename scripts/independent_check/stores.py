@@ -16,6 +16,7 @@ CONTROL_PATH = "/control"
 CLIENT_NAMES = ("operator", *(f"ledger-{slot}" for slot in range(5)))
 # Above the timeout of a store request.
 WRITE_DELAY_S = 3
+UNLIMITED = -1
 
 # A store's content, by object name.
 Objects = dict[str, bytes]
@@ -48,6 +49,8 @@ class Store:
         self.port: int = self._listener.getsockname()[1]
         self.url = f"s3://reservations/check?endpoint=http://{url_host}:{self.port}"
         self._faults = {name: multiprocessing.RawValue("i", StoreFault.NONE) for name in CLIENT_NAMES}
+        self._head_write_limit = multiprocessing.RawValue("i", UNLIMITED)
+        self._refused_head_write_count = multiprocessing.RawValue("i", 0)
         self._objects: Objects = {}
         self._visible_objects: Objects = {}
         self._process = multiprocessing.get_context("fork").Process(
@@ -61,6 +64,13 @@ class Store:
             self._faults[name].value = fault
         self.read_objects()
 
+    def limit_head_writes(self, write_count: int) -> None:
+        """Refuses every write of a head after the next `write_count`, which may be `UNLIMITED`."""
+        self._head_write_limit.value = write_count
+
+    def has_refused_head_write(self) -> bool:
+        return bool(self._refused_head_write_count.value)
+
     def read_objects(self) -> Objects:
         """Leaves out the objects with which replicas probe the store."""
         return {
@@ -73,6 +83,16 @@ class Store:
     def close(self) -> None:
         self._process.kill()
         self._process.join()
+
+    def _admit_write(self, object_name: bytes) -> bool:
+        """`object_name` may be any bytes that contain the name."""
+        if b"head-" not in object_name or self._head_write_limit.value == UNLIMITED:
+            return True
+        if self._head_write_limit.value == 0:
+            self._refused_head_write_count.value += 1
+            return False
+        self._head_write_limit.value -= 1
+        return True
 
     def _call_control(self, method: str, body: bytes = b"") -> bytes:
         with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)) as connection:
@@ -116,7 +136,7 @@ class Store:
         if method == "GET":
             content = (self._visible_objects if fault == StoreFault.STALE_READS else self._objects).get(path)
             return format_error(404, "NoSuchKey") if content is None else format_object(content, headers.get("range"))
-        if method != "PUT" or fault == StoreFault.REFUSES_WRITES:
+        if method != "PUT" or fault == StoreFault.REFUSES_WRITES or not self._admit_write(path.encode()):
             return format_error(403, "AccessDenied")
         current = self._objects.get(path)
         if "if-match" in headers and current is None:

@@ -231,5 +231,6 @@ def create_second_cluster(production: Cluster) -> Cluster:
     production.resources.callback(second.close)
     shutil.copytree(production.root, second.root, ignore=shutil.ignore_patterns("data", "logs"))
     second.stores, second.admin_secret = production.stores, production.admin_secret
+    second.ledger_settings = production.ledger_settings
     second.create_configs(len(production.ledgers), len(production.signers), "--move-ledgers")
     return second
