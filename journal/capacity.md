@@ -57,14 +57,47 @@ The other 88% is the virtual network, whose tunnel runs on the same two cores. T
 |---|---|
 | Batches every 10 ms instead of 4 | The signer's network thread fell from 43% to 41% of a core. The leader's threads did not change. |
 | Hashing threads at niceness 10 | No change in p99 or CPU |
-| mimalloc | The leader's loop fell from 64% to 52% of a core, and its applier and the signers did not change. The loop is not the limit. |
+| mimalloc, adopted [later](#where-120000s-waited) | The leader's loop fell from 64% to 52% of a core, and its applier and the signers did not change. The loop is not the limit. |
+
+## Where 120,000/s waited
+
+The stage metrics could not explain a p99 of 175 to 283 ms, so a temporary patch timed each step on the 60 signers. Cells are p50 and p99 in ms, one run each.
+The last column is from other hosts, and the stolen time varied between runs by up to one core, so only large differences count.
+
+| step | 12,000/s | 120,000/s | with the changes below |
+|---|---|---|---|
+| The leader's queue | 0.5; 1.8 | 0.8; 10.7 | 0.6; 3.6 |
+| The lookup | 0.2; 1.2 | 0.9; 21.3 | 1.3; 7.1 |
+| A follower's sync | 3.0; 7.7 | 7.9; 28.5 | 1.2; 5.8 |
+| Its sync and its head | 7.4; 13.8 | 21.4; 59.4 | 10.9; 21.9 |
+| Applying, on that follower | 0.5; 2.0 | 21.8; 59.7 | 1.9; 7.6 |
+| Applying, on the leader | 0.5; 1.9 | 5.7; 23.2 | 4.0; 14.1 |
+| Signing | 0.3; 1.1 | 2.5; 11.9 | 1.8; 8.5 |
+| A request in central, inside its signer | 81; 93 | 128; 188 | 100; 134 |
+
+So the ledger caused most of it, though no thread was saturated. A request passes the leader's loop five times and an applier up to four times, and both were about 70% busy with long tasks.
+
+| change | gain |
+|---|---|
+| Lookups and tree reads overtake waiting entries. | The lookup's p99 fell from 21 to 13 ms. Its p50 rose to 4, behind tasks of 256 KiB. |
+| Tasks of 32 KiB, and a poll every 0.25 ms instead of every 512 inputs | A task's p99 fell from 10 to 5 ms, and the loop's from 7 to 4. |
+| A key's leases are copied with one allocation. Each status read takes a snapshot, after which the applier copies every key that it changes. | Those copies fell from 4-6% of the applier to 1%, without their allocations. |
+| [Reused log files](raft-log.md#reusing-the-files-of-purged-segments) | About 1.7 ms per commit |
+| mimalloc, measured by preloading version 2. Most memory is freed on another thread than the one that allocated it. | The leader's loop fell from 88% to 66% of the time, and its applier from 67% to 61%. |
+| A round starts while the previous lookup runs. | The queue's p99 fell from 6.0 to 3.6 ms. |
+
+This is the fourth trial of mimalloc, and the first with a gain: the earlier ones had large batches, or another bottleneck. With its default huge pages, an idle replica took 130 to 216 MB and a signer 45 to 93.
+Without them they take 90 to 97 and 24 to 32 MB, against 76 to 87 and 19 to 31 with glibc.
+
+**A mistake:** at first a lookup overtook any number of entries. At saturation the leader then decided for the followers' signers faster than it applied, and p99 rose from 90 to 200 ms.
+It now overtakes at most eight tasks.
 
 ## What remains
 
-Past the peak, plain clients still turn overload into a collapse: at 190,000/s goodput fell to 53,000 to 100,000/s. Each HTTP/1.1 attempt that times out
-closes its connection, so signers accepted up to 1,200 connections a second, and each bound request that times out returns as a replay.
-The generators were saturated in those runs as well. With heads and PostgreSQL, 160,000/s collapses in the same way.
-
-A signer's window takes any delay of the ledger above 250 ms for congestion, even one that its own requests did not cause. Slow stores therefore shrink it.
+- **The tail at 120,000/s is now the signers'.** In one run their machines were between 42% and 93% busy, and the busiest delayed signatures by up to 180 ms. Plain clients give a slow host its full share, and it still builds trees:
+  it counts as busy only once 64 signatures are outstanding. Counting it as busy after any signature of over 10 ms passes the simulator, but was not measured, and is not built.
+- **The head** is the longest step of a commit: a write takes 4 to 6 ms on these machines, and first waits for the previous one.
+- Far past the peak, plain clients still lose most of the goodput: at 300,000/s it was 55,000 to 74,000/s. Each HTTP/1.1 attempt that times out closes its connection, and each bound request that times out returns as a replay.
+  The generators were saturated as well, so that run says little about the signers.
 
 600 signers, ten per machine, served 12,000/s at about the latency of 60.

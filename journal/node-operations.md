@@ -26,7 +26,7 @@ mimalloc 3 against glibc in the ledger: `scripts/ledger-throughput run --steps 1
 | glibc | 47, 59, 57 | 106 to 112 | 27, 26, 55 |
 | mimalloc | 49, 54, 55 | 176 to 204 | 16, 32, 40 |
 
-The CPU difference is within the noise, and memory nearly doubles, so the system allocator stays.
+The CPU difference is within the noise, and memory nearly doubles, so the system allocator stayed, until [a later profile](capacity.md#where-120000s-waited).
 The leader's time includes building the keys' trees, and says little. The signer was not compared.
 
 ## Backup

@@ -47,8 +47,23 @@ an archive that took 500,000 bindings/s with a checkpoint every 256 MiB.
 | archive synced every 2 MiB by a thread | 0.15 to 0.19 | 0.94, 0.73, 1.10 | 6.3, 6.4, 8.0 | 35, 59, 23 |
 
 Background syncs lowered the maximum in each pair and left the p99 unchanged. Other users of the disk caused outliers of the same size, as the first row shows.
-Preallocated or recycled segments, which would spare the file system's journal, were not tried.
 
 ```sh
 cargo bench -p leafsign-ledger --bench storage -- --binding-count 8000000 --rate 500000 --log-record-len 32768
 ```
+
+## Reusing the files of purged segments
+
+On 60 signers at 12,000/s, an entry waited 3.0 ms for its sync (p99 8), a quarter of all that the service adds to the bare round trips. A sync after an append also commits the file system's journal.
+A script timed 700 writes with `fdatasync` per row, beside an archive of the same rate, on two VMs with ext4 on a loop device. Cells are the mean and the p99 in ms, of the worse VM.
+
+| | 8 kB per sync | 90 kB per sync |
+|---|---|---|
+| append | 2.15; 4.1 | 2.53; 6.3 |
+| pad with 256 KiB of zeros | 0.90; 4.4 | 1.62; 4.9 |
+| pad with 4 MiB of zeros | 0.95; 2.3 | 1.14; 18.1 |
+| overwrite an old file (chosen) | 0.86; 1.4 | 0.84; 2.1 |
+
+Without the loop device, 8 kB took 0.75 ms to append and 0.47 to overwrite. Padding doubles the bytes written and keeps the tail. In the cluster the wait fell to 1.3 ms (p99 5.5), on other hosts.
+
+The format is unchanged: an old record has a lower index or another salt, so a scan ends at it as at a torn write. The first two segments after a start are still appended to.
