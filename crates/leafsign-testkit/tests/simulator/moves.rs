@@ -269,3 +269,18 @@ fn finds_the_heads_of_a_new_epoch_after_a_restart_with_other_stores() {
         assert_eq!(report.violation, None, "delay_ms {delay_ms}");
     }
 }
+
+#[test]
+fn names_the_store_that_refuses_the_head_of_a_restore_s_coordinator() {
+    assert_passes(&create_settings(), |world| {
+        lose_disks_during_move(world)?;
+        refuse_writes(world, vec![3], 20_000);
+        world.run_for(6000)?;
+        let request = OperatorRequest::PrepareRestore(world.create_restore_request());
+        let error = world.call_replica(Slot(0), request)?.expect_err("slot 0 has no head");
+        let cause = error.to_string();
+        assert!(cause.contains("cannot claim its head") && cause.contains("store-3"), "{cause}");
+        world.end_faults();
+        recover_restored(world).map(drop)
+    });
+}
