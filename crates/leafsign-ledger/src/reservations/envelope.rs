@@ -1,6 +1,10 @@
 //! What the objects' formats share: `"leafsign"`, a version byte, the fields, and an HMAC.
 
 use aws_lc_rs::hmac;
+use bytes::Bytes;
+use leafsign_protocol::{decode, encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 pub(super) const TAG_BYTES: usize = 32;
 const MAGIC: &[u8] = b"leafsign";
@@ -16,6 +20,24 @@ pub enum FormatError {
 impl From<leafsign_protocol::DecodeError> for FormatError {
     fn from(_: leafsign_protocol::DecodeError) -> Self {
         Self::Unauthentic
+    }
+}
+
+/// Encodes an object that has only one part.
+pub(super) fn encode_object(version: u8, value: &impl Serialize, key: &hmac::Key) -> Bytes {
+    let mut bytes = start_object(version, &encode(value));
+    append_tag(&mut bytes, key);
+    bytes.into()
+}
+
+pub(super) fn decode_object<T: DeserializeOwned>(
+    expected_version: u8,
+    bytes: &[u8],
+    key: &hmac::Key,
+) -> Result<T, FormatError> {
+    match split_version(verify_tag(bytes, key)?)? {
+        (version, fields) if version == expected_version => Ok(decode(fields)?),
+        (version, _) => Err(FormatError::UnsupportedVersion(version)),
     }
 }
 

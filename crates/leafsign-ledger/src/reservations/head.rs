@@ -2,10 +2,10 @@
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaId, Term, decode, encode};
+use leafsign_protocol::{Ballot, Epoch, Mark, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
-use super::envelope::{FormatError, append_tag, split_version, start_object, verify_tag};
+use super::envelope::{FormatError, decode_object, encode_object};
 
 /// Heads have versions from 128 on, so that no record decodes as one.
 const FORMAT_VERSION: u8 = 128;
@@ -37,15 +37,10 @@ impl Head {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        let mut bytes = start_object(FORMAT_VERSION, &encode(self));
-        append_tag(&mut bytes, key);
-        bytes.into()
+        encode_object(FORMAT_VERSION, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        match split_version(verify_tag(bytes, key)?)? {
-            (FORMAT_VERSION, fields) => Ok(decode(fields)?),
-            (version, _) => Err(FormatError::UnsupportedVersion(version)),
-        }
+        decode_object(FORMAT_VERSION, bytes, key)
     }
 }

@@ -2,10 +2,10 @@
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use leafsign_protocol::{Epoch, Slot, decode, encode};
+use leafsign_protocol::{Epoch, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::envelope::{FormatError, append_tag, split_version, start_object, verify_tag};
+use super::envelope::{FormatError, decode_object, encode_object};
 use super::head::Head;
 use super::store_id::compute_store_id;
 
@@ -42,15 +42,10 @@ impl HeadRedirect {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        let mut bytes = start_object(FORMAT_VERSION, &encode(self));
-        append_tag(&mut bytes, key);
-        bytes.into()
+        encode_object(FORMAT_VERSION, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        match split_version(verify_tag(bytes, key)?)? {
-            (FORMAT_VERSION, fields) => Ok(decode(fields)?),
-            (version, _) => Err(FormatError::UnsupportedVersion(version)),
-        }
+        decode_object(FORMAT_VERSION, bytes, key)
     }
 }
