@@ -6,6 +6,7 @@
 //! - [`heads`]: Any number of snapshots and clones reuses no leaf, across elections, restores,
 //!   checkpoints and new heads.
 //! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
+//! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
 //!   leaves.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
@@ -14,6 +15,7 @@
 //! - [`restore`]: Every answer to `recover`, and the skip by time.
 //! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
+pub mod head_transfer;
 pub mod head_writes;
 pub mod heads;
 pub mod leases;

@@ -2,6 +2,7 @@
 //!
 //! `-- --ignored` runs the larger bounds, and `-- --nocapture` prints state counts and traces.
 
+mod head_transfer;
 mod head_writes;
 mod heads;
 mod leases;
