@@ -27,7 +27,8 @@ until it read the record, and overstated the remaining leaves for up to 4 s (P4)
 - **A restore that trusts the stores needs the old ones** while they hold most heads. Otherwise a partition could leave the old ledger running. `--stores-lost` goes on without them.
 - **A head whose store has failed is replaced by a new ID,** as before, since that is how a dead store is removed.
 
-The transfer is not in the [models](heads-model.md). A unit test interleaves two processes with late writes and emptied stores, and the simulator checks each write.
+The [model](heads-model.md) `head_transfer` was written after the code. It found no hole, and shows that each reservation needs a new nonce, also after a snapshot;
+the replica draws it from the generator that [mixes in the CPU's](library-assumptions.md) at each call. A unit test interleaves two processes with late writes and emptied stores, and the simulator checks each write.
 
 ## What went wrong
 Seeds with a move about every half second found these within 38,000 runs, and a model-made review found the last.

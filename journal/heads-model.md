@@ -18,7 +18,8 @@ the messages and the tree of entries are state. That allows more than real snaps
 |---|---|---|---|
 | `heads` | votes, acknowledgements, forks of one ballot, restores, certificates, checkpoints, joint changes to new heads; 3 and 5 slots | P1 at both levels; only a restore loses a committed entry | A restore together with a change of voters. The record's owner. |
 | `head_writes` | compare-and-swap by a process and its clones; delayed, duplicated and pipelined requests; lost replies; a recreated head | a head never goes back, and has held every message | Stale reads |
-| `records` | histories that all keep committing; raises, claims, emptied stores, refills; moves that keep, add or remove stores, or go back | P1 by the owner alone; a move can finish; a restore is possible | Several keys, `--stores-lost`. Moving the heads is a joint change in `heads`. |
+| `head_transfer` | reservations, releases and acceptances on any old observation of another store; emptied stores; a new ID; 3 stores | an ID is in at most one store, and never goes back | The search for a head, and whether a transfer ends |
+| `records` | histories that all keep committing; raises, claims, emptied stores, refills; moves that keep, add or remove stores, or go back | P1 by the owner alone; a move can finish; a restore is possible | Several keys, `--stores-lost`. Moving the heads, which `head_transfer` has. |
 | `liveness` | disks, fsync order, replaced suffixes, catch-up, old disks, a reverted leader, stranded claims, a resume; 3 and 5 slots | after a crash of every process, an election commits again | Timeouts, and the gate on campaigns (S7) |
 | `switch` | clones of a cluster at each step of the upgrade, a replica that reverts to 0.2.0 | no leaf that either protocol protects is reused | Elections, restores |
 
@@ -81,6 +82,7 @@ No invariant fails with these rules, and every reachability property holds. `tes
 |---|---|---|---|
 | `heads` | 10 / 9 | 2.8 M / 92 M | 28 |
 | `head_writes` | 2 / 2 | 0.1 M / 19 M | 8 |
+| `head_transfer` | 1 / 1 | 0.3 M / 8.7 M | 5 |
 | `records` | 7 / 6 | 1.9 M / 106 M | 19 |
 | `liveness` | 7 / 6 | 0.8 M / 38 M | 9 |
 | `switch` | 1 / 2 | 0.3 M / 25 M | 4 |
