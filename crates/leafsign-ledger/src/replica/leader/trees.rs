@@ -247,3 +247,26 @@ fn list_unbuilt_trees(
             as u32,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::tests::fixture::{Fixture, KEY};
+
+    /// Returns the index and the urgent slices of each tree after the first. A tree has 8 slices.
+    fn list_urgent_counts(frontier: u64, rate: u64) -> Vec<(u32, u32)> {
+        let mut key = Fixture::new("h5w8/h15w8", 100_000).get_key().clone();
+        key.leaves.frontier = frontier;
+        let trees = list_unbuilt_trees(KEY, &key, rate).filter(|tree| tree.tree_index > 0);
+        trees.map(|tree| (tree.tree_index, tree.urgent_slice_count)).collect()
+    }
+
+    #[test]
+    fn slice_is_urgent_one_tree_and_the_lead_before_its_use() {
+        assert_eq!(list_urgent_counts(0, 0), [(1, 0)]);
+        assert_eq!(list_urgent_counts(3 * 4096, 0), [(1, 3)]);
+        assert_eq!(list_urgent_counts(32_768, 0), [(1, 8), (2, 0)]);
+        assert_eq!(list_urgent_counts(0, 4096), [(1, 2), (2, 0)]);
+        assert_eq!(list_urgent_counts(0, 20_480), [(1, 8), (2, 4), (3, 0), (4, 0), (5, 0), (6, 0)]);
+    }
+}
