@@ -385,3 +385,30 @@ fn plans_the_next_tree_once_an_idle_key_is_used() {
     }
     assert_eq!([(); 2].map(|()| count_planned_trees(&mut harness)), [1, 1]);
 }
+
+#[test]
+fn sends_a_held_job_again_once_it_is_urgent() {
+    let mut applied = Fixture::new("h5w1/h10w1", 100);
+    applied.certify_trees(1024);
+    let Harness { applied: Fixture { mut state, .. }, summary, leader } =
+        Harness::from_fixture(applied, Policy::default());
+    let (mut trees, cipher) = (leader.trees, KeyEncryptionKey::new(&[0; 32]));
+    let identity = &mut std::sync::Arc::make_mut(&mut state.keys[0]).identity;
+    let fill_random = |bytes: &mut [u8]| bytes.fill(7);
+    let mut partial_key = crate::vault::PartialKey::new(identity.params, &fill_random);
+    while !partial_key.build_leaves(false) {}
+    let generated = cipher.finish_key(&partial_key, &fill_random);
+    (identity.public_key, identity.wrapped_seed) = (generated.public_key, generated.wrapped_seed);
+
+    let mut job_ids = Vec::new();
+    let urgencies = [0, 1024, 1024].map(|frontier| {
+        std::sync::Arc::make_mut(&mut state.keys[0]).leaves.frontier = frontier;
+        trees.plan_tree_jobs(Duration::ZERO, &state, &summary);
+        let capacity = if job_ids.is_empty() { 1024 } else { 0 };
+        let jobs =
+            trees.assign_tree_jobs(Duration::ZERO, &state, &cipher, &job_ids, capacity).unwrap();
+        job_ids.extend(jobs.iter().map(|job| job.job_id));
+        Vec::from_iter(jobs.iter().map(|job| (job.job_id.tree_id.tree_index, job.is_urgent)))
+    });
+    assert_eq!(urgencies, [vec![(1, false)], vec![(1, true)], vec![]]);
+}

@@ -43,6 +43,8 @@ pub(super) struct TreeWork {
     claimed_bytes: usize,
     /// In the order in which they are needed.
     queue: Vec<UnbuiltTree>,
+    /// Those of `queue`, by key and tree.
+    urgent_slice_counts: BTreeMap<(KeyIndex, u32), u32>,
     /// The keys that were used since the last plan, or that had an unbuilt tree then. No other key
     /// needs one, so idle keys cost nothing.
     active_keys: BTreeSet<KeyIndex>,
@@ -70,6 +72,8 @@ struct Claim {
     /// When the slice was handed out, or last listed in a heartbeat.
     renewed_at: Duration,
     has_result: bool,
+    /// Whether its builder was told that it is urgent.
+    is_urgent: bool,
     /// Further signers that should build the slice at the same time.
     missing_builder_count: u32,
 }
@@ -90,7 +94,8 @@ impl TreeWork {
         }
     }
 
-    /// Renews the claims on `held_jobs`, and returns new jobs for about `capacity` leaves.
+    /// Renews the claims on `held_jobs`, and returns those that have become urgent, and new jobs
+    /// for about `capacity` leaves.
     pub fn assign_tree_jobs(
         &mut self,
         now: Duration,
@@ -99,11 +104,22 @@ impl TreeWork {
         held_jobs: &[TreeJobId],
         mut capacity: u32,
     ) -> Result<Vec<TreeJob>, ReplicaError> {
-        let Self { claims, lost_slices, claimed_bytes, queue, .. } = self;
-        for job_id in held_jobs {
-            claims.entry(*job_id).and_modify(|claim| claim.renewed_at = now);
-        }
+        let Self { claims, lost_slices, claimed_bytes, queue, urgent_slice_counts, .. } = self;
         let mut jobs = Vec::new();
+        for job_id in held_jobs {
+            let Some(claim) = claims.get_mut(job_id) else { continue };
+            claim.renewed_at = now;
+            let tree_index = job_id.tree_id.tree_index;
+            let urgent_slice_count = urgent_slice_counts.get(&(claim.key_index, tree_index));
+            // Otherwise the urgent jobs of later trees would overtake it.
+            if !claim.is_urgent && urgent_slice_count > Some(&claim.slice_index) {
+                claim.is_urgent = true;
+                let identity = &state.get_key(claim.key_index).identity;
+                let seed = (&key_encryption_key.derive_signing_tree(identity, tree_index)?).into();
+                let subtree_count = claim.layout.get_subtrees_per_slice();
+                jobs.push(TreeJob { job_id: *job_id, subtree_count, seed, is_urgent: true });
+            }
+        }
         let is_busy = capacity == BUSY_JOB_CAPACITY;
         for &UnbuiltTree { seconds, key_index, tree_index, urgent_slice_count } in queue.iter() {
             let key = state.get_key(key_index);
@@ -141,6 +157,7 @@ impl TreeWork {
                         slice_index,
                         renewed_at: now,
                         has_result: false,
+                        is_urgent: slice_index < urgent_slice_count,
                         missing_builder_count: lost_slice
                             .map_or(1, |(_, builder_count)| *builder_count),
                     }
@@ -190,6 +207,9 @@ impl TreeWork {
             queue.len() > earlier_len
         });
         queue.sort_unstable();
+        self.urgent_slice_counts = (queue.iter().filter(|tree| tree.urgent_slice_count > 0))
+            .map(|tree| ((tree.key_index, tree.tree_index), tree.urgent_slice_count))
+            .collect();
         let is_needed = |TreeJobId { tree_id, .. }: &TreeJobId, slice_index: u32| {
             state
                 .find_key_by_id(tree_id.key_id)
