@@ -50,6 +50,7 @@ In `tests/core/congestion.rs`, a delay that rises from 65 to 300, 450, 800 or 1,
 ## The rate of the cores
 It is now the signatures that were computed, per time in which the threads had work. That is at least the rate of arrivals, however late each signature is.
 Jobs whose callers had gone used to count too, which raised the estimate just when clients timed out. That is presumably part of [the cluster's collapse](capacity.md#what-remains); it was not isolated there.
+With this and the ledger's other changes, 60 signers held 160,000/s from plain clients at a p99 of 720 ms. At 300,000/s their goodput was 55,000 to 74,000/s, with saturated generators and the leader's applier at 96%, so **goodput past the cluster's peak is not shown**.
 A first version sampled only during a backlog, and rose otherwise. After a pause it bound three times too much: the simulated recovery took 4.6 s instead of 2.8.
 
 ## Pauses
@@ -63,6 +64,9 @@ Traces of `leafsign_stage_*` during `--bench overload` showed these causes:
 | A backlog above half of `queue_capacity` was parsed and refused at once, so clients used up 40 attempts. | It takes the unread, delayed refusal. |
 | With new connections the backlog is in the listener, so building went on. | Waiting handshakes count as a backlog. |
 | Before overload was declared, the kernel's accept queue grew to a client's timeout. Every handshake went to a client that was about to leave: no signature for 0.6 to 1.2 s. | The listener empties that queue, and shortens it once its own is full. |
+
+That urgency first caused a stall of its own. When a new key's rate jumped, the urgent jobs of its later trees overtook the job of its next tree for 2 s, and the independent check's `overload-3` failed in its first phase, in one of three runs.
+The leader now sends a held job again once it is urgent.
 
 A wrong guess was that those sockets were already closed. The connection's first poll had checked that all along, and an earlier check changed nothing.
 
