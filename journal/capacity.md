@@ -92,10 +92,15 @@ Without them they take 90 to 97 and 24 to 32 MB, against 76 to 87 and 19 to 31 w
 **A mistake:** at first a lookup overtook any number of entries. At saturation the leader then decided for the followers' signers faster than it applied, and p99 rose from 90 to 200 ms.
 It now overtakes at most eight tasks.
 
+## Slow signers, again
+
+With the ledger faster, p50 at 120,000/s was 104 to 129 ms, but p99 was 190 to 315. The signers' machines were between 42% and 93% busy, and the busiest delayed signatures by up to 180 ms.
+Plain clients give a slow host its full share, and it still built trees, because it counted as busy only with 64 signatures outstanding. Now any signature that takes over 10 ms has that effect.
+
+On 18 signers at 39,000/s with 8 keys, in three alternating pairs of 9 s, p99 was 133, 141 and 125 ms with the change, and 157, 161 and 163 without.
+
 ## What remains
 
-- **The tail at 120,000/s is now the signers'.** In one run their machines were between 42% and 93% busy, and the busiest delayed signatures by up to 180 ms. Plain clients give a slow host its full share, and it still builds trees:
-  it counts as busy only once 64 signatures are outstanding. Counting it as busy after any signature of over 10 ms passes the simulator, but was not measured, and is not built.
 - **The head** is the longest step of a commit: a write takes 4 to 6 ms on these machines, and first waits for the previous one.
 - Far past the peak, plain clients still lose most of the goodput: at 300,000/s it was 55,000 to 74,000/s. Each HTTP/1.1 attempt that times out closes its connection, and each bound request that times out returns as a replay.
   The generators were saturated as well, so that run says little about the signers.

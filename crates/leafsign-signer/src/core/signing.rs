@@ -230,6 +230,10 @@ impl Core {
         self.signing.record_work(context.time.monotonic, signed_count);
         for SignReceipt { call, subtree_id, leaf_index, permit, error, .. } in receipts {
             if let Some(permit) = permit {
+                // On a slow host, signatures are late long before the smallest window is full.
+                if context.time.monotonic > permit.get_sent_at() + TARGET_DELAY {
+                    self.tree_jobs.record_backlog();
+                }
                 self.signing.stage.window.complete(context.time.monotonic, permit);
             }
             self.admission.release(call.client);

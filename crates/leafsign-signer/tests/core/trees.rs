@@ -204,6 +204,22 @@ fn leaves_tree_jobs_to_others_for_a_while_after_a_backlog() {
 }
 
 #[test]
+fn leaves_tree_jobs_to_others_after_one_late_signature() {
+    for (delay_ms, is_busy) in [(5, false), (20, true)] {
+        let mut harness = Harness::start();
+        harness.request(1, 0..1);
+        let batch = harness.take_batch();
+        harness.bind(&batch);
+        harness.run_tree_work();
+        harness.advance_ms(delay_ms);
+        assert_eq!(harness.sign_all().len(), 1);
+        harness.advance_ms(100);
+        let capacity = harness.last_heartbeat.as_ref().unwrap().job_capacity;
+        assert_eq!(capacity == BUSY_JOB_CAPACITY, is_busy, "capacity {capacity}");
+    }
+}
+
+#[test]
 fn defers_a_job_that_is_not_urgent_for_two_seconds_of_a_backlog() {
     let mut harness = Harness::start();
     harness.request(1, 0..400);
