@@ -52,7 +52,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [The hash kernel](hash-kernel.md).
 - [Work per signature](work-per-signature.md).
 - [Signer throughput](signer-throughput.md).
-- [Admission at every entrance of a signer](signer-admission.md).
+- [The signer's pool](signer-pool.md): divided or simple.
+- [Packets, system calls and wake-ups per request](signer-packets.md).
+- [Admission at every entrance of a signer](signer-admission.md). Its credit for building is **replaced** by [the pool](signer-pool.md).
 - [The signer's CPU time](signer-cpu.md). Its scheduler is **replaced** by [admission](signer-admission.md).
 - [The signer under overload](signer-overload.md). Its rule for refusal is **replaced** by [admission](signer-admission.md).
 - [The tail of a local cluster](local-latency.md).
@@ -62,6 +64,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The client's retries and failover](client-retries.md).
 - [The client: networks, start-up and wide inputs](client-stack.md).
+- [Large files](large-files.md): the passes of `sign`, and the other commands on wide inputs.
 - [Interfaces](interfaces.md): each way of calling the service, against its floor.
 - [Who signed, and who may sign](access.md).
 - [Devices](devices.md): runs with real verifiers.
