@@ -33,7 +33,7 @@ Both are one `FairQueue` of signatures, closures and jobs; commit 4dada1c has th
 | A quiet team beside 1,024 open requests: p50, ms | 14.6 to 15.7 | 11.0 to 11.9 |
 | Its p99 | 94 to 167 | 95 to 163 |
 
-The last two rows are from `isolation-run`, before the changes of [quiet teams](quiet-teams.md).
+The last two rows are from `isolation-run`, before connections were polled in a fair queue.
 
 **Chosen: divided.** The simple pool costs two wake-ups per request, and three threads compete for two cores. Building is one flow among the teams there, so it can still stall.
 Its only gain is the quiet team's median. The divided pool kept its simplification: no credit, no allowance, one queue and one batch size.
