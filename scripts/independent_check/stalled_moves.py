@@ -1,7 +1,10 @@
 """Second failures, restores and take-overs while a move is stalled in the transfer of one head."""
 
 import random
+import re
+import subprocess
 import time
+from collections.abc import Callable
 from copy import copy
 from dataclasses import replace
 from functools import partial
@@ -60,14 +63,17 @@ def run_take_over_during_moves(production: Cluster, seed: int) -> None:
     recovering.start_from_backup(backup)
     for round_index, write_count in enumerate((1, 0, 0, 1)):
         with record_step(production.history, f"--take-over {STALL_POINTS[write_count]}"):
-            serving.stall_move(write_count)
             recovering.cluster.wait_until_sealed()
+            # Odd rounds stall the coordinator's head. In the first round, only the coordinator has a log.
+            coordinator = find_highest_log(recovering.cluster)
+            serving.stall_move(write_count, coordinator if round_index % 2 else (coordinator + 1) % 3)
             # This cluster's configuration still names the old stores.
             expect_refusal(recovering.cluster, "--restored", "--take-over", "--stores-intact", "--yes")
             recovering.configure_stores(serving.cluster.stores)
             recovering.restart_nodes(recovering.cluster.ledgers)
             recovering.cluster.wait_until_sealed()
             expect_refusal(recovering.cluster, "--restored", "--yes")
+            recovering.slot = serving.slot
             if round_index:
                 serving.sealed.end = time.monotonic()
             copy_time = recovering.take_over(serving.cluster, copy_time) - 1e-6
@@ -90,6 +96,20 @@ class StalledMoves(StoreMoves, WrongAnswers):
     def repair_new_stores(self) -> None:
         for store in self.cluster.stores:
             store.limit_head_writes(UNLIMITED)
+
+    def recover_as_advised(self, run_command: Callable[[], subprocess.CompletedProcess[str]]) -> None:
+        """A restore needs its coordinator's head. If that one is stalled, the error must name the replica to stop."""
+        if (result := run_command()).returncode:
+            node = self.cluster.ledgers[self.slot]
+            self.history.expect_equal(f"the advice in {result.stderr!r}", f"stop {node.name}" in result.stderr, True)
+            self.cluster.kill_nodes([node])
+            result = run_command()
+            self.history.expect_equal(f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, 0)
+            self.cluster.start_nodes([node])
+
+    def run_take_over_command(self) -> None:
+        options = ("--restored", "--take-over", "--yes", "--timeout", 15)
+        self.recover_as_advised(partial(self.cluster.run_operator_command, None, "recover", *options))
 
     def resume_teams(self) -> None:
         """A restore precedes this call, and so runs while the move is stalled."""
@@ -148,16 +168,16 @@ class StalledMoves(StoreMoves, WrongAnswers):
         self.roll_back(self.cluster.nodes, disks)
         self.refuse_recovery("--nothing-lost")
         time.sleep(1.5)
-        result = self.run_recover_command("--timeout", 10)
-        if result.returncode:
-            # A restore needs its coordinator's head, so the error must name that replica, which the operator stops.
-            node = self.cluster.ledgers[self.slot]
-            self.history.expect_equal(f"the advice in {result.stderr!r}", f"stop {node.name}" in result.stderr, True)
-            self.cluster.kill_nodes([node])
-            self.run_recover(0, "--timeout", 15)
-            self.cluster.start_nodes([node])
+        self.recover_as_advised(partial(self.run_recover_command, "--timeout", 15))
         self.resume_teams()
         self.expect_finished_move(self.old_stores)
+
+
+def find_highest_log(cluster: Cluster) -> int:
+    """Returns the slot of a sealed cluster's highest log; in a tie, the lowest one."""
+    status = cluster.run_operator_command(None, "cluster", "status").stdout
+    logs = re.findall(r"(?m)^ledger-(\d) .*epoch (\S+) term (\d+) index (\d+)", status)
+    return int(max(logs, key=lambda log: (log[1], int(log[2]), int(log[3])))[0])
 
 
 def is_head_advancing(store: Store) -> bool:

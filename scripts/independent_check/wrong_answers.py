@@ -178,13 +178,16 @@ class WrongAnswers(Restores):
             self.history.expect_equal(f"state of the serving cluster after {options}", serving.get_state(), "ready")
         self.workload.wait_until_signing()
 
+    def run_take_over_command(self) -> None:
+        self.cluster.run_operator_command(0, "recover", "--restored", "--take-over", "--yes")
+
     def take_over(self, serving: Cluster, copy_time: float) -> float:
         """Returns the time at which `serving` stopped answering, which must be before the command returns."""
         prefix, start = f"{serving.signer_prefix}signer", time.monotonic()
         # The new history answers 403 before its time is known.
         suspension = Restriction("suspended", "", start)
         self.history.restrictions.append(suspension)
-        self.cluster.run_operator_command(0, "recover", "--restored", "--take-over", "--yes")
+        self.run_take_over_command()
         now = time.monotonic()
         self.sealed = Restriction("sealed", prefix, now, now)
         self.history.restrictions.append(self.sealed)
