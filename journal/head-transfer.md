@@ -28,7 +28,7 @@ until it read the record, and overstated the remaining leaves for up to 4 s (P4)
 - **A head whose store has failed is replaced by a new ID,** as before, since that is how a dead store is removed.
 
 The [model](heads-model.md) `head_transfer` was written after the code. It found no hole, and shows that each reservation needs a new nonce, also after a snapshot;
-the replica draws it from the generator that [mixes in the CPU's](library-assumptions.md) at each call. A unit test interleaves two processes with late writes and emptied stores, and the simulator checks each write.
+a reverted kernel can repeat its random numbers, so the nonce now also depends on the object that the reservation replaces. A unit test interleaves two processes with late writes and emptied stores, and the simulator checks each write.
 
 ## What went wrong
 Seeds with a move about every half second found these within 38,000 runs, and a model-made review found the last.

@@ -173,7 +173,14 @@ pub fn advance_transfer(
             is_due
         }
         Content::Missing | Content::Head(_) | Content::Redirect(_) => {
-            let reservation = create_redirect(destination, source, nonce, None);
+            // A resumed snapshot can repeat `nonce`, but then replaces a later object than before.
+            let offset = match content {
+                Content::Head(head) => head.counter + 1,
+                Content::Redirect(other) => other.head.map_or(other.nonce, |head| head.counter + 1),
+                _ => 0,
+            };
+            let reservation =
+                create_redirect(destination, source, nonce.wrapping_add(offset), None);
             objects.write_redirect(now, destination, reservation);
             false
         }

@@ -126,3 +126,35 @@ fn finds_a_head_from_its_first_store_after_each_step_of_a_transfer() {
     stores.0.remove(&destination);
     assert_eq!(locate_head(&mut stores, 0).state, LocationState::Vacant);
 }
+
+#[test]
+fn accepts_no_old_release_after_a_snapshot_repeats_its_nonce() {
+    let (mut stores, mut objects, now) =
+        (create_stores(), Objects::new(create_key()), Duration::ZERO);
+    let (source, destination) = (create_address(0), create_address(1));
+    let run_requests = |stores: &mut MemoryStores, objects: &mut Objects| {
+        for request in objects.take_requests() {
+            objects.handle_response(now, stores.apply_request(&request));
+        }
+    };
+    objects.refresh_object(now, &source, 0, now);
+    objects.refresh_object(now, &destination, 0, now);
+    run_requests(&mut stores, &mut objects);
+    let mut snapshot = objects.clone();
+    for _ in 0..2 {
+        advance_transfer(now, &mut objects, &source, &destination, 7);
+        run_requests(&mut stores, &mut objects);
+    }
+    for _ in 0..2 {
+        SEARCH.locate_head(&objects, &source).advance_location(now, &mut objects, Duration::MAX);
+        run_requests(&mut stores, &mut objects);
+    }
+    assert!(matches!(stores.find_content(&destination), Some(Content::Head(_))));
+
+    // The snapshot reads the destination again, but not the source.
+    snapshot.refresh_object(now, &destination, snapshot.get_next_sequence(), now);
+    run_requests(&mut stores, &mut snapshot);
+    advance_transfer(now, &mut snapshot, &source, &destination, 7);
+    run_requests(&mut stores, &mut snapshot);
+    assert_eq!(locate_head(&mut stores, 0).state, LocationState::Vacant);
+}
