@@ -66,7 +66,7 @@ Traces of `leafsign_stage_*` during `--bench overload` showed these causes:
 | Before overload was declared, the kernel's accept queue grew to a client's timeout. Every handshake went to a client that was about to leave: no signature for 0.6 to 1.2 s. | The listener empties that queue, and shortens it once its own is full. |
 
 That urgency first caused a stall of its own. When a new key's rate jumped, the urgent jobs of its later trees overtook the job of its next tree for 2 s, and the independent check's `overload-3` failed in its first phase, in one of three runs.
-The leader now sends a held job again once it is urgent.
+The leader now sends a held job again once it is urgent. After that, the longest quiet call at the onset of the slow links took 4.8 and 4.9 s.
 
 A wrong guess was that those sockets were already closed. The connection's first poll had checked that all along, and an earlier check changed nothing.
 
