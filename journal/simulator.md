@@ -143,8 +143,15 @@ Most of those failures had one cause, which [head-transfer.md](head-transfer.md)
 | the transfer and the tighter checks | 36,000 | 2 | 34,000 | 9 |
 | with their fixes | 67,000 | 1 | 44,000 | 3 |
 | b3f336f and b1d1978 | 113,000 | 8 | 41,000 | 2 |
+| 3b3e67b, before its last rebase; from seed 40,000,000 | 112,000 | 0 | | |
+| 6e4812f; seeds 50,000,000 to 50,099,999 | 100,000 | 1 | | |
 
-None reused a leaf. Each defect of the product:
+The run on 6e4812f made 17.5 million signatures, with 179,000 memory reverts, 33,000 clones and drills, 28,000 moves, 70,000 transferred heads, 44,000 restores and 7,000 refills.
+In 124 runs a store was rolled back unreported, and in 19 of them the resulting violation was exempted.
+Its failure, seed 50055818, is a stall. The election's jitter was seeded with `nonce ^ slot`, and a bootstrap's nonces are `n + slot`, so two slots had the same jitter and always campaigned in one millisecond.
+The higher ballot had the shorter log, and a clone had forked the third voter, so neither won.
+
+No seed reused a leaf with intact stores. The other defects of the product:
 
 | symptom | cause | fix | scenario |
 |---|---|---|---|
