@@ -1,7 +1,7 @@
 # Bounds at ten times the size
 
 The goal: with 10,000 keys, 3,000 teams of 1,000 grants and 600 sessions, nothing grows without bound, and a flood at most doubles a quiet team's p99.
-`isolation-run` measures that. Figures are from a 32-vCPU AMD EPYC VM.
+`isolation-run` measures that; [quiet-teams.md](quiet-teams.md) replaces the figures beside floods, and explains the stall. Figures are from a 32-vCPU AMD EPYC VM.
 
 ## What failed at 0879095
 | flood or size | cause | change |
@@ -72,6 +72,6 @@ For new requests its profile is flat, and the largest item is the audit chain's 
 The appending thread takes 0.5 to 0.7 µs of that CPU. I expected to shorten the rest, and did not: at 250,000 a second the index threads take about a quarter of a core, off the request's path.
 
 ## What is left
-- A flood of retries of cold, old requests still reads the disk on the applier.
+- A flood of retries of cold, old requests still reads the disk on the applier, though [a batch at once](quiet-teams.md#changes).
 - Keys, teams and revoked tokens are never removed. Only an admin can add them.
 - Entry hashes take 8 bytes of the archive per entry, also while the ledger is full: up to 0.7 GB a day under a flood.
