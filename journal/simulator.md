@@ -167,6 +167,9 @@ No seed reused a leaf with intact stores. The other defects of the product:
 | A move was refused after a skip by time. | The lost history had retired the destination with a higher generation. | Such a restore takes its epoch's number as the generation. | yes |
 | A frozen key answered 503 forever. | Every shortcut was sent twice once a commit took over 250 ms. | d5670be | no |
 
+Of the 14 new scenarios for moves, seals and catch-ups, 11 fail on 7f0b35d. The others are a dead store's replacement, a restart with other stores, and a restore that loses its leader;
+the last one therefore does not reproduce seed 6041865.
+
 `diagnose_group` now predicts each vote with the election's own `Log::counts_vote`, and one `assess_heads` serves the gate, the diagnosis and the restore.
 It keeps both earlier conditions, since each detects a rollback that the other misses: a quorum of known voters behind a commit, or no head at all with it.
 
