@@ -428,3 +428,24 @@ Seed 11 ran every scenario on a release build of 11a2a69, at load averages of 66
 | `moves-stalled`, twice | The new store of the restore's coordinator refused its head. `recover --restored` claimed the other heads, and failed with "the prepared restore has expired; run the command again". | 3b3e67b names the store and the remedy, but the restore still needs that head. **The step was changed:** it demanded success at once, and now also accepts an error that names the replica to stop, if the restore then succeeds while the store still refuses. A last step always stalls the coordinator's head. |
 | `qemu` | No key creation finished within 90 s, while the guest's replicas reached term 141. | The load rose to 200. At 105 to 150, the same build had 4 leaders in four trials and passed; 0.2.0 beside it had 7. |
 | `first-release`, three times | The check's own mistakes: a missing binary, a configuration from the wrong release, and a build of b27ba6c, which precedes 0.1.0 and has another data format. | It passed with ef22d01. |
+
+Seed 11 then ran `qemu`, `stores-lost` and the four `moves-*` on 3b3e67b. `moves-take-over` failed once, on the same limit of a restore: the take-over sealed the serving cluster,
+and then waited for its coordinator's head, so neither cluster signed. **That step was changed in the same way.** Its next run did not meet the case, so two of its rounds now stall the highest log's head; it then passed too.
+
+### The run on 6e4812f
+Seed 22256, drawn at random, ran all 34 scenarios once on a release build, and six again with PostgreSQL or duplicated writes, at load averages of 16 to 57.
+**No run violated P1 to P5:** 40 runs, 2,765,203 attempts, 914,919 signatures. The checker rejected all 33 edited histories of `dev-a` and `restores`, and found the control's reuse.
+
+**`overload-3` failed** in the phase "one follower's links are slow". Two of three signers answered nothing for 5 s, while the third answered within 50 ms; there was no election.
+A quiet call took 5.3 s against the limit of 3 s, and goodput was 508 a second against 600. The machine's load was not the cause: these further runs, with the same seed, were at load averages of 14 to 22.
+
+| build | failed runs | longest quiet call in that phase, per run (s) |
+|---|---|---|
+| 6e4812f | 4 of 9 | 5.2, 5.2, 4.1, 3.6, 2.1, 0.4, 0.0, 0.0, 0.0 |
+| 0.2.0 | 0 of 3 | 0.4, 0.0, 0.0 |
+| 6e4812f, with `send_copies` treating a lagging replica as one that will not answer | 0 of 6 | 0.5, 0.5, 0.1, 0.1, 0.0, 0.0 |
+
+The cause, by reading: a signer leaves a lagging home, but does not copy the batches that it sent there, and they fill its shrunken window for up to `LEDGER_TIMEOUT`.
+0.2.0 has the same rule for copies; why it did not stall was not traced. The last row is an experiment that ran no other test.
+
+Not covered: real buckets, lost unsynced writes, a full disk, clock jumps, roles and logins under faults, memory clones during a move or an upgrade, and overload over UDP.
