@@ -101,6 +101,7 @@ On 18 signers at 39,000/s with 8 keys, in three alternating pairs of 9 s, p99 wa
 
 ## What remains
 
+- **Both targets are still missed** in [the release's runs](release-0.3.0.md#capacity). The peak is set by the signers' cores, which also run the tunnel.
 - **The head** is the longest step of a commit: a write takes 4 to 6 ms on these machines, and first waits for the previous one.
 - Far past the peak, plain clients still lose most of the goodput: at 300,000/s it was 55,000 to 74,000/s. Each HTTP/1.1 attempt that times out closes its connection, and each bound request that times out returns as a replay.
   The generators were saturated as well, so that run says little about the signers.

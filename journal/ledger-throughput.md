@@ -103,3 +103,7 @@ In a closed loop the rate is the outstanding requests divided by the latency, an
 
 Both profiles are flat, with no function above 4%. The largest differences among the first 19 functions are `memmove` on the applier (3.2%, was 1.7%), `get_key_mut` (1.3%) and `insert_record` (1.2%).
 None explains 11%, so nothing was changed.
+
+## After the changes for 120,000/s
+[Those changes](capacity.md#where-120000s-waited) closed the gap. Three alternating runs on an idle VM, in thousands of bindings/s: 564, 632 and 570 for 0.2.0; 685, 679 and 677 with them but without mimalloc; 726, 745 and 760 with it.
+Lookups could then still overtake any number of entries, so p99 was 118 to 245 ms. [The release's runs](release-0.3.0.md#one-machine) have the limit.

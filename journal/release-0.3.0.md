@@ -1,87 +1,87 @@
 # Figures of release 0.3.0, against 0.2.0
 
-[Performance](../docs/performance.md) has the method and the current figures. This entry has every run of the three regions, on builds of the release's last hours.
-Cells are milliseconds in central, west and europe. Each region also has a store of 4 cores and four load machines of 8. Release 0.2.0 cannot use PostgreSQL, so it has an S3 mock that answers at once.
-`bench check --ledger` found no violation in any run, and no request failed outside the table of capacity.
+[Performance](../docs/performance.md) has the method and the current figures. This entry has each run, on 6e4812f unless stated. Triples are milliseconds in central, west and europe.
+Each region also has a store of 2 cores and four load machines of 8. Release 0.2.0 cannot use PostgreSQL, so it has an S3 mock that answers at once.
+`bench check --ledger` found no violation in any run of 6e4812f, and no request failed unless stated.
 
-The hosts are shared. They took up to four of a replica's eight cores away, which moves p99 more than most changes do.
+The hosts are shared, and move p99 more than most changes do. Each set of runs had new hosts, so only alternating runs compare builds. Commit 7f0b35d has this entry with all runs of the earlier builds.
 
-## Latency at 12,000/s, with 0.1% loss
+## Latency at 12,000/s
 
-The bare round trips are UDP echoes along a request's hops during the same run, added up as distributions. The ledger also has 1,000 idle keys.
+The bare round trips are UDP echoes along a request's hops during the same run, added up as distributions. Runs are in order, with 0.1% loss unless stated.
 
-| build, store | p99 | p99 of the bare round trips | 0.2.0, in the next run |
+| run | p50 | p99 | p99 of the bare round trips |
 |---|---|---|---|
-| 6b5deb7, PostgreSQL | 98, 98, 112 | 83, 83, 98 | 194, 372, 368 |
-| | 108, 114, 104 | 104, 98, 92 | 165, 370, 356 |
-| | 103, 100, 125 | 82, 81, 103 | 149, 303, 194 |
-| The same, one request per connection | 149, 137, 142 | 92, 90, 101 | 165, 381, 280 |
-| Earlier builds, PostgreSQL | 119, 113, 128 | 88, 84, 100 | 140, 161, 384 |
-| | 104, 103, 117 | 84, 83, 97 | |
-| The same, one request per connection | 113, 116, 127 | | |
-| The same, while hosts took cores away | 118, 171, 127 | 104, 107, 104 | |
-| | 116, 152, 135 | 96, 97, 109 | |
-| | 128, 120, 162 | 91, 95, 116 | |
-| MinIO | 178, 140, 195 | | 111, 105, 177, on MinIO |
-| | 167, 134, 194 | | |
-| S3 Standard's service times | 276, 261, 274 | | 190, 146, 186, with those times |
-| | 283, 271, 298 | | |
+| PostgreSQL | 78, 78, 95 | 89, 89, 105 | 77, 77, 95 |
+| 0.2.0 | 76, 77, 92 | 84, 86, 100 | 76, 78, 91 |
+| PostgreSQL | 77, 77, 93 | 89, 91, 105 | 78, 78, 91 |
+| 0.2.0 | 75, 77, 93 | 84, 88, 104 | 76, 77, 93 |
+| PostgreSQL; one load machine in europe missed the start | 77, 78, 93 | 87, 88, 124 | 76, 78, 91 |
+| One request per connection | 83, 83, 100 | 96, 94, 118 | 76, 77, 94 |
+| 1% loss | 77, 78, 93 | 91, 91, 103 | 75, 77, 91 |
+| 5% loss | 80, 81, 97 | 103, 157, 188 | 75, 76, 92 |
 
-**On a bucket, 0.3.0 is slower than 0.2.0:** by 30 to 65 ms with MinIO in central and west, and by about 100 ms with S3 Standard's times. A request now waits for about two writes instead of one read.
-In the bucket runs, europe's replica was on a slow host. The tail of 0.2.0 on the instant mock has not been traced; it did not appear in its two bucket runs.
+So heads on PostgreSQL cost 1 to 6 ms at p99, against 0.2.0 on a store without latency. The 124 ms was not traced. Loss in bursts was not run on these machines.
 
-| loss | build | p99 | bare |
-|---|---|---|---|
-| 1% | 6b5deb7 | 94, 101, 120 | 78, 83, 98 |
-| | | 92, 99, 114 | 77, 82, 97 |
-| | | 93, 98, 112 | 78, 81, 96 |
-| | earlier | 91, 96, 110 | 78, 85, 94 |
-| 5% | 6b5deb7 | 121, 165, 174 and 121, 163, 188 | |
-| | earlier | 111, 163, 180 | |
+On noisier hosts, 6b5deb7 had a p99 of 98 to 125 ms over bare round trips of 81 to 104, and 0.2.0 had 149 to 372.
+**On a bucket, 0.3.0 is slower than 0.2.0,** because a request waits for about two writes instead of one read. Only builds before 7f0b35d ran beside it:
 
-The runs at 1% had quieter hosts than those at 0.1%, and no idle 0.2.0 beside them. Loss in bursts was not run on these machines.
+| store | 0.3.0, two runs | 0.2.0 |
+|---|---|---|
+| MinIO | 178, 140, 195 and 167, 134, 194 | 111, 105, 177 |
+| S3 Standard's service times | 276, 261, 274 and 283, 271, 298 | 190, 146, 186 |
 
 ## Faults
 
-The slowest request when central goes silent is in brackets for central itself, whose clients must time out and call another region.
+The leader's processes are paused, then cut off, and then lose power. The region's fault is a partition, which takes 0.6 s or more to reach all nodes. Central's own slowest request is then in brackets.
+The steps run at fixed times, and the frozen signer is not chosen by its load. The short runs have 8 keys and only the two faults of the leader, so their p99 is not the schedule's.
 
-| run | p99 | slowest: the leader goes silent | slowest: central goes silent |
+| run | p99 | slowest: the leader goes silent | slowest: central is silent |
 |---|---|---|---|
-| 300 s, PostgreSQL, 6b5deb7 | 251, 178, 186 | 582, 553, 500 | (836), 518, 471 |
-| 300 s, PostgreSQL, the first build with [the shortcut](shortcut.md) | 249, 177, 185 | 586, 481, 528 | (946), 479, 522 |
-| 300 s, PostgreSQL, before it | 283, 188, 183 | 516, 428, 506 | (893), 467, 524 |
-| 300 s, 0.2.0 | 679, 469, 542 | 2,359, 1,638, 2,277 | (909), 455, 522 |
-| 66 s, PostgreSQL, 5 replicas | 332, 215, 265 | 471, 414, 582 | (942), 473, 428 |
-| 66 s, MinIO | 410, 299, 308 | 709, 594, 651 | (995), 545, 602 |
-| 66 s, S3 Standard's times | 1,083, 876, 907 | 1,106, 983, 3,047 | (3,637), 2,687, 2,933 |
+| 300 s, PostgreSQL | 260, 168, 167 | 424, 430, 354 | (840), 614, 594 |
+| 44 s, 5 replicas | 309, 186, 265 | 299, 262, 367 | (889), 463, 395 |
+| 44 s, MinIO | 395, 283, 276 | 512, 489, 418 | (999), 489, 426 |
+| 44 s, 5 replicas¹ | 264, 198, 230 | 303, 272, 369 | (606), 459, 395 |
+| 44 s, MinIO¹ | 574, 489, 362 | 717, 631, 569 | (975), 901, 651 |
+| 44 s, S3 Standard's times¹ | 626, 523, 386 | 791, 639, 569 | (1,343), 999, 598 |
+| 300 s, 6b5deb7² | 251, 178, 186 | 582, 553, 500 | (836), 518, 471 |
+| 300 s, 0.2.0, on noisy hosts² | 679, 469, 542 | 2,359, 1,638, 2,277 | (909), 455, 522 |
 
-The short runs have 16 keys and only the two faults of the leader, so their p99 is not the schedule's. The hosts were noisy in the run of 0.2.0, and a fault of the scripts left europe's replica down for its last 40 s.
+¹ "The earlier build", from shortly before 6e5af25, with large packets and no loss. ² The leader's fault was a partition too, whose spread adds to the slowest request.
 
-Central's p99 is set by the 40 s without its region, when its clients call west and take 223 ms at the median.
-
-With S3 Standard's times, signers answered 17,780 attempts with 503. A signer's window takes any delay of the ledger above 250 ms for congestion, and shrinks, even when the stores cause it.
+In the 300 s run, the failover itself took 438 ms in west and 379 in europe when central went silent. **Leadership then moved twice more between the two remaining replicas,** 11 and 27 s later, which caused the 614 and 594 ms.
+Europe also had 684 ms eight seconds after its replica restarted with an empty disk. Neither was traced. Central's p99 is set by the 40 s in which its clients call west.
 
 ## Capacity
 
-[The mix](capacity.md), large packets and no loss; 10 s after a warm-up.
+[The mix](capacity.md), large packets and no loss; 8 to 12 s after a warm-up. In the first two runs the leader's host stole 0.4 to 0.6 cores, and at the peak the signers' machines were about 97% busy. The rows of the earlier build were checked without the ledger's audit log.
 
-| offered per second | build | p99 | failed |
+| offered per second | clients | p99 | failed |
 |---|---|---|---|
-| 12,000 | 3 lookups at a time | 121, 112, 132 | 0 |
-| 12,000, on 600 signers, without the mix | | 111, 112, 157 and 112, 117, 134 | 0 |
-| 120,000 | 0.2.0 | a collapse to 62,000 to 98,000/s | 14% |
-| 120,000 | 3 lookups at a time | a collapse, on a slow leader | 11% |
-| | | 424, 368, 756 and 178, 158, 202 | 0 |
-| 120,000 | 16 lookups at a time | 192, 209, 249 and 184, 175, 283 | 0 |
-| 160,000 | 16 | a collapse | 10% |
-| 210,000, by the library's clients | 16 | 168,000 to 193,000/s served | 4% |
+| 120,000 | plain | 188, 177, 213 | 0 |
+| 120,000 | plain | 191, 159, 164 | 0 |
+| 250,000 | the library's | 9,036, 7,229, 3,459; 194,000 to 228,000/s served | 0 |
+| 120,000 | plain | 137, 170, 149 | 0 |
+| 120,000, the earlier build | plain | 315, 190, 216 | 0 |
+| 160,000, the earlier build | plain | 693, 735, 734 | 0 |
+| 240,000, the earlier build | the library's | 508, 395, 362 | 0 |
+| 280,000, the earlier build | the library's, in batches of 8 | 618, 392, 390 | 25 |
+| 300,000, the earlier build | plain, on saturated load machines | a collapse to at most 74,000/s | 48% |
+| 120,000, 6b66ccd | plain | 192, 209, 249 and 184, 175, 283 | 0 |
+| 160,000, 6b66ccd | plain | a collapse | 10% |
+| 210,000, 6b66ccd | the library's | 168,000 to 193,000/s served | 4% |
+| 120,000, 0.2.0, on other hosts | plain | a collapse to 62,000 to 98,000/s | 14% |
+
+600 signers, ten per machine, served 12,000/s at a p99 of 111 to 157 ms in two runs of an earlier build.
 
 ## One machine
 
-Three alternating runs on an idle machine with 32 vCPUs.
+Three alternating runs on an idle machine with 32 vCPUs. The host delayed the vCPUs by 23 s in the first run of 0.2.0.
 
 | | 0.3.0 | 0.2.0 |
 |---|---|---|
-| The ledger alone, bindings/s | 546,000, 577,000, 548,000 | 513,000, 678,000, 611,000 |
-| `dev-load` at 12,000/s: p50; p99 in ms | 12.0 to 12.5; 25 to 31 | 9.5 to 11.3; 20 to 59 |
+| The ledger alone, bindings/s | 639,000, 704,000, 789,000 | 512,000, 660,000, 667,000 |
+| Its p99 in ms | 85, 75, 76 | 101, 78, 80 |
+| Its leader's RSS in MiB | 380 to 385 | 286 to 298 |
+| `dev-load` at 12,000/s, on 9784c27 or earlier: p50; p99 in ms | 12.0 to 12.5; 25 to 31 | 9.5 to 11.3; 20 to 59 |
 | Its replicas' cores in all | 2.0 to 2.1 | 1.7 |
