@@ -79,7 +79,8 @@ impl Election {
             pre_votes: BTreeSet::new(),
             highest_pre_vote: Ballot::default(),
             votes: BTreeMap::new(),
-            jitter: id.nonce ^ u64::from(id.slot.0),
+            // A cold start's nonces are consecutive, so an exclusive or would make two seeds equal.
+            jitter: id.nonce.wrapping_add(id.slot.0.into()),
         }
     }
 

@@ -191,3 +191,20 @@ fn keeps_leading_beside_a_head_that_a_later_epoch_has_claimed() {
     assert_eq!([group.heads[0].vote, group.heads[1].vote], [ballot; 2]);
     assert!(!group.run_election(2, &ALL));
 }
+
+#[test]
+fn gives_consecutive_nonces_different_campaign_times() {
+    for first_nonce in 0..16 {
+        let mut group = Group::new(5, true);
+        let list_deadlines = |index: usize| {
+            group.heads[index].id.nonce = first_nonce + index as u64;
+            group.read_head(index);
+            [(); 8].map(|()| {
+                group.expire_timer(index);
+                group.get_raft(index).get_deadline()
+            })
+        };
+        let deadlines = std::collections::BTreeSet::from_iter((0..5).map(list_deadlines));
+        assert_eq!(deadlines.len(), 5, "first_nonce {first_nonce}");
+    }
+}
