@@ -162,6 +162,10 @@ impl Replicas {
         self.get_replica(slot).readiness == Readiness::Ready
     }
 
+    pub fn is_lagging(&self, slot: Slot) -> bool {
+        self.get_replica(slot).is_lagging
+    }
+
     pub fn is_responsive(&self, slot: Slot) -> bool {
         self.is_ready(slot) && !self.get_replica(slot).is_suspected
     }

@@ -38,12 +38,13 @@ fn resends_to_the_next_nearest_replica_when_the_home_fails() {
 }
 
 #[test]
-fn leaves_a_lagging_home_without_resending_and_returns_to_it() {
+fn leaves_a_lagging_home_with_one_copy_of_its_batch_and_returns_to_it() {
     let mut harness = Harness::start();
     harness.request(1, 5..6);
     let first_batch = harness.take_batch();
     harness.replicas[0].is_lagging = true;
     harness.advance_ms(110);
+    assert_eq!(harness.take_batch().slot, Slot(1));
     harness.request(1, 6..7);
     assert_eq!(harness.take_batch().slot, Slot(1));
     harness.bind(&first_batch);

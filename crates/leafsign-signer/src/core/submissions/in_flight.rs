@@ -165,7 +165,7 @@ impl Core {
         let needs_copy = |entry: &InFlight| {
             let may_answer = |&slot| match entry.payload.is_costly() {
                 true => replicas.is_ready(slot),
-                false => slot == home || replicas.is_responsive(slot),
+                false => slot == home || replicas.is_responsive(slot) && !replicas.is_lagging(slot),
             };
             now < entry.expires_at && !entry.slots.iter().any(may_answer)
         };
