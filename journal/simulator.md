@@ -145,11 +145,19 @@ Most of those failures had one cause, which [head-transfer.md](head-transfer.md)
 | b3f336f and b1d1978 | 113,000 | 8 | 41,000 | 2 |
 | 3b3e67b, before its last rebase; from seed 40,000,000 | 112,000 | 0 | | |
 | 6e4812f; seeds 50,000,000 to 50,099,999 | 100,000 | 1 | | |
+| 9c4771f; seeds 60,000,000 to 60,099,999 | 100,000 | 1 | | |
 
 The run on 6e4812f made 17.5 million signatures, with 179,000 memory reverts, 33,000 clones and drills, 28,000 moves, 70,000 transferred heads, 44,000 restores and 7,000 refills.
 In 124 runs a store was rolled back unreported, and in 19 of them the resulting violation was exempted.
 Its failure, seed 50055818, is a stall. The election's jitter was seeded with `nonce ^ slot`, and a bootstrap's nonces are `n + slot`, so two slots had the same jitter and always campaigned in one millisecond.
-The higher ballot had the shorter log, and a clone had forked the third voter, so neither won.
+The higher ballot had the shorter log, and a clone had forked the third voter, so neither won. Each voter now has its own jitter.
+
+**The failure on 9c4771f is open.** In seed 60044805 a replica resumes from a snapshot while it coordinates a restore, and the operator starts the restore again on another replica.
+Judging by the log, the first attempt then draws a higher epoch, and claims the heads just after the second has committed. The ledger seals, and asks for another restore. No leaf is reused.
+The check was not widened for it. An attempt could instead end once it sees a claim that is newer than its request.
+
+A model-made second reading of the checks below found none that excuses a reused leaf with intact stores. One is too broad: any earlier fault of a link or a store sets `has_failed_store`,
+so a needless new ID during a move can excuse a restore. It should be tracked per store and interval.
 
 No seed reused a leaf with intact stores. The other defects of the product:
 
