@@ -446,6 +446,7 @@ A quiet call took 5.3 s against the limit of 3 s, and goodput was 508 a second a
 | 6e4812f, with `send_copies` treating a lagging replica as one that will not answer | 0 of 6 | 0.5, 0.5, 0.1, 0.1, 0.0, 0.0 |
 
 The cause, by reading: a signer leaves a lagging home, but does not copy the batches that it sent there, and they fill its shrunken window for up to `LEDGER_TIMEOUT`.
-0.2.0 has the same rule for copies; why it did not stall was not traced. The last row is an experiment that ran no other test.
+0.2.0 has the same rule for copies; why it did not stall was not traced. The last row's change is in 9c4771f, with the fix of the election's jitter.
+On that build the same seed passed `overload-3`, `overload-5`, `links`, `liveness-3`, `liveness-5`, `leaders`, `criu`, `moves-stalled` and `upgrade`; the other scenarios were not repeated.
 
 Not covered: real buckets, lost unsynced writes, a full disk, clock jumps, roles and logins under faults, memory clones during a move or an upgrade, and overload over UDP.

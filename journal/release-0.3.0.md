@@ -85,3 +85,12 @@ Three alternating runs on an idle machine with 32 vCPUs. The host delayed the vC
 | Its leader's RSS in MiB | 380 to 385 | 286 to 298 |
 | `dev-load` at 12,000/s, on 9784c27 or earlier: p50; p99 in ms | 12.0 to 12.5; 25 to 31 | 9.5 to 11.3; 20 to 59 |
 | Its replicas' cores in all | 2.0 to 2.1 | 1.7 |
+
+The last build, 9c4771f, is **slower on loopback.** These are three alternating runs of `dev-load --rate 12000 --duration 10` on an otherwise idle machine with AVX-512; none failed a request.
+The cause was not traced. Signers now build further ahead, which a short run pays for.
+
+| | 9c4771f | 0.2.0 | the baseline, b27ba6c |
+|---|---|---|---|
+| p50 in ms | 29.3, 16.1, 14.1 | 12.1, 8.9, 7.6 | 11.1, 8.8, 6.7 |
+| p99 in ms | 91, 49, 33 | 32, 25, 19 | 25, 21, 18 |
+| The signers' CPU seconds | 120 to 124 | 85 to 87 | 144 to 146 |
