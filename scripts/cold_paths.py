@@ -6,6 +6,7 @@ Usage: taskset -c 0-7 python3 scripts/cold_paths.py BINARY [BASE_PORT]
 import http.client
 import json
 import os
+import select
 import shutil
 import signal
 import ssl
@@ -127,7 +128,11 @@ class Cluster:
                 process.kill()
                 process.wait()
             else:
+                # The process holds its directory's lock until it has exited.
+                descriptor = os.pidfd_open(node["pid"])
                 os.kill(node["pid"], signal.SIGKILL)
+                select.select([descriptor], [], [])
+                os.close(descriptor)
         time.sleep(0.5)
 
     def start_nodes(self, nodes: list[Any]) -> None:
