@@ -19,6 +19,9 @@ pub enum ReplicaError {
         "the ledger has cluster version {found}, but this build supports up to {supported}; upgrade it"
     )]
     UnsupportedVersion { found: u32, supported: u32 },
+    /// The entry matches its hash, so every replica has the same bytes, and no copy repairs it.
+    #[error("this build cannot decode an intact log entry ({0}); run the build that wrote it")]
+    UndecodableEntry(leafsign_protocol::DecodeError),
 }
 
 impl ReplicaError {

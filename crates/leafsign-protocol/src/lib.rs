@@ -40,9 +40,9 @@ pub type KeyLeafIndex = u64;
 
 /// Highest version of the node-to-node messages. A link uses the highest that both ends support.
 ///
-/// Version 4 only appends enum variants, which a peer of version 3 cannot decode: send those only
-/// on a link whose negotiated version is at least 4.
-pub const WIRE_VERSION: u32 = 4;
+/// Versions 4 and 5 only append enum variants, which a peer of an earlier version cannot decode: send
+/// each only on a link whose negotiated version has it.
+pub const WIRE_VERSION: u32 = 5;
 /// Lowest version that this build supports.
 pub const MIN_WIRE_VERSION: u32 = 3;
 /// The version of this build, which all crates of the workspace share.
@@ -67,7 +67,7 @@ pub const ADMIN_TEAM: &str = "admin";
 const STACK_BUFFER_LEN: usize = 2048;
 
 /// A frame that is not a valid encoding of the expected message type.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
 pub struct DecodeError(#[from] postcard::Error);
 

@@ -364,8 +364,9 @@ impl Batch {
         if payload.is_empty() {
             return Ok(None);
         }
-        ReplicaError::check_version(decode(payload)?, max_version)?;
-        Ok(Some(decode(payload)?))
+        let version = decode(payload).map_err(ReplicaError::UndecodableEntry)?;
+        ReplicaError::check_version(version, max_version)?;
+        decode(payload).map(Some).map_err(ReplicaError::UndecodableEntry)
     }
 }
 

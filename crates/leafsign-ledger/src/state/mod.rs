@@ -66,7 +66,9 @@ pub use crate::reservations::CeilingId;
 use crate::reservations::{RecordedKey, StorePlacement};
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
-pub const CLUSTER_VERSION: u32 = 3;
+pub const CLUSTER_VERSION: u32 = 4;
+/// The first version with an [`Extension4`].
+pub const EXTENSION_4_VERSION: u32 = 4;
 /// The first version with heads, and with an [`Extension`].
 pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.
@@ -105,6 +107,8 @@ pub struct LedgerState {
     pub unconfirmed_leaves: Arc<Vec<(KeyIndex, std::ops::Range<u64>)>>,
     #[serde(skip)]
     pub extension: Extension,
+    #[serde(skip)]
+    pub extension_4: Extension4,
 }
 
 /// The fields that the state has from [`HEADS_VERSION`] on. Until then they keep their defaults.
@@ -116,6 +120,10 @@ pub struct Extension {
     pub covered_position: Option<LogPosition>,
     pub tree_blocks: TreeBlocks,
 }
+
+/// The fields that the state has from [`EXTENSION_4_VERSION`] on. Until then they keep their defaults.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Extension4 {}
 
 /// The part of the state that is small enough to copy after every entry.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -176,7 +184,10 @@ impl LedgerState {
     pub fn encode(&self) -> Bytes {
         match self.header.cluster_version {
             version @ ..HEADS_VERSION => encode(&(0u8, version, self)),
-            version => encode(&(0u8, version, self, &self.extension)),
+            version @ HEADS_VERSION..EXTENSION_4_VERSION => {
+                encode(&(0u8, version, self, &self.extension))
+            }
+            version => encode(&(0u8, version, self, &self.extension, &self.extension_4)),
         }
     }
 
@@ -187,8 +198,12 @@ impl LedgerState {
         if version < HEADS_VERSION {
             return Ok(decode::<(u8, u32, Self)>(bytes)?.2);
         }
-        let (_, _, state, extension): (u8, u32, Self, Extension) = decode(bytes)?;
-        Ok(Self { extension, ..state })
+        if version < EXTENSION_4_VERSION {
+            let (_, _, state, extension): (u8, u32, Self, _) = decode(bytes)?;
+            return Ok(Self { extension, ..state });
+        }
+        let (_, _, state, extension, extension_4): (u8, u32, Self, _, _) = decode(bytes)?;
+        Ok(Self { extension, extension_4, ..state })
     }
 
     pub fn get_key(&self, key_index: KeyIndex) -> &Key {
@@ -263,6 +278,10 @@ impl Header {
 
     pub fn has_heads(&self) -> bool {
         self.cluster_version >= HEADS_VERSION
+    }
+
+    pub fn has_version_4(&self) -> bool {
+        self.cluster_version >= EXTENSION_4_VERSION
     }
 
     /// Returns the highest index of an entry that no other history can contradict: with heads any

@@ -7,6 +7,7 @@ mod builder;
 mod node;
 mod ports;
 mod process;
+mod release;
 
 use std::ffi::OsStr;
 use std::ops::Range;
@@ -23,6 +24,7 @@ pub use self::builder::ClusterBuilder;
 pub use self::node::{Node, copy_directory};
 pub use self::ports::PortBlock;
 pub use self::process::{Process, kill_children_on_panic};
+pub use self::release::Release;
 
 /// Long enough for a loaded machine; a passing test never waits this long.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(90);

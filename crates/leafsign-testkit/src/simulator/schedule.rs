@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use leafsign_ledger::Policy;
-use leafsign_ledger::state::HEADS_VERSION;
+use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
@@ -267,7 +267,7 @@ impl Schedule {
             slot,
             build: Build {
                 policy,
-                max_cluster_version: world.settings.first_version + 1,
+                max_cluster_version: CLUSTER_VERSION.max(world.settings.first_version + 1),
                 head_store_offset,
             },
         })

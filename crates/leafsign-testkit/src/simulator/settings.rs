@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use leafsign_ledger::state::CLUSTER_VERSION;
+use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
 use leafsign_ledger::storage::StorageOptions;
 use leafsign_ledger::{Policy, ReplicaConfig, Timing};
 use leafsign_protocol::Slot;
@@ -72,7 +72,11 @@ impl Settings {
             replica_count: choose(rng, &[3, 3, 5]),
             signer_count: rng.usize(1..=3),
             store_count: choose(rng, &[1, 3, 3]),
-            first_version: if rng.u8(..8) == 0 { CLUSTER_VERSION - 1 } else { CLUSTER_VERSION },
+            first_version: match rng.u8(..8) {
+                0 => HEADS_VERSION - 1,
+                1 => CLUSTER_VERSION - 1,
+                _ => CLUSTER_VERSION,
+            },
             follower_commit: rng.u8(..3) > 0,
             timing: Timing {
                 max_pause_ms: choose(rng, &[1000, 2000]),

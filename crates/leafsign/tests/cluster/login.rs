@@ -272,7 +272,7 @@ fn reads_real_key_set_forms_from_an_issuer_with_a_self_signed_certificate() {
 
 #[test]
 fn an_upgrade_disables_a_stored_rule_without_an_owner_and_adds_the_backup_certificate() {
-    let previous = std::env::var("LEAFSIGN_PREVIOUS_BINARY").expect("scripts/test sets it");
+    let previous = leafsign_testkit::cluster::Release::V0_2.get_binary().display().to_string();
     let mut fixture = Fixture::start_with(ClusterBuilder::new(&previous), "h5w4");
     let (provider, config) = (Provider::new(&fixture), fixture.load_config());
     fixture.write_file(

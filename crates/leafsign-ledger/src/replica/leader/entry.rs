@@ -112,6 +112,9 @@ impl EntryBuilder {
 
     /// Returns the encoded entry, and starts an empty one.
     pub fn take_payload(&mut self) -> bytes::Bytes {
+        // An entry that raises the version has the new one, so that an older build refuses it
+        // before it decodes any decision (D5).
+        self.get_batch().version = self.state.header.get_entry_version();
         let payload = self.get_batch().encode();
         self.batch = None;
         payload
@@ -123,8 +126,7 @@ impl EntryBuilder {
             let elapsed_us = monotonic.saturating_sub(self.batch_opened_at).as_micros() as u64;
             self.batch_opened_at = monotonic;
             self.state.advance_clock(wall_time_ms, elapsed_us);
-            let version = self.state.header.get_entry_version();
-            Batch { version, wall_time_ms, elapsed_us, decisions: Vec::new() }
+            Batch { wall_time_ms, elapsed_us, ..Batch::default() }
         })
     }
 }

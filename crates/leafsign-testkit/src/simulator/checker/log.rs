@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use leafsign_ledger::consensus;
-use leafsign_ledger::state::{AdminEvent, Decision, EpochCause, EpochStart, KeyIndex, Verdict};
+use leafsign_ledger::state::{
+    AdminEvent, Batch, Decision, EpochCause, EpochStart, KeyIndex, Verdict,
+};
 use leafsign_protocol::{Mark, MessageDigest};
 
 use super::{Checker, KeyRecord};
@@ -44,6 +46,14 @@ impl Checker {
                         ..KeyRecord::default()
                     };
                     self.keys.entry(key.public_key.clone()).or_insert(record);
+                }
+                // An older build must refuse the entry before it decodes a decision.
+                Decision::RaiseVersion { cluster_version } => {
+                    let is_refused =
+                        Batch::decode(entry.get_payload(), cluster_version - 1).is_err();
+                    ensure(is_refused, Property::Stability, || {
+                        format!("the entry that starts version {cluster_version} has a lower one")
+                    })?;
                 }
                 // A certificate that no client sees is still a signature by a top leaf.
                 Decision::StoreCertificate { key_index, tree_index, certificate } => {

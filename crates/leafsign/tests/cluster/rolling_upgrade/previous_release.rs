@@ -1,18 +1,19 @@
-//! The upgrade from the real binary of release 0.2.0, and restores of the data that it wrote.
+//! Upgrades from the real binaries of earlier releases, returns to them, and restores of their data.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::{Client, Signature};
-use leafsign_ledger::state::CLUSTER_VERSION;
-use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, expect_failure, wait_until};
+use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
+use leafsign_testkit::cluster::{
+    Cluster, ClusterBuilder, Node, Release, expect_failure, wait_until,
+};
 use parking_lot::Mutex;
 
 use super::list_cluster_versions;
 use crate::signing_fixture::Fixture;
 
-const BINARY_VARIABLE: &str = "LEAFSIGN_PREVIOUS_BINARY";
 const LOAD_THREAD_COUNT: usize = 4;
 /// The load's progress between two restarts, and the size of a batch.
 const ROUND_SIGNATURE_COUNT: usize = 50;
@@ -30,13 +31,73 @@ impl Drop for StopOnDrop<'_> {
 }
 
 #[test]
-fn upgrades_under_load_without_a_failure_and_restores_the_previous_data() {
-    let previous_binary = get_previous_binary();
-    let builder = ClusterBuilder::new(&previous_binary).signer_toml("threads = 1");
-    let mut fixture = Fixture::new(builder.start());
+fn upgrades_0_2_under_load_without_a_failure_and_restores_its_data() {
+    check_upgrade_and_restores(Release::V0_2);
+}
+
+#[test]
+fn upgrades_0_3_under_load_without_a_failure_and_restores_its_data() {
+    check_upgrade_and_restores(Release::V0_3);
+}
+
+#[test]
+fn return_to_0_2_just_after_the_version_rises_keeps_the_data() {
+    check_return_after_version_rises(Release::V0_2);
+}
+
+#[test]
+fn return_to_0_3_just_after_the_version_rises_keeps_the_data() {
+    check_return_after_version_rises(Release::V0_3);
+}
+
+#[test]
+fn release_0_3_can_return_until_the_version_rises() {
+    let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
+    let binaries = [env!("CARGO_BIN_EXE_leafsign").into(), Release::V0_3.get_binary()];
+    for (binary, step) in binaries.iter().zip(["upgrade", "return"]) {
+        fixture.cluster.set_binary(binary);
+        let cluster = &fixture.cluster;
+        for node in cluster.list_nodes().skip(1) {
+            restart_node(cluster, node);
+            sign_round(&fixture, &signatures, &format!("{step}-{}", node.name));
+        }
+        assert_eq!(list_cluster_versions(cluster), [HEADS_VERSION; 3]);
+    }
+    assert_retries_unchanged(&fixture, &signatures);
+    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
+}
+
+fn check_return_after_version_rises(release: Release) {
+    // Only the log may name the new version, so no checkpoint is due during the test.
+    let mut fixture = start_release(release, "timing.checkpoint_interval_ms = 600000");
+    let signatures = Signatures::default();
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    restart_nodes_under_load(&fixture, &signatures);
+
+    fixture.cluster.set_binary(&release.get_binary());
+    fixture.cluster.ledgers.iter().for_each(Node::kill);
+    fixture.cluster.ledgers.iter().for_each(Node::start);
+    for node in &fixture.cluster.ledgers {
+        let status = wait_until("the older build exits", || {
+            assert_no_damage(node);
+            node.get_exit_status()
+        });
+        assert_no_damage(node);
+        assert_eq!(status.code(), Some(1));
+        assert!(node.read_log().contains("but this build supports up to"));
+    }
+
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    fixture.cluster.ledgers.iter().for_each(Node::start);
+    fixture.cluster.wait_until_ready();
+    assert_retries_unchanged(&fixture, &signatures);
+    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
+}
+
+fn check_upgrade_and_restores(release: Release) {
+    let mut fixture = start_release(release, "");
     let signatures = Signatures::default();
     let cluster = &fixture.cluster;
-    cluster.run_command("key create key --params h10w2/h10w2 --max-rate 10000".split(' '));
     let kept_signatures = sign_round(&fixture, &signatures, "kept");
     // 0.2.0 answers a suspension once the stores hold a later mark, so no restore voids that round.
     for command in
@@ -52,22 +113,16 @@ fn upgrades_under_load_without_a_failure_and_restores_the_previous_data() {
     for node in fixture.cluster.list_nodes() {
         assert!(!node.read_log().contains("ignoring a frame"), "{} got a new message", node.name);
     }
-    for (request_id, expected) in signatures.lock().iter() {
-        let retry = sign_request(&fixture, &fixture.client, request_id);
-        assert!(
-            retry.replayed && retry.bytes == expected.bytes,
-            "the retry of {request_id} differs"
-        );
-    }
-    let status = fixture.get_status();
-    assert_eq!((status.spent, status.skipped), (signatures.lock().len() as u64, 0));
+    assert_retries_unchanged(&fixture, &signatures);
 
-    // The previous release must not sign again, whatever its operator answers.
-    fixture.cluster.set_binary(&previous_binary);
-    restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
-    for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
-        let arguments = format!("recover --timeout 3 {answer}");
-        expect_failure(&mut fixture.cluster.create_command(arguments.split(' ')), 1);
+    if release == Release::V0_2 {
+        // A release without heads must not sign again, whatever its operator answers.
+        fixture.cluster.set_binary(&release.get_binary());
+        restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
+        for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
+            let arguments = format!("recover --timeout 3 {answer}");
+            expect_failure(&mut fixture.cluster.create_command(arguments.split(' ')), 1);
+        }
     }
 
     fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
@@ -104,12 +159,39 @@ fn upgrades_under_load_without_a_failure_and_restores_the_previous_data() {
     }
 }
 
-fn get_previous_binary() -> PathBuf {
-    let path = std::env::var_os(BINARY_VARIABLE);
-    path.unwrap_or_else(|| {
-        panic!("{BINARY_VARIABLE} must name release 0.2.0's binary, as in scripts/test")
-    })
-    .into()
+/// Starts a cluster of `release` that has the key `key`.
+fn start_release(release: Release, ledger_toml: &str) -> Fixture {
+    let builder = ClusterBuilder::new(release.get_binary()).signer_toml("threads = 1");
+    let fixture = Fixture::new(builder.ledger_toml(ledger_toml).start());
+    fixture.cluster.run_command("key create key --params h10w2/h10w2 --max-rate 10000".split(' '));
+    fixture
+}
+
+fn assert_retries_unchanged(fixture: &Fixture, signatures: &Signatures) {
+    for (request_id, expected) in signatures.lock().iter() {
+        let retry = sign_request(fixture, &fixture.client, request_id);
+        assert!(
+            retry.replayed && retry.bytes == expected.bytes,
+            "the retry of {request_id} differs"
+        );
+    }
+    let status = fixture.get_status();
+    assert_eq!((status.spent, status.skipped), (signatures.lock().len() as u64, 0));
+}
+
+fn assert_no_damage(node: &Node) {
+    let log = node.read_log();
+    assert!(
+        !log.contains("damaged") && !log.contains("inconsistent"),
+        "{} reports damage",
+        node.name
+    );
+}
+
+fn restart_node(cluster: &Cluster, node: &Node) {
+    assert!(node.terminate().success(), "{} did not exit cleanly", node.name);
+    node.start();
+    cluster.wait_until_ready();
 }
 
 /// Follows the manual: replicas first, one at a time, and then the signers.
@@ -139,9 +221,7 @@ fn restart_nodes_under_load(fixture: &Fixture, signatures: &Signatures) {
         let replicas = [leader + 1, leader, leader + 2].map(|slot| cluster.get_ledger(slot % 3));
         for node in replicas.into_iter().chain(&cluster.signers) {
             wait_for_load();
-            assert!(node.terminate().success(), "{} did not exit cleanly", node.name);
-            node.start();
-            cluster.wait_until_ready();
+            restart_node(cluster, node);
         }
         wait_until("the cluster version rises", || {
             (list_cluster_versions(cluster) == [CLUSTER_VERSION; 3]).then_some(())
