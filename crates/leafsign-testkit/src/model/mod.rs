@@ -5,6 +5,7 @@
 //!
 //! - [`heads`]: Any number of snapshots and clones reuses no leaf, across elections, restores,
 //!   checkpoints and new heads.
+//! - [`incarnations`]: The rollback of one store, with any disks, reuses no leaf.
 //! - [`head_writes`]: Delayed, duplicated and pipelined writes never move a head back.
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
@@ -18,6 +19,7 @@
 pub mod head_transfer;
 pub mod head_writes;
 pub mod heads;
+pub mod incarnations;
 pub mod leases;
 pub mod liveness;
 pub mod log;

@@ -5,6 +5,7 @@
 mod head_transfer;
 mod head_writes;
 mod heads;
+mod incarnations;
 mod leases;
 mod liveness;
 mod records;
