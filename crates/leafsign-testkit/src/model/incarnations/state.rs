@@ -185,12 +185,12 @@ impl State {
     }
 
     fn can_confirm(&self, model: &IncarnationsModel, slot: usize) -> bool {
-        let SlotState { head, incarnation, is_confirmed, .. } = self.slots[slot];
+        let SlotState { known_head, incarnation, is_confirmed, .. } = self.slots[slot];
         !is_confirmed
             && self.entries.iter().any(|entry| {
                 entry.incarnations[slot] == incarnation
                     && (entry.is_committed || model.has_mutant(Mutant::ConfirmsBeforeCommit))
-                    && (head.mark.contains(entry.log)
+                    && (known_head.mark.contains(entry.log)
                         || model.has_mutant(Mutant::ConfirmsBeforeMark))
             })
     }
