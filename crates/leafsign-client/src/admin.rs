@@ -11,7 +11,7 @@ use leafsign_protocol::admin::{
 };
 use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
-use leafsign_protocol::{ErrorCode, Refusal, TokenHash, format_token};
+use leafsign_protocol::{ErrorCode, Refusal, TokenHash, derive_secret, format_token};
 use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
@@ -130,7 +130,8 @@ impl Client {
         expires_in_seconds: Option<u64>,
     ) -> Result<NewToken, Error> {
         let path = format_path("team", team, "/tokens")?;
-        let secret: [u8; 32] = rand::random();
+        let purpose = (self.token_hash, "token", team, role, expires_in_seconds);
+        let secret = derive_secret(&rand::random(), &purpose);
         let token = format_token(&secret);
         let id = TokenHash::from_token(&token).to_token_id();
         let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role };

@@ -1,9 +1,9 @@
 //! OIDC login and its rules.
 
 use http::Method;
-use leafsign_protocol::ErrorCode;
 use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::login::LoginRule;
+use leafsign_protocol::{ErrorCode, derive_secret};
 
 use crate::admin::{ADMIN_TIME, is_refused_retry};
 use crate::connection::Request;
@@ -14,7 +14,8 @@ impl Client {
     /// Exchanges this client's token, which must be an OIDC ID token, for a token of a team. Pass
     /// that to [`with_token`](Self::with_token). `team` is needed only if rules of several teams match.
     pub async fn log_in(&self, team: Option<&str>) -> Result<NewToken, Error> {
-        let secret = Some(hex::encode(rand::random::<[u8; 32]>()));
+        let purpose = (self.token_hash, "login", team);
+        let secret = Some(hex::encode(derive_secret(&rand::random(), &purpose)));
         let body = LoginBody { team: team.map(String::from), secret };
         self.send_change(create_json_request(Method::POST, "/v1/login".into(), &body)).await
     }

@@ -21,6 +21,7 @@ pub mod operator;
 mod profile;
 mod refusal;
 pub mod request_id;
+mod secret;
 pub mod signer;
 
 use bytes::Bytes;
@@ -32,6 +33,7 @@ pub use attributes::Attributes;
 pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, Refusal};
+pub use secret::derive_secret;
 
 /// The index of a leaf within its tree (`q` in RFC 8554).
 pub type TreeLeafIndex = u32;

@@ -13,6 +13,8 @@ use crate::{Attributes, Refusal, TokenHash};
 pub const DEFAULT_AUDIENCE: &str = "leafsign";
 /// With the longest annotations, this many bytes of claims fit into an archive record.
 pub const MAX_RECORDED_CLAIM_BYTES: usize = 1700;
+/// The difference between an issuer's clock and a node's that an ID token's times may have.
+pub const CLOCK_TOLERANCE_SECONDS: u64 = 60;
 const MAX_RULE_CLAIM_COUNT: usize = 16;
 /// Of an issuer, an audience, a claim's name or a pattern.
 const MAX_TEXT_LEN: usize = 256;
@@ -95,6 +97,18 @@ pub struct Login {
     /// Needed only if rules of several teams match.
     pub team: Option<String>,
     pub token_hash: TokenHash,
+}
+
+impl Login {
+    /// Checks `nbf` and `exp` against the ledger's clock. The signer has checked them against its own,
+    /// which is behind after it resumes from a snapshot.
+    pub fn check_validity_period(&self, wall_time_ms: u64) -> Result<(), Refusal> {
+        let get_seconds = |name| self.claims.get(name)?.parse::<f64>().ok();
+        let (now, tolerance) = (wall_time_ms as f64 / 1000.0, CLOCK_TOLERANCE_SECONDS as f64);
+        let is_valid = get_seconds("exp").is_none_or(|end| now <= end + tolerance)
+            && get_seconds("nbf").is_none_or(|start| now >= start - tolerance);
+        is_valid.then_some(()).ok_or(Refusal::Unauthenticated)
+    }
 }
 
 impl LoginRule {

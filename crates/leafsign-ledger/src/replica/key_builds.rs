@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_lms::KeyParams;
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::{AdminRequest, KeySpec};
 use leafsign_protocol::operator::KeyBuildStatus;
@@ -69,20 +68,20 @@ impl KeyBuilds {
         }
     }
 
-    /// Returns the parameters for the build's next step, or `None` if no signer waits for it.
+    /// Returns whether a signer still waits for the build.
     pub fn record_progress(
         &mut self,
         now: Duration,
         operation_id: u128,
         percent_built: u8,
-    ) -> Option<KeyParams> {
-        let build = self.0.get_mut(&operation_id)?;
+    ) -> bool {
+        let Some(build) = self.0.get_mut(&operation_id) else { return false };
         build.percent_built = percent_built;
         if now >= build.renewed_at + RENEWAL_TIMEOUT {
             tracing::info!(key = %build.spec.name, "cancelled a key creation that no caller waits for");
-            return None;
+            return false;
         }
-        Some(build.spec.params)
+        true
     }
 
     pub fn create_proposal(
@@ -109,7 +108,7 @@ impl KeyBuilds {
 
 #[cfg(test)]
 mod tests {
-    use leafsign_lms::HashFamily;
+    use leafsign_lms::{HashFamily, KeyParams};
     use leafsign_protocol::ConnectionId;
 
     use super::*;
@@ -141,7 +140,7 @@ mod tests {
         let mut builds = KeyBuilds::default();
         submit_request(&mut builds, Duration::ZERO, 1);
         builds.renew_builds(NODE_TIMEOUT, &[7]);
-        assert!(builds.record_progress(RENEWAL_TIMEOUT, 7, 10).is_some());
-        assert!(builds.record_progress(2 * RENEWAL_TIMEOUT, 7, 20).is_none());
+        assert!(builds.record_progress(RENEWAL_TIMEOUT, 7, 10));
+        assert!(!builds.record_progress(2 * RENEWAL_TIMEOUT, 7, 20));
     }
 }

@@ -14,7 +14,7 @@ use super::query_queue::QueryEvent;
 use super::requests::{Content, Proposer};
 use super::{Action, Replica};
 use crate::timing::KEY_UPLOAD_TIMEOUT;
-use crate::vault::{GeneratedKey, PartialKey};
+use crate::vault::{GeneratedKey, KeyOrigin, PartialKey};
 use crate::work::{AdminQuery, Job, JobQueueKind, Waiter};
 
 impl Replica {
@@ -63,8 +63,9 @@ impl Replica {
             Ok(false) => return self.enqueue_query(waiter, mark, deadline, query, actions),
             Ok(true) if self.is_ledger_full() => Refusal::LedgerFull,
             Ok(true) => {
+                let origin = KeyOrigin { name: spec.name.clone(), params: spec.params, mark };
                 if !self.key_builds.contains(operation_id)
-                    && !self.start_job(Job::build_key(operation_id, spec.params, None), actions)
+                    && !self.start_job(Job::start_key(operation_id, origin), actions)
                 {
                     return self.decline_submission(waiter, actions);
                 }
@@ -86,10 +87,9 @@ impl Replica {
     ) {
         let (built_count, leaf_count) = key.get_progress();
         let percent_built = (100 * built_count / leaf_count) as u8;
-        let params =
+        let is_awaited =
             self.key_builds.record_progress(self.now.monotonic, operation_id, percent_built);
-        let job = params.map(|params| Job::build_key(operation_id, params, Some(key)));
-        if !job.is_some_and(|job| self.start_job(job, actions)) {
+        if !(is_awaited && self.start_job(Job::build_key(operation_id, key), actions)) {
             self.decline_proposal(Proposer::KeyBuild(operation_id), actions);
         }
     }

@@ -16,11 +16,18 @@ use super::teams::ADMIN_TEAM_ID;
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
     tokens: RedBlackTreeMapSync<TokenHash, Token>,
+    /// Every token, by its credential ID.
+    ids: RedBlackTreeSetSync<(u64, TokenHash)>,
+    /// The IDs of several tokens, which only a leader of release 0.3.0 or earlier admits. For them,
+    /// `hashes_by_id` and `logins` depend on the order of the insertions.
+    shared_ids: RedBlackTreeSetSync<u64>,
     hashes_by_id: RedBlackTreeMapSync<(TeamId, u64), TokenHash>,
     /// By team and credential ID. It is empty unless OIDC is in use, so a lookup then costs nothing.
     logins: RedBlackTreeMapSync<(TeamId, u64), Arc<TokenLogin>>,
-    /// The count of `logins` of each team.
+    /// The count of each team's tokens that have a login and are not revoked.
     login_counts: RedBlackTreeMapSync<TeamId, usize>,
+    /// The sum of `login_counts`.
+    total_login_count: usize,
     /// The tokens that expire and are not revoked, by their expiry.
     expiries: RedBlackTreeSetSync<(u64, TokenHash)>,
 }
@@ -91,6 +98,22 @@ impl Tokens {
         Some((token_hash, &self.tokens[token_hash]))
     }
 
+    /// Returns the tokens of all teams that have `credential_id`, even expired or revoked ones.
+    pub fn list_with_id(&self, credential_id: u64) -> impl Iterator<Item = TokenHash> {
+        let range = (credential_id, TokenHash([0; 32]))..=(credential_id, TokenHash([u8::MAX; 32]));
+        self.ids.range(range).map(|(_, token_hash)| *token_hash)
+    }
+
+    /// Returns whether any token has the ID of `token_hash`. A caller can choose its secret, and so
+    /// find two with one ID.
+    pub fn is_id_taken(&self, token_hash: &TokenHash) -> bool {
+        self.list_with_id(token_hash.to_credential_id()).next().is_some()
+    }
+
+    pub fn list_shared_ids(&self) -> impl Iterator<Item = u64> {
+        self.shared_ids.iter().copied()
+    }
+
     /// Returns the team's tokens that are not revoked, in the order of their IDs, above the ID `after`.
     pub fn list_for_team(
         &self,
@@ -114,13 +137,13 @@ impl Tokens {
         self.logins.get(&(team_id, credential_id)).map(|login| &**login)
     }
 
-    /// Counts the team's tokens from logins, with those that have expired and are not removed yet.
+    /// Counts the team's unrevoked tokens from logins, with those that have expired and are not removed yet.
     pub fn count_logins(&self, team_id: TeamId) -> usize {
         self.login_counts.get(&team_id).copied().unwrap_or(0)
     }
 
     pub fn count_all_logins(&self) -> usize {
-        self.logins.size()
+        self.total_login_count
     }
 
     pub(super) fn remove_logins(&mut self, team_id: TeamId, rule_name: &str) {
@@ -137,10 +160,11 @@ impl Tokens {
             self.expiries.insert_mut((expires_at_ms, token_hash));
         }
         if let Some(login) = &token.login {
-            let earlier_count = self.logins.size();
             self.logins.insert_mut((token.team_id, token.credential_id), login.clone());
-            self.update_login_count(token.team_id, earlier_count);
         }
+        self.ids.insert_mut((token.credential_id, token_hash));
+        self.update_shared_ids(token.credential_id);
+        self.update_login_counts(&token, |count| count + 1);
         self.tokens.insert_mut(token_hash, token);
     }
 
@@ -153,18 +177,28 @@ impl Tokens {
     pub(super) fn remove(&mut self, token_hash: &TokenHash) {
         if let Some(token) = self.get(token_hash).cloned() {
             self.hashes_by_id.remove_mut(&(token.team_id, token.credential_id));
-            let earlier_count = self.logins.size();
             self.logins.remove_mut(&(token.team_id, token.credential_id));
-            self.update_login_count(token.team_id, earlier_count);
+            self.ids.remove_mut(&(token.credential_id, *token_hash));
+            self.update_shared_ids(token.credential_id);
+            self.update_login_counts(&token, |count| count - 1);
             self.expiries.remove_mut(&(token.expires_at_ms.unwrap_or_default(), *token_hash));
             self.tokens.remove_mut(token_hash);
         }
     }
 
-    /// Attributes the change of `logins` since it had `earlier_count` entries to `team_id`.
-    fn update_login_count(&mut self, team_id: TeamId, earlier_count: usize) {
-        let team_count = self.count_logins(team_id) + self.logins.size() - earlier_count;
-        self.login_counts.insert_mut(team_id, team_count);
+    fn update_shared_ids(&mut self, credential_id: u64) {
+        if self.list_with_id(credential_id).count() > 1 {
+            self.shared_ids.insert_mut(credential_id);
+        } else {
+            self.shared_ids.remove_mut(&credential_id);
+        }
+    }
+
+    fn update_login_counts(&mut self, token: &Token, update: fn(usize) -> usize) {
+        if token.login.is_some() && !token.is_revoked {
+            self.login_counts.insert_mut(token.team_id, update(self.count_logins(token.team_id)));
+            self.total_login_count = update(self.total_login_count);
+        }
     }
 }
 

@@ -4,12 +4,14 @@
 use std::fmt;
 
 use aws_lc_rs::aead::{NONCE_LEN, Nonce};
+use aws_lc_rs::hkdf::{HKDF_SHA384, Salt};
 use bytes::Bytes;
 use leafsign_lms::{KeyParams, TreeSecret, encode_hss_public_key};
 use leafsign_protocol::signer::has_stored_leaves;
-use leafsign_protocol::{KeyId, encode};
+use leafsign_protocol::{KeyId, Mark, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use super::{KeyEncryptionKey, bind_public_values, parse_summary, parse_top_secret};
@@ -19,6 +21,15 @@ use crate::state::{SliceLayout, TreeSlice, TreeUpload};
 const SECRET_LEN: usize = 16 + 32;
 /// Leaves of one step: as many as the tallest tree with stored leaves has.
 const STEP_LEAF_COUNT: u32 = 1 << 15;
+
+/// What distinguishes a request for a key from every other, in any history.
+#[derive(Clone, Debug, Serialize)]
+pub struct KeyOrigin {
+    pub name: String,
+    pub params: KeyParams,
+    /// An entry that was committed after the request arrived. Its hash covers the whole history.
+    pub mark: Mark,
+}
 
 /// A new key whose trees are being built.
 #[derive(Clone)]
@@ -49,9 +60,17 @@ struct PartialTree {
 }
 
 impl PartialKey {
-    pub(crate) fn new(params: KeyParams, fill_random: &dyn Fn(&mut [u8])) -> Self {
+    /// A VM repeats its random bytes after a revert, so they give the seed only its secrecy. Its
+    /// uniqueness, and that of the identifier, come from `origin`.
+    pub(crate) fn new(origin: &KeyOrigin, fill_random: &dyn Fn(&mut [u8])) -> Self {
         let mut secret = Zeroizing::new([0; SECRET_LEN]);
         fill_random(&mut *secret);
+        Salt::new(HKDF_SHA384, b"leafsign master seed")
+            .extract(&*secret)
+            .expand(&[&encode(origin)], HKDF_SHA384)
+            .and_then(|output| output.fill(&mut *secret))
+            .expect("SHA-384 has 48 bytes");
+        let params = origin.params;
         let top_secret = parse_top_secret(params, &*secret);
         let lower_secret = params.lower().map(|lower| top_secret.derive_child(0, lower));
         let create_tree =
@@ -123,11 +142,7 @@ impl PartialTree {
 
 impl KeyEncryptionKey {
     /// Wraps the seed of `key`, whose trees are complete.
-    pub(crate) fn finish_key(
-        &self,
-        key: &PartialKey,
-        fill_random: &dyn Fn(&mut [u8]),
-    ) -> GeneratedKey {
+    pub(crate) fn finish_key(&self, key: &PartialKey) -> GeneratedKey {
         let PartialKey { params, secret, trees } = key;
         let slices = trees.last().expect("a key has a tree").create_slices();
         let top_slices = trees[0].create_slices();
@@ -137,8 +152,12 @@ impl KeyEncryptionKey {
         let public_key =
             Bytes::from(encode_hss_public_key(params.level_count(), &top_summary.public_key()));
 
-        let (mut nonce, mut ciphertext) = ([0; NONCE_LEN], secret.clone());
-        fill_random(&mut nonce);
+        // The ID and the nonce are as unique as the public key.
+        let digest =
+            Sha256::new_with_prefix("leafsign key ID").chain_update(&public_key).finalize();
+        let id = *digest.first_chunk().expect("a digest has 32 bytes");
+        let nonce: [u8; NONCE_LEN] = *digest.last_chunk().expect("a digest has 32 bytes");
+        let mut ciphertext = secret.clone();
         let tag = self
             .cipher
             .seal_in_place_separate_tag(
@@ -147,8 +166,6 @@ impl KeyEncryptionKey {
                 &mut *ciphertext,
             )
             .expect("48 bytes are within the cipher's limit");
-        let mut id = [0; 8];
-        fill_random(&mut id);
         let top_summary_nodes =
             params.lower().map_or_else(Bytes::new, |_| top_summary.nodes().to_vec().into());
         GeneratedKey {
@@ -166,17 +183,49 @@ mod tests {
 
     use super::*;
 
+    fn create_origin(name: &str, params: &str, hash_byte: u8) -> KeyOrigin {
+        let mark = Mark { position: Default::default(), hash: [hash_byte; 16] };
+        KeyOrigin {
+            name: name.into(),
+            params: KeyParams::parse(params, Default::default()).unwrap(),
+            mark,
+        }
+    }
+
+    #[test]
+    fn shares_nothing_between_keys_whose_origin_or_random_bytes_differ() {
+        let inputs = [
+            (create_origin("a", "h5w1", 0), 7),
+            (create_origin("b", "h5w1", 0), 7),
+            (create_origin("a", "h5w2", 0), 7),
+            (create_origin("a", "h5w1", 1), 7),
+            (create_origin("a", "h5w1", 0), 8),
+        ];
+        let mut values = std::collections::BTreeSet::new();
+        for (origin, random_byte) in inputs {
+            let mut key = PartialKey::new(&origin, &|bytes| bytes.fill(random_byte));
+            assert!(key.build_leaves(false));
+            let generated = KeyEncryptionKey::new(&[0; 32]).finish_key(&key);
+            let (identifier, seed) = key.secret.split_at(16);
+            for value in [
+                identifier,
+                seed,
+                &generated.wrapped_seed[..NONCE_LEN],
+                &generated.id.0.to_le_bytes(),
+            ] {
+                assert!(values.insert(value.to_vec()), "{origin:?} repeats {value:?}");
+            }
+        }
+    }
+
     #[test]
     fn builds_a_tall_tree_in_steps() {
         let fill_random = |bytes: &mut [u8]| bytes.fill(7);
-        let mut key = PartialKey::new(
-            KeyParams::parse("h20w1/h5w1", Default::default()).unwrap(),
-            &fill_random,
-        );
+        let mut key = PartialKey::new(&create_origin("key", "h20w1/h5w1", 0), &fill_random);
         assert!(!key.build_leaves(true));
         assert_eq!(key.get_progress(), (1 << 15, (1 << 20) + 32));
         while !key.build_leaves(true) {}
-        let generated = KeyEncryptionKey::new(&[0; 32]).finish_key(&key, &fill_random);
+        let generated = KeyEncryptionKey::new(&[0; 32]).finish_key(&key);
         let summary = TreeSummary::build_parallel(&key.trees[0].secret);
         assert_eq!(generated.public_key, encode_hss_public_key(2, &summary.public_key()));
     }

@@ -14,7 +14,7 @@ use leafsign_lms::{KeyParams, TreeSecret, TreeSummary, encode_hss_public_key, si
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-pub use self::generation::{GeneratedKey, PartialKey};
+pub use self::generation::{GeneratedKey, KeyOrigin, PartialKey};
 use crate::ReplicaError;
 use crate::state::KeyIdentity;
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use leafsign_lms::{Checkpoints, KeyParams, Subtree, TreeSecret};
+use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
 use leafsign_protocol::request_id::quote_request_id;
 use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
 use leafsign_protocol::{ConnectionId, TreeId, TreeLeafIndex, is_mutant};
@@ -13,7 +13,7 @@ use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::state::{KeyIdentity, SliceLayout, Tree};
 use crate::storage::StorageError;
-use crate::vault::PartialKey;
+use crate::vault::{KeyOrigin, PartialKey};
 
 /// What a job needs to read a built tree.
 struct StoredTree {
@@ -23,18 +23,26 @@ struct StoredTree {
 }
 
 impl Job {
-    /// Takes the next step in building `key`, or the first one if there is none yet.
-    pub fn build_key(operation_id: u128, params: KeyParams, key: Option<Box<PartialKey>>) -> Self {
+    /// Takes the first step in building a key.
+    pub fn start_key(operation_id: u128, origin: KeyOrigin) -> Self {
         Self::new(JobQueueKind::Build, move |context| {
-            let mut key =
-                key.unwrap_or_else(|| PartialKey::new(params, &context.fill_random).into());
-            if !key.build_leaves(context.is_parallel) {
-                return Ok(JobOutput::KeyAdvanced { operation_id, key });
-            }
-            let key = context.key_encryption_key.finish_key(&key, &context.fill_random);
-            Ok(JobOutput::KeyGenerated { operation_id, key: Arc::new(key) })
+            let key = PartialKey::new(&origin, &context.fill_random);
+            Ok(advance_key(context, operation_id, key.into()))
         })
     }
+
+    /// Takes the next step in building `key`.
+    pub fn build_key(operation_id: u128, key: Box<PartialKey>) -> Self {
+        Self::new(JobQueueKind::Build, move |context| Ok(advance_key(context, operation_id, key)))
+    }
+}
+
+fn advance_key(context: &JobContext, operation_id: u128, mut key: Box<PartialKey>) -> JobOutput {
+    if !key.build_leaves(context.is_parallel) {
+        return JobOutput::KeyAdvanced { operation_id, key };
+    }
+    let key = Arc::new(context.key_encryption_key.finish_key(&key));
+    JobOutput::KeyGenerated { operation_id, key }
 }
 
 impl Applier {

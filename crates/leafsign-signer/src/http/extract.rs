@@ -6,8 +6,9 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
-use leafsign_protocol::http::Problem;
-use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash};
+use leafsign_protocol::http::{Problem, decode_secret};
+use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, format_token};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::account::Account;
@@ -15,6 +16,7 @@ use super::api::Api;
 use super::headers::{check_headers, find_bearer_token};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::core::Client;
+use crate::engine::generate_random_bytes;
 use crate::pool::estimate_pass_cost;
 
 /// Names in the path and query enter the ledger's log before the token is checked.
@@ -78,6 +80,16 @@ impl Caller {
 
     pub async fn request_admin(&self, request: AdminRequest) -> ApiResult<AdminReply> {
         Ok(self.api.engine.request_admin(self.connection.number, self.token_hash, request).await?)
+    }
+
+    /// Returns the token with the caller's `secret`, or else a new one for `purpose`.
+    pub fn choose_token(
+        &self,
+        secret: Option<&str>,
+        purpose: &impl Serialize,
+    ) -> ApiResult<String> {
+        let generate = || derive_secret(&generate_random_bytes(), &(self.token_hash, purpose));
+        Ok(format_token(&decode_secret(secret)?.unwrap_or_else(generate)))
     }
 
     /// Runs `work`, which makes a pass over `byte_count` bytes, off the sockets' threads and in this

@@ -9,6 +9,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
 use leafsign_protocol::http::Problem;
+use leafsign_protocol::login::CLOCK_TOLERANCE_SECONDS;
 use leafsign_protocol::{Attributes, ErrorCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -88,6 +89,7 @@ impl UnverifiedToken {
         let mut validation = Validation::new(self.header.alg);
         validation.set_required_spec_claims(&["exp", "iss", "sub", "aud"]);
         validation.set_issuer(&[&self.issuer]);
+        validation.leeway = CLOCK_TOLERANCE_SECONDS;
         // The ledger compares the audience with its rules.
         (validation.validate_aud, validation.validate_nbf) = (false, true);
         let is_candidate = |Jwk { common, .. }: &&Jwk| {

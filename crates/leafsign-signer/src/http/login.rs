@@ -8,10 +8,10 @@ use axum::http::header::CACHE_CONTROL;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken, decode_secret};
+use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::limits::check_name;
 use leafsign_protocol::login::{Login, LoginRule};
-use leafsign_protocol::{ErrorCode, TokenHash, format_token};
+use leafsign_protocol::{ErrorCode, TokenHash};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -22,7 +22,6 @@ use super::headers::find_bearer_token;
 use super::id_tokens::{UnverifiedToken, VerifiedToken, refuse_token};
 use super::problem::{ApiError, ApiResult};
 use crate::core::Client;
-use crate::engine::generate_random_bytes;
 
 /// The pool's cost of verifying an ID token: about 100 µs.
 const VERIFICATION_COST: usize = 5000;
@@ -49,8 +48,7 @@ async fn log_in(
     let id_token = UnverifiedToken::parse(find_bearer_token(&headers).unwrap_or_default())?;
     let LoginBody { team, secret } = receive_json(&mut caller, body).await?;
     team.as_deref().map(|team| check_name("team", team)).transpose()?;
-    let token =
-        format_token(&decode_secret(secret.as_deref())?.unwrap_or_else(generate_random_bytes));
+    let token = caller.choose_token(secret.as_deref(), &("login", &team))?;
     // Strangers can get any number of ID tokens, so all logins count as one client of the queue.
     caller.token_hash = TokenHash::default();
     let VerifiedToken { audiences, claims } = verify_id_token(&caller, &id_token).await?;

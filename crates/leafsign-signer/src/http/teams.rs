@@ -10,8 +10,8 @@ use axum::response::{IntoResponse, Response};
 use leafsign_protocol::admin::{
     AdminRequest, Page, PageRequest, TeamSpec, TeamStatus, TeamUpdate, TokenStatus,
 };
-use leafsign_protocol::http::{CreateTokenBody, NewToken, TeamList, TokenList, decode_secret};
-use leafsign_protocol::{Appended, TokenHash, format_token};
+use leafsign_protocol::http::{CreateTokenBody, NewToken, TeamList, TokenList};
+use leafsign_protocol::{Appended, TokenHash};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -20,7 +20,6 @@ use super::body::receive_json;
 use super::extract::{Caller, Path, Query, call_ledger};
 use super::pages::{PageQuery, encode_page, fetch_whole_list};
 use super::problem::{ApiError, ApiResult};
-use crate::engine::generate_random_bytes;
 
 pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -131,7 +130,7 @@ async fn create_token(
     let body: CreateTokenBody = receive_json(&mut caller, body).await?;
     let CreateTokenBody { expires_in_seconds, role, .. } = body;
     let token =
-        format_token(&decode_secret(body.secret.as_deref())?.unwrap_or_else(generate_random_bytes));
+        caller.choose_token(body.secret.as_deref(), &("token", &team, role, expires_in_seconds))?;
     let token_hash = TokenHash::from_token(&token);
     let status = call_ledger!(
         caller,

@@ -123,6 +123,15 @@ impl Cluster {
         }
     }
 
+    /// Restarts the replicas on `binary`, one at a time.
+    pub fn upgrade_replicas(&mut self, binary: &Path) {
+        self.set_binary(binary);
+        for node in &self.ledgers {
+            node.restart();
+            self.wait_until_ready();
+        }
+    }
+
     pub fn get_ca_path(&self) -> PathBuf {
         self.directory().join("ca.pem")
     }

@@ -84,6 +84,8 @@ pub struct Memory {
     store_operations: BTreeMap<u64, Duration>,
     is_terminating: bool,
     last_now: Now,
+    /// The kernel's generator is in a snapshot too, so a resumed process repeats its random bytes.
+    entropy_source: Rng,
 }
 
 #[derive(Clone)]
@@ -151,6 +153,7 @@ impl ReplicaMachine {
             store_operations: BTreeMap::new(),
             is_terminating: false,
             last_now: now,
+            entropy_source: Rng::with_seed(now.entropy),
         };
         self.process = Some(Process { id: rng.u64(..), memory, workers, rng });
         Ok(())
@@ -231,7 +234,7 @@ impl ReplicaMachine {
         process.memory.expire_store_operations(now.monotonic);
         let (mut completions, mut actions) = (Vec::new(), Vec::new());
         for poll_count in 0.. {
-            let Process { memory, workers, rng, .. } = process;
+            let Process { memory, workers, .. } = process;
             workers.run_tasks(now_ms, now_ms, &mut completions);
             memory.inputs.extend(completions.drain(..).map(Input::from));
             if output.exit.is_some()
@@ -246,7 +249,7 @@ impl ReplicaMachine {
             }
             for input in memory.inputs.drain(..).chain([Input::Poll]) {
                 memory.replica.handle_input(
-                    Now { entropy: rng.u64(..), ..now },
+                    Now { entropy: memory.entropy_source.u64(..), ..now },
                     input,
                     &mut actions,
                 );

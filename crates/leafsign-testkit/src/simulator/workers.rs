@@ -13,7 +13,6 @@ use leafsign_ledger::work::{
 };
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::{Mark, MessageDigest, encode};
-use parking_lot::Mutex;
 
 pub struct Workers {
     pub applier: Applier,
@@ -62,13 +61,15 @@ impl Workers {
         config: &ReplicaConfig,
         disk: Arc<dyn FileSystem>,
         (log_files, applied): (RaftLog, (LedgerState, Archive, u64)),
-        mut rng: Rng,
+        rng: Rng,
         max_delay_ms: u64,
     ) -> Result<Self, ReplicaError> {
-        let job_rng = Mutex::new(rng.fork());
+        // Every job of a process, and of its copies, draws the same bytes, as after a VM's revert.
+        let seed =
+            u64::from_le_bytes(*config.storage.hash_seed.first_chunk().expect("it has 8 bytes"));
         Ok(Self {
             applier: Applier::new(config, disk.clone(), applied, move |output| {
-                job_rng.lock().fill(output)
+                Rng::with_seed(seed).fill(output)
             })?,
             disk_delay_ms: 0,
             applied_states: Vec::new(),

@@ -9,6 +9,7 @@ use leafsign_protocol::{DeviceProfile, Refusal, TeamId, TokenHash};
 
 use super::entry::{EntryBuilder, Event};
 use super::logins::{create_login_rule, decide_login, delete_login_rule};
+use super::repeated_seeds::check_key_is_new;
 use super::rule_index::RuleIndex;
 use super::tokens::{create_token, revoke_token};
 use crate::replica::messages::KeyCreation;
@@ -75,10 +76,8 @@ pub fn decide_admin_request(
 pub fn decide_key_creation(entry: &mut EntryBuilder, creation: &KeyCreation) -> Answer {
     let KeyCreation { operation_id, token_hash, spec, key } = creation;
     let mut result = check_key_request(entry.get_state(), *operation_id, token_hash, spec);
-    let is_taken = entry.get_state().key_ids.contains_key(&key.id)
-        || entry.get_state().is_key_lost(&key.public_key);
-    if result == Ok(true) && is_taken {
-        result = Err(Refusal::AlreadyExists(format!("random key ID {}", key.id.0)));
+    if result == Ok(true) {
+        result = check_key_is_new(entry.get_state(), key).map(|()| true);
     }
     if result == Ok(true) {
         let default_rate = (spec.params.capacity() / DEFAULT_LIFETIME_SECONDS).clamp(1, MAX_RATE);

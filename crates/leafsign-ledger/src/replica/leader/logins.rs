@@ -69,6 +69,7 @@ pub fn decide_login(
     operation_id: u128,
     login: &Login,
 ) -> Result<(), Refusal> {
+    login.check_validity_period(entry.get_now().wall_time_ms)?;
     rule_index.update_rules(&entry.get_state().login_rules);
     let (state, rule, token_hash) =
         (entry.get_state(), find_login_rule(rule_index, login)?, login.token_hash);
@@ -82,7 +83,7 @@ pub fn decide_login(
     };
     match state.authenticate(&token_hash) {
         Ok(token) if token.login.as_deref() == Some(&recorded) => return Ok(()),
-        _ if state.tokens.get(&token_hash).is_some() => {
+        _ if state.tokens.is_id_taken(&token_hash) => {
             return Err(Refusal::AlreadyExists(format!("token {}", token_hash.to_token_id())));
         }
         _ if state.tokens.count_logins(team_id) >= max_login_count => {

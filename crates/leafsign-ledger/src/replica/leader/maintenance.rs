@@ -2,6 +2,7 @@
 
 use super::entry::EntryBuilder;
 use super::leases::Leases;
+use super::repeated_seeds::freeze_keys_with_shared_seeds;
 use crate::state::{Decision, KeyIndex};
 
 /// Each check looks at this fraction of the keys' leases.
@@ -52,6 +53,10 @@ pub fn raise_version(entry: &mut EntryBuilder, cluster_version: u32) {
     let header = &entry.get_state().header;
     // The switch to heads raises the version itself, after a write to the stores.
     if header.has_heads() && cluster_version > header.cluster_version {
+        // No leader admits such a key from here on, so one search is enough.
+        if !header.has_version_4() {
+            freeze_keys_with_shared_seeds(entry);
+        }
         tracing::info!(cluster_version, "raising the cluster's version");
         entry.decide(Decision::RaiseVersion { cluster_version });
     }

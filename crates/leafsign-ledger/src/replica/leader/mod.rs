@@ -14,6 +14,7 @@ mod entry;
 mod leases;
 mod logins;
 mod maintenance;
+mod repeated_seeds;
 mod reserving;
 mod routing;
 mod rule_index;

@@ -46,6 +46,7 @@ impl Leader {
         }
         let entry = &mut self.entry;
         store_commands::record_moved_heads(entry, summary, &cluster.settled_slots);
+        tokens::revoke_tokens_with_shared_ids(entry);
         let is_current = |applied| Arc::ptr_eq(applied, &cluster.revoked_certificates);
         if !self.applied_revocations.as_ref().is_some_and(is_current) {
             tokens::revoke_operator_tokens(entry, &cluster.revoked_certificates);

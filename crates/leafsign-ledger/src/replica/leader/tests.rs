@@ -1,5 +1,7 @@
 //! The leader's policy. A second state applies each decision, and must refuse none.
 
+mod logins;
+
 use std::collections::BTreeSet;
 
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
@@ -395,9 +397,14 @@ fn sends_a_held_job_again_once_it_is_urgent() {
     let (mut trees, cipher) = (leader.trees, KeyEncryptionKey::new(&[0; 32]));
     let identity = &mut std::sync::Arc::make_mut(&mut state.keys[0]).identity;
     let fill_random = |bytes: &mut [u8]| bytes.fill(7);
-    let mut partial_key = crate::vault::PartialKey::new(identity.params, &fill_random);
+    let origin = crate::vault::KeyOrigin {
+        name: "key".into(),
+        params: identity.params,
+        mark: summary.mark.unwrap(),
+    };
+    let mut partial_key = crate::vault::PartialKey::new(&origin, &fill_random);
     while !partial_key.build_leaves(false) {}
-    let generated = cipher.finish_key(&partial_key, &fill_random);
+    let generated = cipher.finish_key(&partial_key);
     (identity.public_key, identity.wrapped_seed) = (generated.public_key, generated.wrapped_seed);
 
     let mut job_ids = Vec::new();

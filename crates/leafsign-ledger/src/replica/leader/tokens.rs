@@ -2,16 +2,20 @@
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::{AdminTokenChange, CertificateId, RevokedCertificates};
-use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash};
+use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash, format_token_id};
 
 use super::entry::{EntryBuilder, Event};
-use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, Origin, Token, TokenLogin};
+use crate::state::{
+    ADMIN_TEAM_ID, AdminEvent, Answer, Decision, LedgerState, Origin, Token, TokenLogin,
+};
 
 /// The login rule of the admin tokens that descend from an operator's certificate. No real rule's
 /// name has a space.
 const OPERATOR_RULE_NAME: &str = "operator certificate";
 const GENERATION_CLAIM: &str = "certificate_generation";
 const SERIAL_NUMBER_CLAIM: &str = "certificate_serial_number";
+/// Bounds the size of one entry.
+const MAX_REPAIRED_ID_COUNT: usize = 64;
 
 pub fn decide_admin_token_change(
     entry: &mut EntryBuilder,
@@ -65,6 +69,20 @@ pub fn revoke_operator_tokens(entry: &mut EntryBuilder, revoked: &RevokedCertifi
     }
 }
 
+/// Revokes the tokens that share an ID, and keeps one of them, so that the ID stays taken. These
+/// decisions name full hashes, so every release applies them alike and then has the same indexes.
+pub fn revoke_tokens_with_shared_ids(entry: &mut EntryBuilder) {
+    let shared_ids = entry.get_state().tokens.list_shared_ids().take(MAX_REPAIRED_ID_COUNT);
+    for credential_id in Vec::from_iter(shared_ids) {
+        let mut token_hashes = Vec::from_iter(entry.get_state().tokens.list_with_id(credential_id));
+        let (count, id) = (token_hashes.len(), format_token_id(credential_id));
+        let description = format!("revoke {count} tokens that share the ID {id}");
+        entry.decide(Decision::RemoveTokens { token_hashes: token_hashes.split_off(1) });
+        let event = (AdminEvent::RevokeTokens { token_hashes }, description);
+        entry.decide_change(entry.get_now().entropy.into(), None, event);
+    }
+}
+
 /// An admin token inherits `caller_login`, so that it cannot outlive the certificate behind it.
 pub fn create_token(
     state: &LedgerState,
@@ -92,7 +110,7 @@ pub fn create_token(
         return Err(Refusal::InvalidRequest("expires_in_seconds is 0: use 1 or more".into()));
     }
     let id = token_hash.to_token_id();
-    if state.tokens.get(&token_hash).is_some() {
+    if state.tokens.is_id_taken(&token_hash) {
         return Err(Refusal::AlreadyExists(format!("token {id}")));
     }
     let now_ms = state.header.clock.wall_time_ms;

@@ -45,7 +45,10 @@ impl Checker {
                         tree_len,
                         ..KeyRecord::default()
                     };
-                    self.keys.entry(key.public_key.clone()).or_insert(record);
+                    let record = self.keys.entry(key.public_key.clone()).or_insert(record);
+                    ensure(record.name == key.name, Property::LeafUniqueness, || {
+                        format!("keys {} and {} have one public key", record.name, key.name)
+                    })?;
                 }
                 // An older build must refuse the entry before it decodes a decision.
                 Decision::RaiseVersion { cluster_version } => {

@@ -1,0 +1,73 @@
+//! The leader's checks of a login.
+
+use leafsign_protocol::login::{Login, LoginRule};
+
+use super::*;
+
+impl Harness {
+    fn with_login_rule() -> Self {
+        let mut harness = Self::with_team(None, None);
+        let rule = LoginRule {
+            name: "rule".into(),
+            team: "camera".into(),
+            issuer: "https://issuer.example".into(),
+            audience: "leafsign".into(),
+            claims: [("repository".into(), "acme/camera".into())].into(),
+        };
+        harness.run_admin(ADMIN_TOKEN, AdminRequest::CreateLoginRule(rule)).unwrap();
+        harness
+    }
+
+    fn log_in(&mut self, token_hash: TokenHash, expiry_seconds: u64) -> Result<(), Refusal> {
+        let expiry = expiry_seconds.to_string();
+        let claims = [
+            ("iss", "https://issuer.example"),
+            ("sub", "job"),
+            ("repository", "acme/camera"),
+            ("exp", &expiry),
+        ];
+        let (audiences, claims) = (vec!["leafsign".into()], claims.into_iter().collect());
+        let login = Login { audiences, claims, team: None, token_hash };
+        self.run_admin(TokenHash::default(), AdminRequest::LogIn(login))
+    }
+}
+
+#[test]
+fn refuses_an_id_token_that_has_expired_by_the_ledgers_clock() {
+    let mut harness = Harness::with_login_rule();
+    let expiry_seconds = harness.leader.entry.get_now().wall_time_ms / 1000;
+    harness.advance_time(59_000);
+    assert_eq!(harness.log_in(TokenHash([5; 32]), expiry_seconds), Ok(()));
+    harness.advance_time(2000);
+    assert_eq!(harness.log_in(TokenHash([6; 32]), expiry_seconds), Err(Refusal::Unauthenticated));
+}
+
+#[test]
+fn refuses_a_login_whose_token_id_is_taken() {
+    let [first, second] = [
+        "leafsign_c360d0fd096d31661591c4ef185d86b1c8e10c9448351f95a9b87d9e25e6f0bf",
+        "leafsign_c360d0fb2466477623cde4df185d86b1c8e10c9448351f95a9b87d9e25e6f0bf",
+    ]
+    .map(TokenHash::from_token);
+    assert_eq!(first.to_token_id(), second.to_token_id());
+    let mut harness = Harness::with_login_rule();
+    assert_eq!(harness.log_in(first, u64::MAX), Ok(()));
+    assert!(matches!(harness.log_in(second, u64::MAX), Err(Refusal::AlreadyExists(_))));
+}
+
+#[test]
+fn counts_no_revoked_login_against_the_limit() {
+    let (mut harness, token_hash) = (Harness::with_login_rule(), TokenHash([5; 32]));
+    let count_logins = |harness: &Harness| {
+        let state = &harness.applied.state;
+        (
+            state.tokens.count_logins(state.teams.find_team("camera").unwrap()),
+            state.tokens.count_all_logins(),
+        )
+    };
+    harness.log_in(token_hash, u64::MAX).unwrap();
+    assert_eq!(count_logins(&harness), (1, 1));
+    let request = AdminRequest::RevokeToken { team: "camera".into(), id: token_hash.to_token_id() };
+    harness.run_admin(ADMIN_TOKEN, request).unwrap();
+    assert_eq!(count_logins(&harness), (0, 0));
+}

@@ -1,0 +1,94 @@
+//! Machines that repeat their random bytes, as a VM without a generation ID does after a revert.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use leafsign_testkit::cluster::{
+    Cluster, ClusterBuilder, Node, Release, expect_success, wait_until,
+};
+use reqwest::Version;
+use serde_json::json;
+
+use crate::api_fixture::{Api, expect_json, expect_problem, expect_status, start_cluster};
+
+#[test]
+fn replicas_generate_distinct_keys() {
+    let (cluster, api) = start_cluster("");
+    restart_with_repeated_bytes(&cluster, &cluster.ledgers);
+    assert_ne!(create_key(&api, "first"), create_key(&api, "second"));
+}
+
+#[test]
+fn upgrade_freezes_the_keys_that_share_a_seed() {
+    let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).start();
+    let api = Api::connect(&cluster, Version::HTTP_2);
+    create_key(&api, "intact");
+    restart_with_repeated_bytes(&cluster, &cluster.ledgers);
+    assert_eq!(create_key(&api, "first"), create_key(&api, "second"));
+
+    cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    wait_until("the key is frozen", || {
+        (expect_json(api.get("/v1/keys/first"), 200)["state"] == "frozen").then_some(())
+    });
+    for name in ["first", "second"] {
+        expect_problem(api.sign(name, "message"), 409, "key_frozen");
+    }
+    expect_status(api.sign("intact", "message"), 200);
+}
+
+#[test]
+fn signer_generates_distinct_tokens() {
+    let (cluster, _) = start_cluster("");
+    cluster.run_command(["team", "create", "boot"]);
+    restart_with_repeated_bytes(&cluster, &cluster.signers);
+    let api = Api::connect(&cluster, Version::HTTP_2);
+    let tokens = ["admin", "boot", "boot"].map(|team| {
+        let reply = expect_json(api.post(&format!("/v1/teams/{team}/tokens")), 201);
+        reply["token"].as_str().unwrap().to_owned()
+    });
+    assert_eq!(BTreeSet::from_iter(&tokens).len(), tokens.len());
+    expect_status(api.with_token(&tokens[0]).get("/v1/teams"), 200);
+    expect_status(api.with_token(&tokens[1]).get("/v1/teams"), 403);
+}
+
+#[test]
+fn commands_generate_distinct_tokens() {
+    let (cluster, api) = start_cluster("");
+    cluster.run_command(["team", "create", "boot"]);
+    let library = compile_library(&cluster);
+    for (arguments, expected_status) in [
+        ("token create admin", 200),
+        ("token create boot", 403),
+        ("token create boot", 403),
+        ("cluster admin-token create", 200),
+        ("cluster admin-token create --role auditor", 403),
+    ] {
+        let mut command = cluster.create_command(arguments.split(' '));
+        let token = expect_success(command.env("LD_PRELOAD", &library));
+        expect_status(api.with_token(token.trim()).post("/v1/teams/boot/resume"), expected_status);
+    }
+}
+
+/// Returns the public key.
+fn create_key(api: &Api, name: &str) -> Vec<u8> {
+    api.create_key(json!({ "name": name, "params": "h5w2" }));
+    api.get_public_key(name)
+}
+
+fn restart_with_repeated_bytes(cluster: &Cluster, nodes: &[Node]) {
+    let library = compile_library(cluster);
+    for node in nodes {
+        node.kill();
+        node.spawn(node.create_command().env("LD_PRELOAD", &library));
+        cluster.wait_until_ready();
+    }
+}
+
+fn compile_library(cluster: &Cluster) -> PathBuf {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/repeated_random_library.rs");
+    let library = cluster.directory().join("repeated_random.so");
+    let options = ["--edition=2024", "--crate-type=cdylib", "-O", source, "-o"];
+    expect_success(Command::new("rustc").args(options).arg(&library));
+    library
+}
