@@ -162,6 +162,8 @@ pub struct RestoreRequest {
     pub new_admin_token_hash: Option<TokenHash>,
     /// Must have every name of [`RecoveryPlan::list_key_losses`].
     pub accepted_key_losses: Appended<Vec<String>>,
+    /// Asserts that no other history branched off before this Unix time in milliseconds.
+    pub diverged_at_ms: Appended<Option<u64>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -199,6 +201,9 @@ pub struct RecoveryPlan {
     pub receipt: Option<Receipt>,
     /// The keys that the stores know and the log lacks.
     pub missing_keys: Appended<Vec<String>>,
+    /// The start of the skip by time, if that is an epoch's start because the log does not show
+    /// when another history branched off.
+    pub assumed_branch_time_ms: Appended<Option<u64>>,
 }
 
 impl RecoveryPlan {

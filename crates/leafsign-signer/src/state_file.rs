@@ -8,23 +8,26 @@ use crate::core::SavedState;
 
 pub(crate) struct StateFile {
     path: PathBuf,
+    authority: String,
     /// What the file is known to hold.
     saved: SavedState,
     is_failing: bool,
 }
 
 impl StateFile {
-    /// Reads the file in `data_dir`; a missing or damaged one gives the empty state.
-    pub fn open(data_dir: &Path) -> Self {
+    /// Reads the file in `data_dir`; one that is missing, damaged or of another `authority` gives
+    /// the empty state.
+    pub fn open(data_dir: &Path, authority: String) -> Self {
         let path = data_dir.join("signer.state");
-        let read_state = || SavedState::decode(&fs::read(&path)?).map_err(io::Error::other);
+        let read_state =
+            || SavedState::decode(&fs::read(&path)?, &authority).map_err(io::Error::other);
         let saved = read_state().unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(path = %path.display(), %error, "ignoring the saved mark");
             }
             SavedState::default()
         });
-        Self { path, saved, is_failing: false }
+        Self { path, authority, saved, is_failing: false }
     }
 
     pub fn get_state(&self) -> SavedState {
@@ -36,7 +39,7 @@ impl StateFile {
         if state == self.saved {
             return;
         }
-        let result = self.replace_file(&state.encode());
+        let result = self.replace_file(&state.encode(&self.authority));
         match &result {
             Ok(()) => self.saved = state,
             Err(error) if !self.is_failing => {

@@ -192,6 +192,11 @@ impl Credentials {
         self.get_snapshot().info.expiry
     }
 
+    /// Returns the public key of the cluster's certificate authority, in hexadecimal.
+    pub fn get_authority_key(&self) -> String {
+        self.get_snapshot().revocations.authority.clone()
+    }
+
     /// Returns the role that peers see.
     pub fn get_role(&self) -> Role {
         self.get_snapshot().info.role

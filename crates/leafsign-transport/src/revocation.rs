@@ -29,7 +29,7 @@ const FILE_VERSION: u32 = 1;
 #[serde(deny_unknown_fields)]
 pub struct Revocations {
     /// The public key of the authority that they belong to, in hexadecimal.
-    authority: String,
+    pub(crate) authority: String,
     /// Every certificate of a lower generation is revoked.
     pub generation: u64,
     /// In hexadecimal.

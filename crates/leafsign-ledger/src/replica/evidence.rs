@@ -14,35 +14,22 @@ use crate::state::{Header, Seal};
 impl Replica {
     pub(super) fn check_evidence(&mut self, actions: &mut Vec<Action>) {
         let Phase::Leading(leader) = &self.phase else { return };
-        let (header, covered_position) =
-            (leader.get_state().header, leader.get_state().extension.covered_position);
+        let header = leader.get_state().header;
         let reports = self.peers.list_statuses(self.now.monotonic).map(|status| &status.disk);
         let reports: Vec<_> = reports
             .filter(|report| report.origin.is_none_or(|origin| Some(origin) == header.origin))
             .cloned()
             .collect();
+        let mut answered_marks = self.list_answered_marks(&reports);
+        answered_marks.retain(|AnsweredMark { mark, wall_time_ms }| {
+            Some(mark.epoch()) >= header.origin
+                && !leader.get_state().is_covered(mark.position, *wall_time_ms)
+        });
         let mut suspicion = None;
-        for answered in self.list_answered_marks(&reports) {
-            let AnsweredMark { mark, wall_time_ms } = answered;
-            let is_uncovered = match covered_position {
-                _ if !header.supersedes(mark.epoch()) => true,
-                Some(position) => mark.position > position,
-                None => wall_time_ms > header.covered_until_ms,
-            };
-            if Some(mark.epoch()) >= header.origin
-                && is_uncovered
-                && self.marks.classify(self.raft.get_log(), &mark) == Relation::Missing
-            {
-                let since_ms =
-                    wall_time_ms.saturating_sub(self.config.timing.get_answer_margin_ms());
-                let since_ms = if mark.epoch() < header.epoch {
-                    since_ms.min(header.covered_until_ms)
-                } else {
-                    since_ms
-                };
-                let found =
-                    Suspicion { seal: Seal::MissingMark(mark), shared_since_ms: Some(since_ms) };
-                suspicion.get_or_insert(found);
+        for answered in answered_marks {
+            if self.marks.classify(self.raft.get_log(), &answered.mark) == Relation::Missing {
+                let seal = Seal::MissingMark(answered.mark);
+                suspicion.get_or_insert(Suspicion { seal, uncovered_answer: Some(answered) });
             }
         }
         let mut disputing_ids = Vec::new();
@@ -56,7 +43,7 @@ impl Replica {
                     );
                     suspicion.get_or_insert(Suspicion {
                         seal: Seal::MissingMark(kept),
-                        shared_since_ms: None,
+                        uncovered_answer: None,
                     });
                 }
                 // A deposed leader lacks its successor's entries, and must not have them discarded.

@@ -396,6 +396,10 @@ impl Replica {
             _ if ballot == phase_ballot => {}
             Some(ballot) => self.prepare_to_lead(ballot, actions),
             None => {
+                // Its seal is applied. Only a later entry shows a restarted replica that commit.
+                if self.raft.is_leader() {
+                    self.raft.propose(self.now.monotonic, &[]);
+                }
                 (self.phase, self.proposal_queue) = (Phase::Following, ProposalQueue::default())
             }
         }

@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{OperatorError, OperatorReply, RecoveryPlan};
 use leafsign_protocol::{Epoch, Slot};
 
 use super::marks::Relation;
-use super::messages::{DiskReport, HeadAccess, PeerStatus};
+use super::messages::{AnsweredMark, DiskReport, HeadAccess, PeerStatus};
 use super::recovery::{
     ColdStart, ColdStartContext, ColdStartEvent, Diagnosis, GroupView, NewEpoch, NodeReport,
     Recovery,
@@ -330,7 +330,7 @@ impl Replica {
         let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
         let is_superseded =
             |epoch| header.supersedes(epoch) || (log_epoch > header.epoch && epoch < log_epoch);
-        let (mut loss, mut lost_answer_time_ms) = (self.get_seal().map(Loss::from), None);
+        let (mut loss, mut lost_marks) = (self.get_seal().map(Loss::from), Vec::new());
         let mut commit_count = self.raft.get_commit_count();
         for (mark, answer_time_ms) in marks.iter().copied() {
             match self.marks.classify(self.raft.get_log(), &mark) {
@@ -338,7 +338,9 @@ impl Replica {
                 Relation::Unknown => {}
                 Relation::Contained => commit_count = commit_count.max(mark.position.index + 1),
                 Relation::Missing => {
-                    lost_answer_time_ms = lost_answer_time_ms.max(answer_time_ms);
+                    lost_marks.extend(
+                        answer_time_ms.map(|wall_time_ms| AnsweredMark { mark, wall_time_ms }),
+                    );
                     loss = loss
                         .or((!is_superseded(mark.epoch()))
                             .then_some(Loss::MissingEntry(mark.position)));
@@ -374,7 +376,7 @@ impl Replica {
             commit_count,
             highest_commit,
             voters: has_comparable_heads.then(|| self.raft.get_log().get_members().clone()),
-            lost_answer_time_ms,
+            lost_marks,
         })
     }
 

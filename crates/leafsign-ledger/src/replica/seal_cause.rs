@@ -3,7 +3,7 @@
 use leafsign_protocol::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::state::Seal;
+use crate::state::{Decision, KeyIndex, LedgerState, Seal};
 
 const NOTHING_LOST: &str = "`leafsign recover --operator-config operator.toml --nothing-lost`";
 const REFILL: &str =
@@ -83,4 +83,36 @@ impl From<Seal> for Loss {
             Seal::HigherBallot(ballot) => Self::LaterLeader(ballot.term),
         }
     }
+}
+
+impl SealCause {
+    /// Intact heads let no leader commit a seal for a committed mark that its history lacks.
+    pub fn from_seal(seal: Seal, has_heads: bool) -> Self {
+        match seal {
+            Seal::MissingMark(_) if has_heads => Self::StoresRolledBack,
+            _ => Self::RolledBack(seal.into()),
+        }
+    }
+}
+
+/// Returns the keys that have spent a leaf after `since_ms`.
+pub fn list_suspect_keys(state: &LedgerState, since_ms: u64) -> Vec<KeyIndex> {
+    let keys = state.list_keys().filter(|(_, key)| key.last_spent_at_ms > since_ms);
+    keys.map(|(key_index, _)| key_index).collect()
+}
+
+pub fn create_seal_decision(
+    state: &LedgerState,
+    seal: Seal,
+    suspect_keys: Vec<KeyIndex>,
+) -> Decision {
+    let mut description = format!("seal the ledger: {}", Loss::from(seal));
+    if !suspect_keys.is_empty() {
+        let names = suspect_keys.iter().map(|index| state.get_key(*index).identity.name.as_str());
+        description += &format!(
+            "; freeze keys [{}]: two histories may have used one of their leaves",
+            Vec::from_iter(names).join(", ")
+        );
+    }
+    Decision::Seal { seal, suspect_keys, description }
 }

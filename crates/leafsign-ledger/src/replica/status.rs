@@ -274,7 +274,8 @@ impl Replica {
     fn get_seal_cause(&self) -> Option<SealCause> {
         // With another leader committing, this replica's own seal belongs to a replaced history.
         let seal = self.get_seal().filter(|_| self.peers.find_leader(self.now.monotonic).is_none());
-        self.find_seal_cause().or(seal.map(|seal| SealCause::RolledBack(seal.into())))
+        let has_heads = self.summary.header.has_heads();
+        self.find_seal_cause().or(seal.map(|seal| SealCause::from_seal(seal, has_heads)))
     }
 
     fn list_store_statuses(&self) -> Vec<StoreStatus> {

@@ -35,6 +35,10 @@ impl LedgerState {
             self.members = members.clone();
         }
         let Some(batch) = batch else { return Ok(()) };
+        if self.header.has_version_4() {
+            let start_ms = self.header.clock.wall_time_ms;
+            self.extension_4.timeline.record_batch(position, start_ms, batch.wall_time_ms);
+        }
         self.advance_clock(batch.wall_time_ms, batch.elapsed_us);
         self.prefetch_bindings(&batch.decisions, records);
         for decision in batch.decisions {
@@ -207,6 +211,10 @@ impl LedgerState {
             }
             Decision::ArchiveTrees { key_index, tree_count } => {
                 self.archive_trees(key_index, tree_count as usize, records)?
+            }
+            Decision::RecordEpoch(record) => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                self.extension_4.timeline.record_epoch(*record);
             }
             Decision::SetCoveredPosition(position) => {
                 ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;

@@ -139,6 +139,8 @@ pub enum Decision {
         key_index: KeyIndex,
         tree_count: u32,
     },
+    /// Since cluster version 4. Follows [`Self::StartEpoch`].
+    RecordEpoch(Box<super::EpochRecord>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

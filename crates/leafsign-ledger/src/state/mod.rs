@@ -23,6 +23,7 @@ mod slice;
 mod teams;
 #[cfg(test)]
 pub mod tests;
+mod timeline;
 mod tokens;
 mod tree_blocks;
 
@@ -58,6 +59,7 @@ pub use self::records::{BlobKind, Records};
 pub use self::signing::{Lookup, create_audit_record};
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
+pub use self::timeline::{Branch, Coverage, EpochRecord, Timeline};
 pub use self::tokens::{Token, Tokens};
 pub use self::tree_blocks::{TreeBlocks, TreeLocation};
 use crate::ReplicaError;
@@ -123,7 +125,9 @@ pub struct Extension {
 
 /// The fields that the state has from [`EXTENSION_4_VERSION`] on. Until then they keep their defaults.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Extension4 {}
+pub struct Extension4 {
+    pub timeline: Timeline,
+}
 
 /// The part of the state that is small enough to copy after every entry.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -223,6 +227,13 @@ impl LedgerState {
     pub fn is_key_lost(&self, public_key: &[u8]) -> bool {
         self.absent_ceilings.contains_key(&CeilingId::from_public_key(public_key))
             && !leafsign_protocol::is_mutant!(RecreatesLostKey)
+    }
+
+    /// See [`Timeline::is_covered`].
+    pub fn is_covered(&self, position: LogPosition, answer_time_ms: u64) -> bool {
+        let (timeline, covered_position) =
+            (&self.extension_4.timeline, self.extension.covered_position);
+        timeline.is_covered(&self.header, covered_position, position, answer_time_ms)
     }
 
     /// Returns [`Self::absent_ceilings`] as the record holds them.

@@ -147,6 +147,7 @@ impl Applier {
             members: self.state.members.clone(),
             sessions: self.state.sessions.clone(),
             placement: self.state.extension.placement.clone(),
+            timeline: self.state.extension_4.timeline.clone(),
             rates: self.rates.clone(),
         }
     }

@@ -6,7 +6,7 @@ use leafsign_protocol::Mark;
 
 use crate::consensus::Members;
 use crate::reservations::StorePlacement;
-use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions};
+use crate::state::{Header, Key, KeyIndex, LedgerState, MICROS_PER_SECOND, Sessions, Timeline};
 
 /// Time constant of [`RateEstimate::get_leaves_per_hour`].
 const AVERAGING_US: u64 = 300 * MICROS_PER_SECOND;
@@ -25,6 +25,7 @@ pub struct AppliedSummary {
     pub members: Arc<Members>,
     pub sessions: Arc<Sessions>,
     pub placement: Option<Arc<StorePlacement>>,
+    pub timeline: Timeline,
     pub rates: KeyRates,
 }
 

@@ -1,6 +1,6 @@
 //! What the signer knows about the ledger's history, and the part of it that survives a restart.
 
-use leafsign_protocol::{Epoch, Mark};
+use leafsign_protocol::{Appended, Epoch, Mark};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -27,24 +27,34 @@ pub enum SavedStateError {
     Checksum,
     #[error("the contents are not in format version 1")]
     Format,
+    #[error("the contents are from a cluster with another certificate authority")]
+    OtherCluster,
 }
 
 impl SavedState {
-    /// Returns the format tag, the fields and the SHA-256 of both.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [FORMAT_TAG, &leafsign_protocol::encode(self)[..]].concat();
+    /// Returns the format tag, the fields, `authority` and the SHA-256 of those. `authority` is the
+    /// public key of the cluster's certificate authority, and identifies the cluster.
+    pub fn encode(&self, authority: &str) -> Vec<u8> {
+        let fields = leafsign_protocol::encode(&(self, Some(authority)));
+        let mut bytes = [FORMAT_TAG, &fields[..]].concat();
         bytes.extend_from_slice(&Sha256::digest(&bytes));
         bytes
     }
 
-    /// Reverses [`Self::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Self, SavedStateError> {
+    /// Reverses [`Self::encode`]. A state of release 0.3.0 or earlier names no authority, and is
+    /// accepted, since it may be the only evidence of a rollback.
+    pub fn decode(bytes: &[u8], authority: &str) -> Result<Self, SavedStateError> {
         let (contents, _) = bytes
             .split_last_chunk::<CHECKSUM_LEN>()
             .filter(|(contents, checksum)| Sha256::digest(contents)[..] == checksum[..])
             .ok_or(SavedStateError::Checksum)?;
         let fields = contents.strip_prefix(FORMAT_TAG).ok_or(SavedStateError::Format)?;
-        leafsign_protocol::decode(fields).map_err(|_| SavedStateError::Format)
+        let (state, Appended(saved_authority)): (Self, Appended<Option<String>>) =
+            leafsign_protocol::decode(fields).map_err(|_| SavedStateError::Format)?;
+        match saved_authority.is_none_or(|saved| saved == authority) {
+            true => Ok(state),
+            false => Err(SavedStateError::OtherCluster),
+        }
     }
 }
 

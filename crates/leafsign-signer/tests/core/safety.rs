@@ -153,15 +153,25 @@ fn closes_the_session_only_after_the_last_signature() {
 }
 
 #[test]
+fn saved_state_is_refused_only_if_it_names_another_authority() {
+    let state = Harness::start().core.get_saved_state();
+    assert_eq!(SavedState::decode(&state.encode("a"), "b"), Err(SavedStateError::OtherCluster));
+    // Release 0.3.0 names no authority.
+    let mut bytes = [b"leafsign-signer\x01", &leafsign_protocol::encode(&state)[..]].concat();
+    bytes.extend(leafsign_protocol::MessageDigest::from_message(&bytes).0);
+    assert_eq!(SavedState::decode(&bytes, "b"), Ok(state));
+}
+
+#[test]
 fn saved_state_round_trips_and_detects_any_damage() {
     let state = Harness::start().core.get_saved_state();
-    let bytes = state.encode();
+    let bytes = state.encode("a");
     assert!(state.mark.is_some());
-    assert_eq!(SavedState::decode(&bytes), Ok(state));
+    assert_eq!(SavedState::decode(&bytes, "a"), Ok(state));
     for index in 0..bytes.len() {
         let mut damaged = bytes.clone();
         damaged[index] ^= 1;
-        assert_eq!(SavedState::decode(&damaged), Err(SavedStateError::Checksum));
-        assert_eq!(SavedState::decode(&bytes[..index]), Err(SavedStateError::Checksum));
+        assert_eq!(SavedState::decode(&damaged, "a"), Err(SavedStateError::Checksum));
+        assert_eq!(SavedState::decode(&bytes[..index], "a"), Err(SavedStateError::Checksum));
     }
 }

@@ -2,6 +2,7 @@
 
 mod builds;
 mod client;
+mod divergence;
 mod failover;
 mod limits;
 mod liveness;

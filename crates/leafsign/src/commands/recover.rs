@@ -30,7 +30,7 @@ pub struct Args {
     /// Go on after a stop of every node. Refused if the reservation stores show a lost entry.
     /// Asserts that the stores were not restored together with the disks
     #[arg(long, group = "assertion")]
-    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "replace_admin_tokens", "dry_run"])]
+    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "diverged_at", "replace_admin_tokens", "dry_run"])]
     nothing_lost: bool,
     /// Go on from disks or a backup that lack entries. Skips every leaf that the lost history can
     /// have used, and suspends all teams
@@ -64,6 +64,10 @@ pub struct Args {
     /// --stores-lost skips nothing for the downtime since then
     #[arg(long, value_name = "TIME", value_parser = parse_stop_time_ms)]
     stopped_at: Option<u64>,
+    /// Assert that the snapshot or clone which caused a suspect key was taken at or after this time,
+    /// so that --stores-lost skips nothing for the time before; needed only when the plan says so
+    #[arg(long, value_name = "TIME", value_parser = parse_branch_time_ms, requires = "stores_lost")]
+    diverged_at: Option<u64>,
     /// Revoke all admin tokens, since a restore can undo revocations, and print a new one
     #[arg(long)]
     replace_admin_tokens: bool,
@@ -140,6 +144,7 @@ async fn recover_restored(
         earlier_receipt: args.receipt.as_deref().map(load_receipt).transpose()?,
         no_earlier_restore: args.no_earlier_restore,
         stopped_at_ms: args.stopped_at,
+        diverged_at_ms: Appended(args.diverged_at),
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
         ..RestoreRequest::default()
@@ -241,6 +246,7 @@ fn describe_plan(plan: &RecoveryPlan) -> Value {
         "last_entry_time_ms": plan.last_entry_time_ms,
         "record_time_ms": plan.record_time_ms,
         "voids_bindings": plan.voids_bindings,
+        "assumed_branch_time_ms": plan.assumed_branch_time_ms,
         "losses": plan.losses,
         "missing_keys": plan.missing_keys,
         "lost_keys": Vec::from_iter(plan.list_key_losses()),
@@ -268,6 +274,13 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
         plan.chosen_slot,
         format_time(plan.last_entry_time_ms),
     );
+    if let Some(time_ms) = plan.assumed_branch_time_ms.0 {
+        text += &format!(
+            "The log does not show when the other history branched off, so the skip starts at {}. \
+             If you know when the snapshot or clone was taken, --diverged-at skips less.\n",
+            format_time(time_ms)
+        );
+    }
     text += &match plan.losses.is_empty() {
         true => "No leaf is skipped.\n".into(),
         false => format_table_with_header(header, rows),
@@ -284,13 +297,24 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
 
 /// A time without a fraction stands for the end of its second, which only enlarges the skip.
 fn parse_stop_time_ms(text: &str) -> Result<u64, String> {
+    let time = parse_time(text)?;
+    let rounding_ms = if time.subsec_nanos() == 0 { 999 } else { 1 };
+    Ok(time.as_millis() as u64 + rounding_ms)
+}
+
+/// Rounds down, which only enlarges the skip.
+fn parse_branch_time_ms(text: &str) -> Result<u64, String> {
+    Ok(parse_time(text)?.as_millis() as u64)
+}
+
+/// Returns the time since the Unix epoch.
+fn parse_time(text: &str) -> Result<Duration, String> {
     let time = match text.trim().parse::<i64>() {
         Ok(seconds) => jiff::Timestamp::from_second(seconds),
         Err(_) => text.trim().parse(),
     };
     let time = time.map_err(|error| format!("{error}; use the form 2027-01-31T14:00:00Z"))?;
-    let rounding_ms = if time.subsec_nanosecond() == 0 { 999 } else { 1 };
-    u64::try_from(time.as_millisecond() + rounding_ms).map_err(|_| "it is before 1970".into())
+    Duration::try_from(time.as_duration()).map_err(|_| "it is before 1970".into())
 }
 
 #[cfg(test)]

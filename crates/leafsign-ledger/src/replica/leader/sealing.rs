@@ -5,14 +5,16 @@
 
 use super::Context;
 use super::entry::EntryBuilder;
-use crate::replica::seal_cause::Loss;
-use crate::state::{Decision, LedgerState, Seal};
+use crate::replica::messages::AnsweredMark;
+use crate::replica::seal_cause::{Loss, create_seal_decision, list_suspect_keys};
+use crate::state::{LedgerState, Seal};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Suspicion {
     pub seal: Seal,
-    /// The other history has answered, and no skip covers it. Both may have used the leaves that were spent from this wall time on.
-    pub shared_since_ms: Option<u64>,
+    /// An answer of the other history that no skip covers. Both histories may have used the leaves
+    /// that were spent since they parted.
+    pub uncovered_answer: Option<AnsweredMark>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,7 +39,7 @@ impl Sealing {
 
     /// A store shows the other history, so this one has not answered since the two parted.
     pub fn record_foreign_store(&mut self, state: &LedgerState, seal: Seal) {
-        let suspicion = Suspicion { seal, shared_since_ms: None };
+        let suspicion = Suspicion { seal, uncovered_answer: None };
         self.suspect_rollback(state, suspicion);
         self.suspicion = self.suspicion.and(Some(suspicion));
     }
@@ -54,27 +56,27 @@ impl Sealing {
         };
         let has_read = context.stores.has_read_records(read_sequence);
         if context.summary.get_applied_count() <= index
-            || (suspicion.shared_since_ms.is_some() && !has_read)
+            || (suspicion.uncovered_answer.is_some() && !has_read)
         {
             return false;
         }
-        let was_used = |spent_at_ms: u64| {
-            suspicion.shared_since_ms.is_some_and(|since_ms| spent_at_ms > since_ms)
-        };
-        let suspects =
-            entry.get_state().list_keys().filter(|(_, key)| was_used(key.last_spent_at_ms));
-        let (suspect_keys, names): (Vec<_>, Vec<_>) =
-            suspects.map(|(index, key)| (index, key.identity.name.as_str())).unzip();
-        let mut description = format!("seal the ledger: {}", Loss::from(suspicion.seal));
-        if !names.is_empty() {
-            description += &format!(
-                "; freeze keys [{}]: two histories may have used one of their leaves",
-                names.join(", ")
-            );
+        let (state, margin_ms) = (entry.get_state(), context.config.timing.get_answer_margin_ms());
+        let mut suspect_keys = Vec::new();
+        if let Some(AnsweredMark { mark, wall_time_ms }) = suspicion.uncovered_answer {
+            // Only the applied state has the gaps before this leader's own entries.
+            let timeline = &context.summary.timeline;
+            let branch =
+                timeline.find_branch(&state.header, mark.position, wall_time_ms, margin_ms);
+            let since_ms = branch.time_ms.min(wall_time_ms).saturating_sub(margin_ms);
+            suspect_keys = list_suspect_keys(state, since_ms);
         }
-        tracing::error!("{description}");
+        tracing::error!(
+            suspect_key_count = suspect_keys.len(),
+            "seal the ledger: {}",
+            Loss::from(suspicion.seal)
+        );
         *self = Self::default();
-        entry.decide(Decision::Seal { seal: suspicion.seal, suspect_keys, description });
+        entry.decide(create_seal_decision(state, suspicion.seal, suspect_keys));
         true
     }
 }

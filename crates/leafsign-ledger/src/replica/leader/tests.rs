@@ -48,6 +48,7 @@ impl Harness {
             sessions: state.sessions.clone(),
             rates: Default::default(),
             placement: None,
+            timeline: Default::default(),
         };
         let config = ReplicaConfig {
             policy,

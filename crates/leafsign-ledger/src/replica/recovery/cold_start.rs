@@ -12,13 +12,14 @@ use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mu
 
 use super::claims::{Claim, ClaimProgress, ClaimedStores};
 use super::diagnosis::find_loss;
+use super::kept_history::{KeptHistory, count_stored_commits};
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::consensus::Log;
 use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::Objects;
+use crate::reservations::{Head, Objects};
 use crate::state::{Decision, LedgerState};
 use crate::timing::{HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, OPERATOR_TIMEOUT, STEP_TIMEOUT};
 use crate::work::Caller;
@@ -82,8 +83,7 @@ struct Attempt {
     recovery: Recovery,
     caller: Caller,
     started_at: Duration,
-    /// The last kept entry, and the state after it.
-    base: Option<(Option<Mark>, Arc<LedgerState>)>,
+    kept: Option<Arc<KeptHistory>>,
     step: Step,
     deadline: Duration,
 }
@@ -171,7 +171,7 @@ impl ColdStart {
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         self.attempt =
-            Some(Attempt { recovery, caller, started_at: now, base: None, step, deadline });
+            Some(Attempt { recovery, caller, started_at: now, kept: None, step, deadline });
         self.snapshot = None;
         Ok(())
     }
@@ -280,20 +280,21 @@ impl ColdStart {
             sequence,
             Duration::MAX,
         );
-        let state = self.replay_kept_entries(attempt, context)?;
+        let origin = self.replay_kept_entries(attempt, context, &[])?.state.header.origin;
         if !is_read {
             return Err(AttemptError::Pending);
         }
-        let mut stores =
-            self.stores.create_report(context.objects, state.header.origin, sequence, claim);
-        stores.loss = find_stored_loss(&stores, &state, context)?;
+        let mut stores = self.stores.create_report(context.objects, origin, sequence, claim);
+        let heads = Vec::from_iter(stores.list_heads().copied());
+        let kept = self.replay_kept_entries(attempt, context, &heads)?;
+        stores.loss = find_stored_loss(&stores, &kept.state, context)?;
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
         let epoch = claim.map_or_else(
             || choose_epoch(context.now, &report, &attempt.recovery),
             Claim::get_epoch,
         );
         let recovery = attempt.recovery.advance_time(context.now.monotonic - attempt.started_at);
-        let plan = plan_recovery(&report, &state, &recovery, epoch, context.config)?;
+        let plan = plan_recovery(&report, &kept, &recovery, epoch, context.config)?;
         Ok((report, plan))
     }
 
@@ -303,24 +304,27 @@ impl ColdStart {
         &self,
         attempt: &mut Attempt,
         context: &ColdStartContext<'_>,
-    ) -> Result<Arc<LedgerState>, AttemptError> {
-        let log = context.log;
-        let kept_count = match attempt.recovery.is_restore() && !is_mutant!(KeepsUncommittedEntries)
-        {
-            true => context.nodes.commit_count,
-            false => log.get_next_index(),
-        };
-        let last = log.get_mark_before(kept_count);
-        if let Some((_, state)) = attempt.base.as_ref().filter(|(mark, _)| *mark == last) {
-            return Ok(state.clone());
-        }
-        let applied = LedgerState::clone(self.snapshot.as_ref().ok_or(AttemptError::Pending)?);
-        if applied.history.get_next_index() < log.get_first_index() {
+        heads: &[Head],
+    ) -> Result<Arc<KeptHistory>, AttemptError> {
+        let (log, applied) = (context.log, self.snapshot.as_ref().ok_or(AttemptError::Pending)?);
+        let last =
+            attempt.kept.as_ref().map_or(applied.history.get_mark(), |kept| kept.get_last_mark());
+        if applied.history.get_next_index() < log.get_first_index() || !log.can_continue(last) {
             return Err(AttemptError::Unavailable("the log has changed.".into()));
         }
-        let state =
-            applied.speculate(log, kept_count, context.config.max_cluster_version, |_, _| {});
-        Ok(attempt.base.insert((last, Arc::new(state.map_err(AttemptError::Failed)?))).1.clone())
+        let known_count = last.map_or(0, |mark| mark.position.index + 1);
+        let mut kept_count = context.nodes.commit_count.max(known_count);
+        if !attempt.recovery.is_restore() || is_mutant!(KeepsUncommittedEntries) {
+            kept_count = log.get_next_index();
+        } else if applied.header.has_heads() {
+            kept_count = kept_count.max(count_stored_commits(applied, log, heads));
+        }
+        if let Some(kept) = attempt.kept.as_ref().filter(|_| kept_count == known_count) {
+            return Ok(kept.clone());
+        }
+        let max_version = context.config.max_cluster_version;
+        let kept = KeptHistory::new(LedgerState::clone(applied), log, kept_count, max_version);
+        Ok(attempt.kept.insert(Arc::new(kept.map_err(AttemptError::Failed)?)).clone())
     }
 
     /// Refuses while another copy of the ledger may be running (S7).
@@ -369,7 +373,7 @@ impl ColdStart {
         let new_epoch = NewEpoch {
             vote: claim.vote,
             voters: self.stores.list_voters(context.objects, claim),
-            previous: attempt.base.as_ref().and_then(|(mark, _)| *mark),
+            previous: attempt.kept.as_ref().and_then(|kept| kept.get_last_mark()),
             version: plan.version,
             decisions: plan.decisions,
         };

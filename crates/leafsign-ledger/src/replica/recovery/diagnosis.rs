@@ -48,7 +48,10 @@ impl GroupView<'_> {
             return Diagnosis::Sealed(SealCause::NoHistory);
         }
         if let Some(seal) = self.statuses[0].disk.seal {
-            return Diagnosis::Sealed(self.describe_loss(seal.into()));
+            return Diagnosis::Sealed(match SealCause::from_seal(seal, self.has_heads) {
+                SealCause::RolledBack(loss) => self.describe_loss(loss),
+                cause => cause,
+            });
         }
         let has_quorum = |worst: &VoteOutcome| {
             self.log.get_members().has_quorum(|id| self.predict_vote(id) <= *worst)

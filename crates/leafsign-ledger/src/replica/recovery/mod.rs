@@ -6,8 +6,10 @@ mod cold_start;
 mod diagnosis;
 #[cfg(test)]
 mod diagnosis_tests;
+mod divergence;
 mod gate;
 mod head_claim;
+mod kept_history;
 mod plan;
 #[cfg(test)]
 mod plan_tests;

@@ -6,13 +6,17 @@ use std::time::Duration;
 use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
 
+use super::divergence::{compute_skip_start_ms, create_missing_seal, find_divergence};
+use super::kept_history::KeptHistory;
 use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
 use super::report::{ClusterReport, HeadsAssessment, StoresReport};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{Record, RecordedKey, StorePlacement};
-use crate::state::{CeilingId, Decision, EpochCause, EpochStart, HEADS_VERSION, LedgerState};
+use crate::state::{
+    CeilingId, Coverage, Decision, EpochCause, EpochRecord, EpochStart, HEADS_VERSION, LedgerState,
+};
 
 #[derive(Clone, Debug)]
 pub enum Recovery {
@@ -139,14 +143,15 @@ impl Recovery {
     }
 }
 
-/// Returns the start of `epoch` from `state`, the state after the entries that it keeps.
+/// Returns the start of `epoch` after the entries in `kept`.
 pub fn plan_recovery(
     report: &ClusterReport,
-    state: &LedgerState,
+    kept: &KeptHistory,
     recovery: &Recovery,
     epoch: Epoch,
     config: &ReplicaConfig,
 ) -> Result<Plan, RecoveryError> {
+    let state = &kept.state;
     let (header, ClusterReport { nodes, stores }) = (&state.header, report);
     let trusts_stores = check_recovery(report, state, recovery)?;
     if let Recovery::Refill = recovery {
@@ -157,11 +162,21 @@ pub fn plan_recovery(
         _ => None,
     };
     let is_time_skip = restore.is_some() && !trusts_stores;
+    let diverged_at_ms = restore.and_then(|request| request.diverged_at_ms.0);
+    let divergence = find_divergence(nodes, kept, diverged_at_ms);
+    if divergence.is_some() && !is_time_skip {
+        return Err(SealCause::StoresRolledBack.into());
+    }
+    let skip_start_ms = compute_skip_start_ms(nodes, kept, divergence);
+    let time_skip = restore
+        .filter(|_| is_time_skip)
+        .map(|request| TimeSkip::new(nodes, state, request, skip_start_ms))
+        .transpose()?;
 
     let mut record = collect_ceilings(report, state);
     let bounds = match recovery {
         Recovery::Refill => Vec::new(),
-        _ => compute_bounds(report, state, &record, restore, is_time_skip)?,
+        _ => compute_bounds(state, &record, restore.is_some(), time_skip.as_ref()),
     };
     let absent_keys = add_state_keys(&mut record, state, &bounds);
     let absent_ceilings: BTreeMap<_, _> =
@@ -187,6 +202,9 @@ pub fn plan_recovery(
             .map(|request| create_receipt(nodes, state, request, epoch, &bounds, &absent_ceilings))
             .transpose()?,
         missing_keys: Appended(missing_keys),
+        assumed_branch_time_ms: Appended(
+            divergence.filter(|it| !it.branch.is_located).map(|it| it.branch.time_ms),
+        ),
     };
     check_key_losses(&description, recovery)?;
 
@@ -215,18 +233,27 @@ pub fn plan_recovery(
         }
         None => 0,
     };
-    let mut decisions = vec![Decision::StartEpoch(Box::new(start))];
+    let mut decisions = Vec::from_iter(create_missing_seal(nodes, kept, divergence));
+    decisions.push(Decision::StartEpoch(Box::new(start)));
+    let changes = kept.protective_changes.iter().cloned();
+    decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
     let version = header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
     if version >= HEADS_VERSION {
         let placement =
             StorePlacement { layout: config.get_store_layout(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
         decisions.push(Decision::PlaceStores(Box::new(placement)));
-        let has_all_marks = stores.records.iter().all(|record| !record.is_format_1)
-            && stores.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
-        let covered_position =
-            stores.find_highest_mark().filter(|_| trusts_stores && has_all_marks);
+        let covered_position = stores.find_covered_position().filter(|_| trusts_stores);
         decisions.extend(restore.map(|_| Decision::SetCoveredPosition(covered_position)));
+    }
+    if header.has_version_4() {
+        let coverage = restore.map(|request| {
+            compute_coverage(report, kept, request, is_time_skip.then_some(skip_start_ms))
+        });
+        let timeline = &state.extension_4.timeline;
+        let mut epochs = timeline.list_unrecorded_epochs(header, state.extension.covered_position);
+        epochs.push(EpochRecord { epoch, started_at_ms: nodes.wall_time_ms, coverage });
+        decisions.extend(epochs.into_iter().map(|record| Decision::RecordEpoch(Box::new(record))));
     }
     let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
     let record = Record {
@@ -372,7 +399,7 @@ fn check_stores(
                 && lost_epoch <= Some(header.accepted.position.term.epoch);
             header.has_heads()
                 || is_behind_log
-                || nodes.lost_answer_time_ms > Some(covered_until_ms)
+                || nodes.lost_marks.iter().any(|lost| lost.wall_time_ms > covered_until_ms)
         }
         false => {
             // Intact heads let no history commit past an entry that another one has committed.
@@ -401,15 +428,11 @@ fn collect_ceilings(report: &ClusterReport, state: &LedgerState) -> Record {
 
 /// Returns for each key the leaf below which every unspent one is skipped.
 fn compute_bounds(
-    report: &ClusterReport,
     state: &LedgerState,
     record: &Record,
-    restore: Option<&RestoreRequest>,
-    is_time_skip: bool,
-) -> Result<Vec<u64>, TimeSkipError> {
-    let request = restore.filter(|_| is_time_skip);
-    let time_skip =
-        request.map(|request| TimeSkip::new(&report.nodes, state, request)).transpose()?;
+    is_restore: bool,
+    time_skip: Option<&TimeSkip<'_>>,
+) -> Vec<u64> {
     let bounds = state.list_keys().map(|(_, key)| {
         let stored_ceiling =
             record.find_ceiling(CeilingId::from_public_key(&key.identity.public_key));
@@ -418,12 +441,38 @@ fn compute_bounds(
             state.header.is_provisional() && key.identity.params.lower().is_some();
         let margin = if is_certified_ahead { key.leaves.pacing.burst } else { 0 };
         let time_bound =
-            time_skip.as_ref().map(|time_skip| time_skip.compute_bound(key).saturating_add(margin));
+            time_skip.map(|time_skip| time_skip.compute_bound(key).saturating_add(margin));
         let bound = [stored_ceiling, time_bound, Some(key.leaves.ceiling)].into_iter().flatten();
         let bound = bound.fold(key.leaves.frontier, u64::max).min(key.leaves.capacity);
-        if restore.is_some() { key.round_restore_bound(bound) } else { bound }
+        if is_restore { key.round_restore_bound(bound) } else { bound }
     });
-    Ok(bounds.collect())
+    bounds.collect()
+}
+
+/// Returns the histories whose leaves a restore skips. It has `skip_start_ms` if it skips by time.
+fn compute_coverage(
+    ClusterReport { nodes, stores }: &ClusterReport,
+    kept: &KeptHistory,
+    request: &RestoreRequest,
+    skip_start_ms: Option<u64>,
+) -> Coverage {
+    let has_ceilings = skip_start_ms.is_none() || stores.records.len() == stores.store_count;
+    let highest_position = stores.find_covered_position().filter(|_| has_ceilings);
+    let written_time_ms = stores.find_written_time_ms().unwrap_or(0);
+    let times_ms = match skip_start_ms {
+        Some(start_ms) => {
+            let stop_time_ms = request.stopped_at_ms.unwrap_or(u64::MAX).min(nodes.wall_time_ms);
+            Some((start_ms, stop_time_ms.max(written_time_ms)))
+        }
+        None if highest_position.is_some() => None,
+        None => Some((kept.state.header.clock.wall_time_ms, written_time_ms)),
+    };
+    let margin_ms = nodes.timing.get_answer_margin_ms();
+    Coverage {
+        positions: kept.get_last_mark().map(|mark| mark.position).zip(highest_position),
+        answer_times_ms: times_ms
+            .map(|(start_ms, end_ms)| (start_ms.saturating_sub(margin_ms), end_ms + margin_ms)),
+    }
 }
 
 /// Adds the keys of `state` to `record`, and returns the keys that only `record` has.

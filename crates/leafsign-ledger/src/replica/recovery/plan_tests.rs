@@ -5,6 +5,7 @@ use std::sync::Arc;
 use leafsign_protocol::operator::{Receipt, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Epoch, ReplicaId, Slot};
 
+use super::kept_history::KeptHistory;
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
 use super::receipt::TimeSkipError;
 use super::report::{ClusterReport, NodeReport, StoresReport};
@@ -48,7 +49,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         commit_count: 0,
         highest_commit: None,
         voters: None,
-        lost_answer_time_ms: None,
+        lost_marks: Vec::new(),
     }
 }
 
@@ -118,7 +119,8 @@ fn plan_start(
         ..ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[0; 32]))
     };
     let epoch = Epoch { number: report.nodes.wall_time_ms + 2, nonce: 0 };
-    plan_recovery(report, &log.state, &recovery, epoch, &config)
+    let kept = KeptHistory { state: log.state.clone(), ..KeptHistory::default() };
+    plan_recovery(report, &kept, &recovery, epoch, &config)
 }
 
 fn plan_restore(

@@ -7,7 +7,7 @@ use leafsign_protocol::{Epoch, Slot, encode, is_mutant};
 use sha2::{Digest, Sha256};
 
 use super::report::NodeReport;
-use crate::state::{CeilingId, Key, LedgerState, Seal};
+use crate::state::{CeilingId, Key, LedgerState};
 
 /// The clock margin is this many times `max_clock_error_ms`: once for the clock that stamped the
 /// last entry, once for the clocks of the restore, and once for the lost history's own.
@@ -60,17 +60,19 @@ pub enum TimeSkipError {
 
 /// Bounds what a lost history can have leased, from each key's pacing.
 pub struct TimeSkip<'a> {
-    accepted_time_ms: u64,
+    start_ms: u64,
     horizon_ms: u64,
     /// Of a restore that this log lacks, by public key.
     lines: BTreeMap<&'a str, &'a ReceiptLine>,
 }
 
 impl<'a> TimeSkip<'a> {
+    /// No lost history has branched off before `start_ms`.
     pub fn new(
         nodes: &NodeReport,
         state: &LedgerState,
         request: &'a RestoreRequest,
+        start_ms: u64,
     ) -> Result<Self, TimeSkipError> {
         let (header, receipt) = (&state.header, request.earlier_receipt.as_ref());
         check_receipt(state, receipt)?;
@@ -98,20 +100,8 @@ impl<'a> TimeSkip<'a> {
             && !is_mutant!(IgnoresReceipt);
         let stop_time_ms =
             request.stopped_at_ms.unwrap_or(nodes.wall_time_ms).min(nodes.wall_time_ms);
-        // A history of an earlier epoch branched off before the cold start that read the stores.
-        let branch_time_ms = match header.has_heads() {
-            true => header.clock.wall_time_ms,
-            false => header.accepted.wall_time_ms,
-        };
-        let accepted_time_ms = match header.seal {
-            Some(Seal::MissingMark(mark)) if mark.epoch() < header.epoch => {
-                let margin_ms = nodes.timing.get_answer_margin_ms();
-                branch_time_ms.min(header.covered_until_ms.saturating_sub(margin_ms))
-            }
-            _ => branch_time_ms,
-        };
         Ok(Self {
-            accepted_time_ms,
+            start_ms,
             horizon_ms: stop_time_ms + MARGIN_FACTOR * nodes.timing.max_clock_error_ms,
             lines: lines
                 .filter(|_| is_lacking)
@@ -120,9 +110,8 @@ impl<'a> TimeSkip<'a> {
         })
     }
 
-    /// A lost history may have branched off at the last committed entry, or before heads at any
-    /// entry after the last accepted mark. The frontier
-    /// only grows, so its last value with that mark's time covers them all (R2).
+    /// The frontier only grows, so its last value with the earliest time of a branch covers every
+    /// lost history (R2).
     pub fn compute_bound(&self, key: &Key) -> u64 {
         let pacing = &key.leaves.pacing;
         let extend = |ceiling: u64, wall_time_ms: u64| {
@@ -134,7 +123,7 @@ impl<'a> TimeSkip<'a> {
         let names =
             [hex::encode(public_key), hex::encode(CeilingId::from_public_key(public_key).0)];
         let lines = names.iter().filter_map(|name| self.lines.get(name.as_str()));
-        let own_bound = extend(key.leaves.frontier + pacing.burst, self.accepted_time_ms);
+        let own_bound = extend(key.leaves.frontier + pacing.burst, self.start_ms);
         lines.map(|line| extend(line.ceiling, line.wall_time_ms)).fold(own_bound, u64::max)
     }
 }

@@ -6,7 +6,7 @@ use leafsign_protocol::{Epoch, LogPosition, Slot};
 
 use crate::Timing;
 use crate::consensus::{Members, is_majority};
-use crate::replica::messages::{DiskReport, ObservedMarks};
+use crate::replica::messages::{AnsweredMark, DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
 use crate::reservations::{Content, Head, Record, RecordSet, RecordState, compute_store_ids};
 
@@ -41,8 +41,8 @@ pub struct NodeReport {
     /// The log's voters, if all of them have heads and `highest_commit` is of the log's last epoch.
     /// A cold start, or the switch to heads, may have created their heads after an earlier commit.
     pub voters: Option<Arc<Members>>,
-    /// The latest time at which a history that this log lacks answered.
-    pub lost_answer_time_ms: Option<u64>,
+    /// The answers of the histories that this log lacks.
+    pub lost_marks: Vec<AnsweredMark>,
 }
 
 /// The stores that answer, by what they hold.
@@ -133,6 +133,13 @@ impl StoresReport {
 
     pub fn find_highest_mark(&self) -> Option<LogPosition> {
         self.list_heads().filter_map(|head| Some(head.mark?.position)).max()
+    }
+
+    /// Returns the highest mark, unless a head that may have held a higher one is missing.
+    pub fn find_covered_position(&self) -> Option<LogPosition> {
+        let has_all_marks = self.records.iter().all(|record| !record.is_format_1)
+            && self.heads.iter().all(|head| head.is_some_and(|head| head.mark.is_some()));
+        self.find_highest_mark().filter(|_| has_all_marks)
     }
 
     /// Returns the highest epoch that has claimed a record or a head.

@@ -171,6 +171,14 @@ fn create_log() -> Vec<Entry> {
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceStores(Box::default()),
         Decision::SetCoveredPosition(Some(fixture.get_mark().position)),
+        Decision::RecordEpoch(Box::new(crate::state::EpochRecord {
+            epoch: fixture.state.header.epoch,
+            started_at_ms: 7,
+            coverage: Some(crate::state::Coverage {
+                positions: Some(Default::default()),
+                answer_times_ms: Some((8, 9)),
+            }),
+        })),
         Decision::ArchiveTrees { key_index: KEY, tree_count: 1 },
         Decision::Checkpoint,
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),

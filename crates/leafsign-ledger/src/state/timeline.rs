@@ -1,0 +1,159 @@
+//! When another history can have branched off this one, and which ones the restores have covered (R1).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use leafsign_protocol::{Epoch, LogPosition};
+use serde::{Deserialize, Serialize};
+
+use super::Header;
+
+/// An idle leader logs more often, so a longer interval between two batches is an outage or a rollback.
+const MIN_GAP_MS: u64 = 5500;
+/// Forgetting a gap only moves a [`Branch`] to an earlier time.
+const MAX_GAP_COUNT: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    last_batch: Option<LogPosition>,
+    /// Oldest first, like `epochs`.
+    gaps: Arc<VecDeque<Gap>>,
+    /// Empty until the first cold start of cluster version 4.
+    epochs: Arc<Vec<EpochRecord>>,
+}
+
+/// An interval in which this history logged nothing, so that another one can have run in its place.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Gap {
+    last_batch: LogPosition,
+    start_ms: u64,
+    end_ms: u64,
+}
+
+/// A cold start of this history.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EpochRecord {
+    pub epoch: Epoch,
+    pub started_at_ms: u64,
+    /// `None` unless it is a restore.
+    pub coverage: Option<Coverage>,
+}
+
+/// The histories whose leaves a restore has skipped: those with a mark in either range.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Coverage {
+    /// From after the last kept entry to the highest mark in the claimed heads.
+    pub positions: Option<(LogPosition, LogPosition)>,
+    /// The wall times at which a node got the mark, both inclusive.
+    pub answer_times_ms: Option<(u64, u64)>,
+}
+
+/// A wall time up to which another history equals this one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Branch {
+    pub time_ms: u64,
+    /// Whether the log shows where the histories parted. Otherwise `time_ms` is an epoch's start.
+    pub is_located: bool,
+}
+
+/// In its methods, `position` is that of a committed mark which this history lacks, and
+/// `answer_time_ms` is when a node got that mark, or 0 if that is unknown.
+impl Timeline {
+    /// Returns the records that the next cold start must log first: those of the cold starts before
+    /// cluster version 4, of which the state has only `header` and `covered_position`.
+    pub fn list_unrecorded_epochs(
+        &self,
+        header: &Header,
+        covered_position: Option<LogPosition>,
+    ) -> Vec<EpochRecord> {
+        if !self.epochs.is_empty() || header.origin.is_none() {
+            return Vec::new();
+        }
+        let coverage = Coverage {
+            positions: covered_position.map(|position| (LogPosition::default(), position)),
+            answer_times_ms: covered_position.is_none().then_some((0, header.covered_until_ms)),
+        };
+        let earlier_restore = header.last_restore.filter(|epoch| *epoch != header.epoch);
+        let create_record = |epoch: Epoch| EpochRecord {
+            epoch,
+            started_at_ms: epoch.number,
+            coverage: (header.last_restore == Some(epoch)).then_some(coverage),
+        };
+        earlier_restore.into_iter().chain([header.epoch]).map(create_record).collect()
+    }
+
+    /// Returns whether a restore has skipped every leaf that the other history had used by then.
+    pub fn is_covered(
+        &self,
+        header: &Header,
+        covered_position: Option<LogPosition>,
+        position: LogPosition,
+        answer_time_ms: u64,
+    ) -> bool {
+        let unrecorded = self.list_unrecorded_epochs(header, covered_position);
+        let epochs = self.epochs.iter().chain(&unrecorded);
+        let later_epochs = epochs.filter(|record| record.epoch > position.term.epoch);
+        later_epochs.filter_map(|record| record.coverage).any(|coverage| {
+            coverage.positions.is_some_and(|(kept, highest)| kept < position && position <= highest)
+                || coverage.answer_times_ms.is_some_and(|(first_ms, last_ms)| {
+                    answer_time_ms == 0 || (first_ms..=last_ms).contains(&answer_time_ms)
+                })
+        })
+    }
+
+    /// Returns when the other history branched off. It ran in a gap of this one if it continued the
+    /// ballot that the gap interrupts, and had answered by the gap's end, give or take `margin_ms`.
+    /// Any other history, such as a clone, is known to share only the first entry of its epoch.
+    pub fn find_branch(
+        &self,
+        header: &Header,
+        position: LogPosition,
+        answer_time_ms: u64,
+        margin_ms: u64,
+    ) -> Branch {
+        let mut gaps = self.gaps.iter().filter(|gap| {
+            gap.last_batch.ballot() == position.ballot() && gap.last_batch < position
+        });
+        if let Some(first) = gaps.clone().next()
+            && gaps.any(|gap| answer_time_ms <= gap.end_ms + margin_ms)
+        {
+            return Branch { time_ms: first.start_ms, is_located: true };
+        }
+        let unrecorded = self.list_unrecorded_epochs(header, None);
+        let mut epochs = self.epochs.iter().chain(&unrecorded);
+        let time_ms = match epochs.find(|record| record.epoch == position.term.epoch) {
+            Some(record) => record.started_at_ms,
+            None => header.origin.unwrap_or_default().number,
+        };
+        Branch { time_ms, is_located: false }
+    }
+
+    /// Returns the start of the first gap before `position` that lasted until `min_end_ms`.
+    pub fn find_gap_start_ms(&self, position: LogPosition, min_end_ms: u64) -> Option<u64> {
+        let gap =
+            self.gaps.iter().find(|gap| gap.last_batch < position && gap.end_ms >= min_end_ms);
+        gap.map(|gap| gap.start_ms)
+    }
+
+    pub(super) fn record_epoch(&mut self, record: EpochRecord) {
+        Arc::make_mut(&mut self.epochs).push(record);
+    }
+
+    /// The batch at `position` moves the ledger's wall time from `start_ms` to `end_ms`.
+    pub(super) fn record_batch(&mut self, position: LogPosition, start_ms: u64, end_ms: u64) {
+        let Some(last_batch) = self.last_batch.replace(position) else { return };
+        if start_ms.abs_diff(end_ms) < MIN_GAP_MS && last_batch.term.epoch == position.term.epoch {
+            return;
+        }
+        let gaps = Arc::make_mut(&mut self.gaps);
+        gaps.push_back(Gap { last_batch, start_ms, end_ms });
+        if gaps.len() > MAX_GAP_COUNT
+            && let Some(oldest) = gaps.pop_front()
+            && oldest.last_batch.ballot() == gaps[0].last_batch.ballot()
+        {
+            gaps[0] = Gap { end_ms: gaps[0].end_ms, ..oldest };
+        }
+    }
+}
+
+const _: () = assert!(crate::timing::IDLE_ENTRY_INTERVAL.as_millis() < MIN_GAP_MS as u128);

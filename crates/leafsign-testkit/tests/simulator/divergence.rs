@@ -1,0 +1,182 @@
+//! Disks and stores go back together, the operator denies it, and a signer then shows the lost history.
+//!
+//! The simulator exempts a run after such a denial, so each test checks its result outside the run.
+
+use leafsign_protocol::admin::KeyStatus;
+use leafsign_protocol::operator::{RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
+
+use crate::script::*;
+
+const LOST_HISTORY_MS: u64 = 20_000;
+/// The age of the epoch at the snapshot.
+const SHARED_HISTORY_MS: u64 = 30_000;
+const UNUSED_KEY: &str = "unused";
+/// It signs only long before the snapshot.
+const IDLE_KEY: &str = "idle";
+const BURST: u64 = 1024;
+const MAX_RATE: u64 = 40;
+/// The only node that remembers the lost history.
+const WITNESS: NodeId = NodeId::Signer(1);
+
+fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
+    let (settings, mut result) = (Settings { signer_count: 2, ..create_settings() }, None);
+    let report = run_scenario(0, settings, |world| scenario(world).map(|it| result = Some(it)));
+    assert_eq!(report.violation, None);
+    result.unwrap_or_else(|| panic!("the scenario ended early: {report:?}"))
+}
+
+/// Rolls back all but `WITNESS`, which returns after `absence_ms`. Returns the time of the snapshot.
+fn roll_back(world: &mut World, has_election: bool, absence_ms: u64) -> Outcome<u64> {
+    create_key(world, UNUSED_KEY, "h10w2/h5w2")?;
+    create_key(world, IDLE_KEY, "h10w2/h5w2")?;
+    sign(world, IDLE_KEY)?;
+    world.run_for(SHARED_HISTORY_MS)?;
+    let snapshot_ms = world.now_ms;
+    world.inject_fault(Fault::TakeSnapshot);
+    for _ in 0..if has_election { 5 } else { 0 } {
+        kill(world, rank_replicas(world)[..1].to_vec(), 1000);
+        world.run_for(3000)?;
+    }
+    world.run_for(snapshot_ms + LOST_HISTORY_MS - world.now_ms)?;
+    kill(world, vec![WITNESS], absence_ms);
+    drop_frames_in_flight(world)?;
+    let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
+    world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+    wait_for_seal(world).map(|_| snapshot_ms)
+}
+
+/// Goes on from the snapshot, and signs with `MAIN_KEY`. Returns just before `WITNESS` does.
+fn diverge(world: &mut World, has_election: bool) -> Outcome<u64> {
+    let snapshot_ms = roll_back(world, has_election, 15_000)?;
+    recover_nothing_lost(world)?;
+    sign(world, MAIN_KEY)?;
+    world.run_for(snapshot_ms + LOST_HISTORY_MS + 14_500 - world.now_ms).map(|()| snapshot_ms)
+}
+
+fn create_time_skip_request(world: &World) -> RestoreRequest {
+    RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() }
+}
+
+/// Returns the plan, and by how much the skipped time exceeds the time since `snapshot_ms`.
+fn skip_by_time(
+    world: &mut World,
+    request: RestoreRequest,
+    snapshot_ms: u64,
+) -> Outcome<(RecoveryPlan, i64)> {
+    let plan = world.recover_restored(request)?.expect("the skip by time is allowed");
+    let loss = plan.losses.iter().find(|loss| loss.name == UNUSED_KEY).unwrap();
+    let skipped_ms = (loss.skipped - BURST) * 1000 / MAX_RATE;
+    let excess_ms = skipped_ms as i64 - (world.now_ms - snapshot_ms) as i64;
+    world.run_for(UNSEAL_NOTICE_MS).map(|()| (plan, excess_ms))
+}
+
+fn list_key_statuses(world: &mut World) -> Outcome<Vec<KeyStatus>> {
+    [MAIN_KEY, IDLE_KEY, UNUSED_KEY].iter().map(|name| get_key_status(world, name)).collect()
+}
+
+fn list_suspect_names(statuses: &[KeyStatus]) -> Vec<&str> {
+    statuses.iter().filter(|key| key.reuse_suspected).map(|key| key.name.as_str()).collect()
+}
+
+#[track_caller]
+fn assert_starts_at_snapshot(excess_ms: i64) {
+    assert!((0..12_000).contains(&excess_ms), "the skip starts {excess_ms} ms before the snapshot");
+}
+
+/// Follows the runbook after `wait_for_witness`.
+fn assert_runbook_covers_lost_history(wait_for_witness: Scenario) {
+    let (excess_ms, statuses) = run_to_result(|world| {
+        let snapshot_ms = diverge(world, false)?;
+        wait_for_witness(world)?;
+        wait_for_seal(world)?;
+        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        Ok((excess_ms, list_key_statuses(world)?))
+    });
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY]);
+    assert_starts_at_snapshot(excess_ms);
+}
+
+#[test]
+fn skips_from_the_snapshot_after_a_seal() {
+    assert_runbook_covers_lost_history(|_| Ok(()));
+}
+
+#[test]
+fn keeps_the_suspect_mark_through_a_restart_of_the_sealed_replicas() {
+    assert_runbook_covers_lost_history(|world| {
+        wait_for_seal(world)?;
+        world.run_for(500)?;
+        kill(world, list_replicas(world), 100);
+        world.run_for(200)
+    });
+}
+
+#[test]
+fn skips_from_the_snapshot_and_freezes_keys_without_a_leader_to_log_the_seal() {
+    assert_runbook_covers_lost_history(|world| {
+        kill(world, list_replicas(world), 1000);
+        world.run_for(1100)
+    });
+}
+
+#[test]
+fn distrusts_the_stores_after_a_seal_although_its_witness_is_gone() {
+    let (advice, reply) = run_to_result(|world| {
+        diverge(world, true)?;
+        wait_for_seal(world)?;
+        world.run_for(500)?;
+        world.inject_fault(Fault::EraseDisks(vec![WITNESS]));
+        kill(world, list_replicas(world), 100);
+        world.run_for(8000)?;
+        let advice = wait_for_seal(world)?;
+        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
+        Ok((advice, world.recover_restored(request)?))
+    });
+    assert!(advice.contains("--stores-lost"), "{advice}");
+    assert_refused(reply, "--stores-lost");
+}
+
+#[test]
+fn seals_and_skips_from_the_snapshot_after_two_restores_that_trusted_the_stores() {
+    let excess_ms = run_to_result(|world| {
+        let snapshot_ms = roll_back(world, false, 30_000)?;
+        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
+        world.recover_restored(request.clone())?.expect("nothing shows the rollback");
+        world.run_for(1000)?;
+        kill(world, [list_replicas(world), vec![NodeId::Signer(0)]].concat(), 100);
+        wait_for_seal(world)?;
+        world.recover_restored(request)?.expect("nothing shows the rollback");
+        world.run_for(snapshot_ms + LOST_HISTORY_MS + 30_000 - world.now_ms)?;
+        wait_for_seal(world)?;
+        Ok(skip_by_time(world, create_time_skip_request(world), snapshot_ms)?.1)
+    });
+    assert_starts_at_snapshot(excess_ms);
+}
+
+/// A mark of a ballot that this history never had may be a clone's, which branched off at any time.
+#[test]
+fn suspects_the_whole_epoch_if_the_log_does_not_locate_the_branch() {
+    let (excess_ms, statuses) = run_to_result(|world| {
+        let snapshot_ms = diverge(world, true)?;
+        wait_for_seal(world)?;
+        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        Ok((excess_ms, list_key_statuses(world)?))
+    });
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
+    assert!(excess_ms >= SHARED_HISTORY_MS as i64, "{excess_ms}");
+}
+
+#[test]
+fn skips_from_the_asserted_time_if_the_log_does_not_locate_the_branch() {
+    let (plan, excess_ms) = run_to_result(|world| {
+        let snapshot_ms = diverge(world, true)?;
+        wait_for_seal(world)?;
+        let wall_time_ms = world.list_statuses().next().unwrap().wall_time_ms;
+        let mut request = create_time_skip_request(world);
+        request.diverged_at_ms.0 = Some(wall_time_ms - (world.now_ms - snapshot_ms));
+        skip_by_time(world, request, snapshot_ms)
+    });
+    assert_eq!(plan.assumed_branch_time_ms.0, None);
+    assert_starts_at_snapshot(excess_ms);
+}
