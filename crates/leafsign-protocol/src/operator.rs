@@ -164,6 +164,8 @@ pub struct RestoreRequest {
     pub accepted_key_losses: Appended<Vec<String>>,
     /// Asserts that no other history branched off before this Unix time in milliseconds.
     pub diverged_at_ms: Appended<Option<u64>>,
+    /// Must name every replica that takes no part. The entries that only those hold are lost.
+    pub abandoned_replicas: Appended<Vec<String>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

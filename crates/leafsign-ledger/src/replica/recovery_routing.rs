@@ -42,6 +42,8 @@ impl Replica {
             nodes: &nodes,
             heads,
             may_campaign: self.gate.may_campaign(),
+            is_refill_pending: matches!(&self.phase, Phase::Recovering(cold_start)
+                if cold_start.is_refill_pending(self.summary.header.epoch)),
         };
         let diagnosis = is_lost.then(|| view.diagnose_group());
         if !matches!(std::mem::replace(&mut self.diagnosis, diagnosis), Some(Diagnosis::Sealed(_)))
@@ -123,7 +125,7 @@ impl Replica {
                 return self.request_recovery(caller, upgrade, actions);
             }
             (Ok(()), Some(cause)) => {
-                OperatorError::Refused(format!("{cause}{}", self.describe_missing_replicas()))
+                OperatorError::Refused(cause.describe_advice(&self.describe_missing_replicas()))
             }
             (Ok(()), None) => {
                 self.create_unavailable("is waiting for an election, a replica or a store")
@@ -359,7 +361,11 @@ impl Replica {
         let highest_commit = marks.iter().map(|(mark, _)| mark.position).max();
         let has_comparable_heads =
             header.has_heads() && highest_commit.is_some_and(|it| it.term.epoch == log_epoch);
+        let last = self.raft.get_log().get_last().map(|mark| mark.position);
+        let mut heard_peers = self.peers.list_known().filter(|peer| peer.is_heard(now));
+        let higher_peer = heard_peers.find(|peer| peer.get_status().disk.last > last);
         Some(NodeReport {
+            higher_replica: higher_peer.map(|peer| peer.get_slot()),
             replica_count: self.config.replica_count,
             timing: self.config.timing,
             slot: self.config.slot,

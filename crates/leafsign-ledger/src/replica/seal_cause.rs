@@ -26,7 +26,7 @@ pub enum SealCause {
     #[error(
         "only {eligible_count} of {replica_count} replicas answer with a head and a disk that show which entries \
          are committed, so it is unknown whether any entry is lost. Start or reconnect the others on their own \
-         disks. Only if those disks are lost permanently, run {RESTORED}."
+         disks. Only if those disks are lost permanently, run {RESTORED} with --abandon-replica."
     )]
     TooFewDisks { eligible_count: u8, replica_count: u8 },
     #[error(
@@ -86,6 +86,22 @@ impl From<Seal> for Loss {
 }
 
 impl SealCause {
+    /// Returns the advice while the replicas in the sentence `missing_replicas`, if any, are missing.
+    pub fn describe_advice(&self, missing_replicas: &str) -> String {
+        let first_step = "Start or reconnect them first, since they may hold the lost entries.";
+        match self {
+            _ if missing_replicas.is_empty() => self.to_string(),
+            Self::RolledBack(loss) => format!(
+                "the ledger was rolled back: {loss}.{missing_replicas} {first_step} Only if their data is lost \
+                 permanently, run {RESTORED} with --abandon-replica."
+            ),
+            Self::NoHistory | Self::StoresRolledBack => {
+                format!("{self}{missing_replicas} {first_step}")
+            }
+            _ => format!("{self}{missing_replicas}"),
+        }
+    }
+
     /// Intact heads let no leader commit a seal for a committed mark that its history lacks.
     pub fn from_seal(seal: Seal, has_heads: bool) -> Self {
         match seal {

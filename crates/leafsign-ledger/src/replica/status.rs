@@ -234,7 +234,7 @@ impl Replica {
                  names the next step.",
                 names.join(" and ")
             ),
-            _ => format!("{cause}{}", self.describe_missing_replicas()),
+            _ => cause.describe_advice(&self.describe_missing_replicas()),
         }
     }
 

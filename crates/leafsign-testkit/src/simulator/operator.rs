@@ -37,6 +37,11 @@ impl World {
         self.operator.keeps_all_keys = keeps_all_keys;
     }
 
+    /// Makes the operator abandon no replica, or every missing one.
+    pub fn keep_all_replicas(&mut self, keeps_all_replicas: bool) {
+        self.operator.keeps_all_replicas = keeps_all_replicas;
+    }
+
     /// Continues the latest backup into a new one, and returns whether it is finished.
     pub fn take_backup(&mut self) -> Result<bool, Violation> {
         let slot = self.choose_running_slot();
@@ -105,8 +110,11 @@ impl World {
     /// Runs a restore up to the claim of the stores, saves its receipt, and returns who replied.
     pub fn prepare_restore(
         &mut self,
-        request: RestoreRequest,
+        mut request: RestoreRequest,
     ) -> Result<Result<(Slot, RecoveryPlan), OperatorError>, Violation> {
+        if !self.operator.keeps_all_replicas {
+            request.abandoned_replicas.0.extend(self.list_slots().iter().map(Slot::to_string));
+        }
         let causes = &mut self.checker.causes;
         (causes.may_fork, self.operator.has_unfinished_restore) = (true, true);
         causes.has_asserted_store_loss |= request.stores == StoresAssertion::Lost;

@@ -15,6 +15,8 @@ pub struct Operator {
     pub is_careless: bool,
     /// Whether the operator accepts the loss of no key.
     pub keeps_all_keys: bool,
+    /// Whether the operator abandons no missing replica.
+    pub keeps_all_replicas: bool,
     /// Whether commands go to the copies' side of a split.
     pub works_on_copies: bool,
     /// Set while a command with a true assertion runs; nothing is rolled back meanwhile.

@@ -4,6 +4,7 @@ mod builds;
 mod client;
 mod divergence;
 mod failover;
+mod kept_entries;
 mod limits;
 mod liveness;
 mod lost_keys;

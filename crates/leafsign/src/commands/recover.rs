@@ -30,7 +30,7 @@ pub struct Args {
     /// Go on after a stop of every node. Refused if the reservation stores show a lost entry.
     /// Asserts that the stores were not restored together with the disks
     #[arg(long, group = "assertion")]
-    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "diverged_at", "replace_admin_tokens", "dry_run"])]
+    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "diverged_at", "abandon_replica", "replace_admin_tokens", "dry_run"])]
     nothing_lost: bool,
     /// Go on from disks or a backup that lack entries. Skips every leaf that the lost history can
     /// have used, and suspends all teams
@@ -48,6 +48,9 @@ pub struct Args {
     /// them; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     accept_key_loss: Vec<String>,
+    /// Accept the loss of the entries that only these missing replicas hold; the command names them first
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    abandon_replica: Vec<String>,
     /// Go on although another copy of this ledger still writes to the stores, which seals that copy
     #[arg(long)]
     take_over: bool,
@@ -147,6 +150,7 @@ async fn recover_restored(
         diverged_at_ms: Appended(args.diverged_at),
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
+        abandoned_replicas: Appended(args.abandon_replica.clone()),
         ..RestoreRequest::default()
     };
     let stamp_request = || RestoreRequest {
@@ -154,6 +158,7 @@ async fn recover_restored(
         ..request.clone()
     };
 
+    check_highest_log(operator).await?;
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
@@ -172,6 +177,7 @@ async fn recover_restored(
         ensure!(std::io::stdin().is_terminal(), "nothing was changed; pass --yes to accept this");
         let answer = read_answer("Skip these leaves permanently? Type yes:")?;
         ensure!(answer == "yes", "nothing was changed");
+        check_highest_log(operator).await?;
     }
     let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PrepareRestore(stamp_request())).await?;
@@ -212,6 +218,14 @@ async fn recover_restored(
     document["receipt_file"] = receipt_path.to_string_lossy().into();
     document["admin_token"] = admin_token.into();
     print_result(options, &document, |_| text)
+}
+
+/// The coordinator cannot compare its log with that of a replica which only this command reaches.
+async fn check_highest_log(operator: &Operator) -> anyhow::Result<()> {
+    match ClusterStatus::collect(operator).await.describe_isolated_log() {
+        Some(advice) => bail!("nothing was changed: {advice}"),
+        None => Ok(()),
+    }
 }
 
 /// Fails before the stores are claimed if the receipt could not be saved.

@@ -31,6 +31,8 @@ pub struct ColdStart {
     lost_since: Duration,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
+    /// Of the latest complete read.
+    stores_report: StoresReport,
     /// Earlier observations of the stores may be from before a memory snapshot.
     first_sequence: Option<u64>,
     /// The latest snapshot of the applied state.
@@ -122,6 +124,7 @@ impl ColdStart {
             lost_since: now,
             stores,
             stored_mark: None,
+            stores_report: StoresReport::default(),
             first_sequence: None,
             snapshot: None,
             attempt: None,
@@ -153,7 +156,17 @@ impl ColdStart {
                     StoredMark { position, read_at: now, is_rewritten, object_count }
                 }
             });
+            self.stores_report = report;
         }
+    }
+
+    /// Returns whether most records are missing or a refill has claimed one, and none rules out a
+    /// refill from a log of `epoch`. Claimed heads are then no sign of a restore.
+    pub fn is_refill_pending(&self, epoch: Epoch) -> bool {
+        let StoresReport { records, empty_count, .. } = &self.stores_report;
+        records.iter().all(|record| record.get_required_epoch() <= epoch)
+            && (self.stores_report.is_majority(*empty_count)
+                || records.iter().any(|record| record.resumed_epoch.is_some()))
     }
 
     /// Starts an attempt, which then needs [`Self::set_snapshot`].
@@ -399,8 +412,8 @@ impl RecoveryError {
 
 fn create_own_head_error(slot: Slot) -> AttemptError {
     AttemptError::Unavailable(format!(
-        "{slot} has the highest log, but cannot claim its head. Repair that store, or stop {slot} to \
-         go on from the next highest log."
+        "{slot} has the highest log, but cannot claim its head. Repair that store: a restore \
+         without {slot} would lose the entries that only it holds."
     ))
 }
 

@@ -30,6 +30,8 @@ pub struct GroupView<'a> {
     /// Of the heads in `statuses`.
     pub heads: HeadsAssessment,
     pub may_campaign: bool,
+    /// See [`ColdStart::is_refill_pending`](super::ColdStart::is_refill_pending).
+    pub is_refill_pending: bool,
 }
 
 /// Whether a campaign with this log would count a voter, from the best outcome to the worst.
@@ -139,7 +141,7 @@ impl GroupView<'_> {
             self.describe_disk_count(eligible_count)
         } else if !self.has_heads {
             SealCause::UpgradePending
-        } else if let Some(status) = claimed {
+        } else if let Some(status) = claimed.filter(|_| !self.is_refill_pending) {
             SealCause::RolledBack(Loss::LaterEpoch(get_vote_epoch(status)))
         } else {
             SealCause::StoresEmpty

@@ -57,6 +57,7 @@ impl Fixture {
             nodes: &self.nodes,
             heads: self.nodes.assess_heads(&heads),
             may_campaign: self.may_campaign,
+            is_refill_pending: false,
         };
         view.diagnose_group()
     }

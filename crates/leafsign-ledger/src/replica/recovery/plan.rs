@@ -9,7 +9,7 @@ use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
 use super::divergence::{compute_skip_start_ms, create_missing_seal, find_divergence};
 use super::kept_history::KeptHistory;
 use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
-use super::report::{ClusterReport, HeadsAssessment, StoresReport};
+use super::report::{ClusterReport, HeadsAssessment, NodeReport, StoresReport};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
@@ -88,6 +88,21 @@ pub enum RecoveryError {
          Restore later data, or accept that with --accept-key-loss {0}"
     )]
     UnacceptedKeyLoss(String),
+    #[error(
+        "{0} answers with a higher log, which a restore would destroy. Correct the clocks or the network so \
+         that the other replicas follow it, and check `leafsign cluster status`"
+    )]
+    HigherLog(Slot),
+    #[error(
+        "a restore destroys the entries that only a missing replica holds. Start or reconnect {0} first. \
+         Only if that data is lost permanently, add --abandon-replica {0}"
+    )]
+    MissingReplicas(String),
+    #[error(
+        "not every reservation store answers with the record, so the rollback of another one would not show. \
+         Repair that store, or pass --stores-intact if no store was restored or rolled back"
+    )]
+    NeedsEveryRecord,
 }
 
 #[derive(Clone, Debug)]
@@ -172,6 +187,9 @@ pub fn plan_recovery(
         .filter(|_| is_time_skip)
         .map(|request| TimeSkip::new(nodes, state, request, skip_start_ms))
         .transpose()?;
+    if let Some(request) = restore {
+        check_replicas(nodes, request)?;
+    }
 
     let mut record = collect_ceilings(report, state);
     let bounds = match recovery {
@@ -296,8 +314,13 @@ fn check_recovery(
     match recovery {
         Recovery::Restore { request, .. } => {
             let is_proven = stores.loss.is_some() || nodes.has_continuous_uptime;
-            if trusts_stores && !is_proven && request.stores == StoresAssertion::Unstated {
-                return Err(RecoveryError::NeedsStoresAssertion);
+            if trusts_stores && request.stores == StoresAssertion::Unstated {
+                if !is_proven {
+                    return Err(RecoveryError::NeedsStoresAssertion);
+                }
+                if stores.records.len() < stores.store_count {
+                    return Err(RecoveryError::NeedsEveryRecord);
+                }
             }
         }
         _ if let Some(loss) = loss => return Err(SealCause::RolledBack(loss).into()),
@@ -312,6 +335,20 @@ fn check_recovery(
         _ => {}
     }
     Ok(trusts_stores)
+}
+
+/// Every replica discards its history after a restore, so each must have shown its log or be given up.
+fn check_replicas(nodes: &NodeReport, request: &RestoreRequest) -> Result<(), RecoveryError> {
+    if let Some(slot) = nodes.higher_replica {
+        return Err(RecoveryError::HigherLog(slot));
+    }
+    let is_missing = |slot: &Slot| nodes.participants.iter().all(|report| report.id.slot != *slot);
+    let slots = (0..nodes.replica_count).map(Slot).filter(is_missing);
+    let names = Vec::from_iter(slots.map(|slot| slot.to_string()));
+    match names.iter().all(|name| request.abandoned_replicas.0.contains(name)) {
+        true => Ok(()),
+        false => Err(RecoveryError::MissingReplicas(names.join(","))),
+    }
 }
 
 /// A missing head passes any log, so a refill beside intact records must look for the heads where

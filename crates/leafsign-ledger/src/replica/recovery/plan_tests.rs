@@ -40,6 +40,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         slot: Slot(0),
         wall_time_ms,
         participants: (0..3).map(create_disk_report).collect(),
+        higher_replica: None,
         skewed_replicas: Vec::new(),
         delayed_replicas: Vec::new(),
         observed: ObservedMarks::default(),

@@ -25,6 +25,8 @@ pub struct NodeReport {
     pub wall_time_ms: u64,
     /// The replicas of this release that answer, the reporting one included.
     pub participants: Vec<DiskReport>,
+    /// A replica that is heard, even with a wrong clock, and whose log is above this one.
+    pub higher_replica: Option<Slot>,
     pub skewed_replicas: Vec<Slot>,
     /// Replicas whose frames are too old to confirm their clocks.
     pub delayed_replicas: Vec<Slot>,

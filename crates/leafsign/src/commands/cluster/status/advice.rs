@@ -64,6 +64,21 @@ pub fn assess_cluster(
     (State::Unavailable, Some(advice))
 }
 
+/// Returns advice if only replicas without contact to a majority hold the highest log in `statuses`.
+pub fn describe_isolated_log(statuses: &[&ReplicaStatus], replica_count: usize) -> Option<String> {
+    let connected =
+        statuses.iter().filter(|status| 2 * status.missing_replicas.len() < replica_count);
+    let connected_log = connected.map(|status| status.last_log).max()?;
+    let highest = statuses.iter().max_by_key(|status| status.last_log)?;
+    (highest.last_log > connected_log).then(|| {
+        format!(
+            "{} answers with a higher log than the connected replicas, which a restore would destroy. Correct \
+             the clocks or the network so that they follow it, and check `leafsign cluster status`.",
+            highest.id.slot
+        )
+    })
+}
+
 fn describe_head_fault(statuses: &[&ReplicaStatus]) -> Option<String> {
     statuses.iter().find_map(|status| {
         let head = status.head.0.as_ref()?;

@@ -126,6 +126,12 @@ impl ClusterStatus {
         status
     }
 
+    /// See [`advice::describe_isolated_log`].
+    pub fn describe_isolated_log(&self) -> Option<String> {
+        let statuses = Vec::from_iter(self.replicas.iter().filter_map(|row| row.status.as_ref()));
+        advice::describe_isolated_log(&statuses, self.replicas.len())
+    }
+
     fn combine(replicas: Vec<ReplicaRow>) -> Self {
         let mut statuses: Vec<_> = replicas.iter().filter_map(|row| row.status.as_ref()).collect();
         // The most advanced replica comes first.

@@ -78,11 +78,12 @@ pub fn list_warnings(
     warnings
 }
 
-/// Both ends of a link report an offset, so only the report of the replica with the median clock is used.
+/// Both ends of a link report an offset, so only the report of the replica whose clock is nearest to
+/// this machine's is used. Most replicas can be wrong together, after a snapshot.
 fn list_clock_warnings(statuses: &[&ReplicaStatus]) -> Vec<String> {
-    let mut statuses = statuses.to_vec();
-    statuses.sort_by_key(|status| status.wall_time_ms);
-    let Some(reference) = statuses.get(statuses.len() / 2) else { return Vec::new() };
+    let now_ms = leafsign_process::SystemClock.get_wall_time_ms();
+    let reference = statuses.iter().min_by_key(|status| status.wall_time_ms.abs_diff(now_ms));
+    let Some(reference) = reference else { return Vec::new() };
     let replicas =
         reference.clock_offsets_ms.iter().map(|(slot, offset_ms)| (slot.to_string(), *offset_ms));
     let signers = reference.signers.iter().filter_map(|signer| {

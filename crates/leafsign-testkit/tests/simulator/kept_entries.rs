@@ -1,0 +1,202 @@
+//! Neither a restore nor the status's advice destroys a confirmed entry that a disk still holds.
+
+use leafsign_protocol::admin::AdminReply;
+use leafsign_protocol::admin::{AdminRequest, TeamUpdate};
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest};
+use leafsign_protocol::{ErrorCode, TokenHash};
+use leafsign_testkit::simulator::{
+    Answer, Fault, MAIN_KEY, NodeId, Request, TEAM, World, run_scenario,
+};
+
+use crate::rollbacks::sign_after_snapshot;
+use crate::script::*;
+
+const TEAM_TOKEN: TokenHash = TokenHash([7; 32]);
+
+fn call_admin(world: &mut World, request: AdminRequest) -> Outcome<AdminReply> {
+    match world.call_signer(0, Request::Admin(request), 5000)? {
+        Some(Answer::Admin(reply, _)) => Ok(reply),
+        answer => panic!("the admin request failed: {answer:?}"),
+    }
+}
+
+fn is_replayed(world: &mut World, request: Request) -> Outcome<bool> {
+    match world.call_signer(0, request, 10_000)? {
+        Some(Answer::Signature(signature, _)) => Ok(signature.is_replayed),
+        answer => panic!("expected a signature: {answer:?}"),
+    }
+}
+
+/// Restores disks from now, on which nothing shows that the last entry is committed.
+fn restore_current_disks(world: &mut World) -> Outcome {
+    world.inject_fault(Fault::TakeSnapshot);
+    world.run_for(6000)?;
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::RestoreDisks { nodes: list_replicas(world), snapshot: 0 });
+    wait_for_seal(world)?;
+    recover_restored(world).map(drop)
+}
+
+#[test]
+fn repeats_the_protective_change_in_the_last_entry() {
+    type CreateChange = fn(String) -> AdminRequest;
+    let changes: [CreateChange; 4] = [
+        |id| AdminRequest::RevokeToken { team: TEAM.into(), id },
+        |_| AdminRequest::SetKeyFrozen { name: MAIN_KEY.into(), is_frozen: true },
+        |_| AdminRequest::SetTeamSuspended { name: Some(TEAM.into()), is_suspended: true },
+        |_| AdminRequest::UpdateTeam {
+            name: TEAM.into(),
+            update: TeamUpdate { revoke_keys: vec![MAIN_KEY.into()], ..TeamUpdate::default() },
+        },
+    ];
+    let sign_as_team = |world: &mut World| -> Outcome<Option<ErrorCode>> {
+        let mut request = world.create_sign_request(MAIN_KEY);
+        if let Request::Sign(request, _) = &mut request {
+            request.token_hash = TEAM_TOKEN;
+        }
+        Ok(match world.call_signer(0, request, 5000)?.expect("the signer answers") {
+            Answer::Refusal(problem) => Some(problem.code),
+            _ => None,
+        })
+    };
+    for (change_index, create_change) in changes.into_iter().enumerate() {
+        let report = run_scenario(0, create_settings(), |world| {
+            let (team, token_hash) = (TEAM.into(), TEAM_TOKEN);
+            let creation = AdminRequest::CreateToken {
+                team,
+                token_hash,
+                expires_in_seconds: None,
+                role: None,
+            };
+            let AdminReply::Token(token) = call_admin(world, creation)? else {
+                panic!("expected a token")
+            };
+            call_admin(world, create_change(token.id))?;
+            restore_current_disks(world)?;
+            call_admin(world, AdminRequest::SetTeamSuspended { name: None, is_suspended: false })?;
+            let code = sign_as_team(world)?;
+            assert!(
+                code.is_some_and(|code| code != ErrorCode::Unavailable),
+                "the team got {code:?}"
+            );
+            Ok(())
+        });
+        assert_eq!(report.violation, None, "change {change_index}");
+    }
+}
+
+#[test]
+fn keeps_the_last_binding_if_the_heads_show_its_commit() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 1500)?;
+        let request = world.create_sign_request(MAIN_KEY);
+        assert!(!is_replayed(world, request.clone())?);
+        kill(world, list_replicas(world), 100);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        wait_for_seal(world)?;
+        recover_restored(world)?;
+        assert!(is_replayed(world, request)?, "the restore dropped the binding");
+        Ok(())
+    });
+}
+
+/// The heads' marks are beyond the log, so they cannot show that they continue its last entry.
+#[test]
+#[should_panic(expected = "known issue: a restore drops a binding whose commit nothing shows")]
+fn known_issue_restore_keeps_the_last_binding_of_a_snapshot() {
+    let mut is_kept = false;
+    let report = run_scenario(0, create_settings(), |world| {
+        keep_signing(world, 1500)?;
+        let request = world.create_sign_request(MAIN_KEY);
+        is_replayed(world, request.clone())?;
+        restore_current_disks(world)?;
+        is_replayed(world, request).map(|it| is_kept = it)
+    });
+    assert_eq!(report.violation, None);
+    assert!(is_kept, "known issue: a restore drops a binding whose commit nothing shows");
+}
+
+/// Rolls back all replicas but `ledger-0`, which then has the only copy of the returned request's
+/// binding. `hide_replica` keeps the others from following it.
+fn roll_back_majority(
+    world: &mut World,
+    hide_replica: fn(&mut World, Vec<NodeId>),
+) -> Outcome<Request> {
+    let (nodes, request) = (list_replicas(world), world.create_sign_request(MAIN_KEY));
+    sign_after_snapshot(world)?;
+    assert!(!is_replayed(world, request.clone())?);
+    world.run_for(100)?;
+    hide_replica(world, nodes[..1].to_vec());
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::RestoreDisks { nodes: nodes[1..].to_vec(), snapshot: 0 });
+    world.run_for(4000).map(|()| request)
+}
+
+#[test]
+fn restores_without_a_replica_only_if_the_operator_names_it() {
+    assert_passes(&create_settings(), |world| {
+        let request = roll_back_majority(world, |world, nodes| kill(world, nodes, 60_000))?;
+        let advice = wait_for_seal(world)?;
+        world.keep_all_replicas(true);
+        assert_refused(
+            world.recover_restored(world.create_restore_request())?,
+            "--abandon-replica ledger-0",
+        );
+        assert!(advice.contains("Start or reconnect") && !advice.contains("Run `"), "{advice}");
+        world.wait_for_recovery()?;
+        assert!(is_replayed(world, request)?, "the binding is lost");
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_to_abandon_a_replica_that_answers_with_a_higher_log() {
+    assert_passes(&create_settings(), |world| {
+        let request = roll_back_majority(world, |world, nodes| {
+            world.inject_fault(Fault::SetClocks { nodes, offset_ms: 900, duration_ms: 60_000 })
+        })?;
+        wait_for_seal(world)?;
+        assert_refused(
+            world.recover_restored(world.create_restore_request())?,
+            "ledger-0 answers with a higher log",
+        );
+        world.run_for(60_000)?;
+        assert!(is_replayed(world, request)?, "the binding is lost");
+        Ok(())
+    });
+}
+
+#[test]
+fn advises_repeating_an_interrupted_refill() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 1000)?;
+        world.inject_fault(Fault::EraseDisks(world.list_stores()[..2].to_vec()));
+        world.run_for(12_000)?;
+        let count_writes = |world: &World| world.get_counters()["head_writes"];
+        let claimed_count = count_writes(world) + 3;
+        for slot in world.list_slots() {
+            world.send_to_replica(slot, OperatorRequest::RefillStores { are_stores_lost: true });
+        }
+        assert!(world.run_until(5000, |world| count_writes(world) >= claimed_count)?);
+        refuse_writes(world, vec![2], 8000);
+        world.run_for(14_000)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("refill-stores"), "{advice}");
+        world.wait_for_recovery()?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+/// The silent store may be the only one with a ceiling, if another one was rolled back.
+#[test]
+fn trusts_the_ceilings_without_every_record_only_on_an_assertion() {
+    assert_passes(&create_settings(), |world| {
+        sign_after_snapshot(world)?;
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 1 });
+        isolate(world, vec![NodeId::Store(2)], 60_000);
+        world.run_for(8000)?;
+        assert_refused(world.recover_restored(RestoreRequest::default())?, "--stores-intact");
+        recover_restored(world).map(drop)
+    });
+}
