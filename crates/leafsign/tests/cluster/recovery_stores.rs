@@ -108,7 +108,8 @@ fn stale_store_of_three_hides_no_rollback() {
     stores.wait_for_state(&recorded, 1, "current");
     recorded.assert_failure("leafsign recover --nothing-lost --timeout 3", "waiting for");
     assert_eq!(recorded.fixture.post_message(0, "key", "stale", b"stale").status, 503);
-    recorded.run_shell("leafsign recover --restored --yes");
+    recorded.assert_failure("leafsign recover --restored --yes", "not every reservation store");
+    recorded.run_shell("leafsign recover --restored --stores-intact --yes");
     stores.proxies[2].set_fault(StoreFault::None);
     recorded.assert_restored(1);
 }

@@ -412,8 +412,8 @@ impl RecoveryError {
 
 fn create_own_head_error(slot: Slot) -> AttemptError {
     AttemptError::Unavailable(format!(
-        "{slot} has the highest log, but cannot claim its head. Repair that store: a restore \
-         without {slot} would lose the entries that only it holds."
+        "{slot} has the highest log, but cannot claim its head. Repair that store. Only if that \
+         is impossible, stop {slot} and abandon it, which loses the entries that only it holds."
     ))
 }
 

@@ -1,0 +1,24 @@
+# A restore dropped confirmed entries that a disk held
+
+Found by model-made tests of the restore tools and of VM snapshots, on release 0.3.0.
+
+| symptom | cause | fix |
+|---|---|---|
+| A revocation that all three disks held was undone | Only a later entry or a node's mark showed a commit | The restore applies the commit rule to the heads. From the remaining entries it repeats revocations, freezes, named suspensions, deleted login rules and suspect marks. |
+| Two replicas went back, and the advised restore erased the third, which had everything | A missing replica was only listed, and one with another clock counted as missing | A missing replica must be named with `--abandon-replica`. One that answers the coordinator or the command with a higher log cannot be. The status advises reconnecting it, and compares clocks with the operator's. |
+| After an interrupted refill the status advised a restore | Every claimed head counted as a restore's | The diagnosis reads the records, and advises the refill unless one rules it out |
+
+Keeping whatever most heads are at or beyond was rejected. A mark beyond the log may be of another history with the same ballot, after a memory revert.
+The kept binding would then be uncommitted, and its retry would sign with a leaf that the other history has used.
+
+So one case is open: a binding in a snapshot's last entries is dropped if the heads have moved on and no node's mark names it. Its retry gets a new leaf, and none is reused.
+
+A restore also trusts the ceilings only if every store answers with the record, or with `--stores-intact`. A majority of one stale and one rolled-back store lacks a ceiling.
+
+## Cost
+
+A restore without every replica, or without every record, needs one more option.
+
+## Tests
+
+`tests/simulator/kept_entries.rs`, with `known_issue_restore_keeps_the_last_binding_of_a_snapshot` for the open case.
