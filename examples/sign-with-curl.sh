@@ -9,18 +9,22 @@ set -euo pipefail
 key=${1:?usage: sign-with-curl.sh KEY FILE} file=${2:?usage: sign-with-curl.sh KEY FILE}
 : "${LEAFSIGN_URL:?}" "${LEAFSIGN_CA_FILE:?}" "${LEAFSIGN_TOKEN:?}"
 
-reply=$(mktemp)
-trap 'rm -f -- "$reply"' EXIT
+directory=$(mktemp -d)
+trap 'rm -rf -- "$directory"' EXIT
+openssl dgst -sha256 -binary <"$file" >"$directory/digest"
+: >"$directory/reply"
 
 # Without an Idempotency-Key the request ID derives from the message, as it does for `leafsign sign`,
 # so a retry spends no leaf. The token goes through a pipe, so `ps` does not show it.
-if ! openssl dgst -sha256 -binary <"$file" |
-    curl --silent --show-error --fail-with-body --max-time 10 --retry 5 --retry-connrefused \
-        --cacert "$LEAFSIGN_CA_FILE" \
-        --header @<(printf 'Authorization: Bearer %s\n' "$LEAFSIGN_TOKEN") \
-        --data-binary @- --output "$reply" \
-        "$LEAFSIGN_URL/v1/keys/$key/sign"; then
-    cat -- "$reply" >&2
+# Any other status or type than a signer's comes from a gateway, such as a redirect to a login page.
+if ! outcome=$(curl --silent --show-error --fail-with-body --max-time 10 --retry 5 --retry-connrefused \
+    --cacert "$LEAFSIGN_CA_FILE" \
+    --header @<(printf 'Authorization: Bearer %s\n' "$LEAFSIGN_TOKEN") \
+    --data-binary @"$directory/digest" --output "$directory/reply" --write-out '%{http_code} %{content_type}' \
+    "$LEAFSIGN_URL/v1/keys/$key/sign") ||
+    [ "$outcome" != "200 application/octet-stream" ] || [ ! -s "$directory/reply" ]; then
+    echo "the reply is no signature (HTTP $outcome)" >&2
+    cat -- "$directory/reply" >&2
     exit 1
 fi
-cat -- "$reply" >"$file.sig"
+cat -- "$directory/reply" >"$file.sig"

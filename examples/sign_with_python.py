@@ -5,6 +5,7 @@ Needs Python 3.11 and, for verification, `pip install pyhsslms`.
 """
 
 import argparse
+import email.message
 import hashlib
 import http.client
 import os
@@ -23,31 +24,44 @@ ATTEMPT_TIMEOUT_SECONDS = 2
 ROUND_COUNT = 5
 
 
+def post_message(
+    url: str, message: bytes, token: str, context: ssl.SSLContext
+) -> tuple[int, email.message.Message, bytes]:
+    """Returns the status, headers and body of any reply."""
+    request = urllib.request.Request(url, message)
+    request.add_unredirected_header("Authorization", f"Bearer {token}")
+    try:
+        response = urllib.request.urlopen(request, timeout=ATTEMPT_TIMEOUT_SECONDS, context=context)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        return response.status, response.headers, response.read()
+
+
 def request_signature(config_path: Path, key: str, message: bytes) -> bytes:
     """Tries each endpoint in turn. The request ID derives from `message`, so retries are safe."""
     config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-    context = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
+    ca_file = config_path.parent / config["ca_file"] if "ca_file" in config else None
+    context = ssl.create_default_context(cafile=ca_file)
     token = os.environ.get("LEAFSIGN_TOKEN") or config["token"]
     last_error = ""
     for _ in range(ROUND_COUNT):
         retry_after_seconds = 1
         for endpoint in config["endpoints"]:
             url = f"{endpoint}/v1/keys/{urllib.parse.quote(key, safe='')}/sign"
-            request = urllib.request.Request(url, message, {"Authorization": f"Bearer {token}"})
             try:
-                with urllib.request.urlopen(
-                    request, timeout=ATTEMPT_TIMEOUT_SECONDS, context=context
-                ) as response:
-                    return bytes(response.read())
-            except urllib.error.HTTPError as error:
-                last_error = error.read().decode()
-                # Any other type of error comes from a gateway, so another endpoint may work.
-                if error.headers.get_content_type() == "application/problem+json":
-                    if error.code not in (429, 503):
-                        sys.exit(f"refused: {last_error}")
-                    retry_after_seconds = int(error.headers.get("Retry-After", "1"))
+                status, headers, body = post_message(url, message, token, context)
             except (OSError, http.client.HTTPException) as error:
                 last_error = f"{endpoint}: {error}"
+                continue
+            if status == 200 and headers.get_content_type() == "application/octet-stream" and body:
+                return body
+            last_error = f"{endpoint}: HTTP {status} {body.decode(errors='replace')}"
+            # Any other type of reply comes from a gateway, so another endpoint may work.
+            if headers.get_content_type() == "application/problem+json":
+                if status not in (429, 503) or b'"quota_exceeded"' in body:
+                    sys.exit(f"refused: {last_error}")
+                retry_after_seconds = int(headers.get("Retry-After", "1"))
         time.sleep(retry_after_seconds)
     sys.exit(f"no signer completed the request: {last_error}")
 

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
 use crate::encoding::{append_query, create_json_request, format_path, parse_reply};
+use crate::reply_kind::check_deletion;
 use crate::retry::Exchange;
 use crate::{Client, Error};
 
@@ -180,7 +181,13 @@ impl Client {
         if was_present && is_refused_retry(&exchange, retry_code) {
             return Ok(());
         }
-        exchange.result.map(drop)
+        exchange.result?;
+        match self.list_tokens(team).await {
+            Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Unauthenticated) => {
+                Ok(())
+            }
+            tokens => check_deletion(tokens?.iter().any(|token| token.id == id), "token"),
+        }
     }
 
     async fn list_teams_after(&self, after: Option<String>) -> Result<Vec<TeamStatus>, Error> {

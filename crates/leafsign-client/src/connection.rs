@@ -21,6 +21,7 @@ use crate::Message;
 use crate::dialer::{Dialer, HTTP2_PROTOCOL};
 use crate::error::TransportError;
 use crate::message::RequestBody;
+use crate::reply_kind::ReplyKind;
 
 /// Above the 5 s after which a resolver asks its next name server. Calls fail over much earlier.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,6 +39,7 @@ pub(crate) struct Request {
     pub path: PathAndQuery,
     pub headers: HeaderMap,
     pub body: Message,
+    pub reply_kind: ReplyKind,
 }
 
 type Handshake = Shared<BoxFuture<'static, Result<Transport, TransportError>>>;
@@ -67,7 +69,9 @@ struct Http1Pool {
 impl Request {
     pub fn new(method: Method, path: String) -> Self {
         let path = path.try_into().expect("path segments are checked and queries are escaped");
-        Self { method, path, headers: HeaderMap::new(), body: Bytes::new().into() }
+        let reply_kind =
+            if method == Method::DELETE { ReplyKind::NoContent } else { ReplyKind::JsonObject };
+        Self { method, path, headers: HeaderMap::new(), body: Bytes::new().into(), reply_kind }
     }
 
     /// An upload stops once `attempt` is dropped.

@@ -29,6 +29,7 @@ mod key_exchange;
 mod login;
 mod message;
 pub mod policy;
+mod reply_kind;
 mod retry;
 mod signing;
 mod tls;

@@ -8,6 +8,7 @@ use leafsign_protocol::{ErrorCode, derive_secret};
 use crate::admin::{ADMIN_TIME, is_refused_retry};
 use crate::connection::Request;
 use crate::encoding::{create_json_request, format_path};
+use crate::reply_kind::check_deletion;
 use crate::{Client, Error};
 
 impl Client {
@@ -36,6 +37,10 @@ impl Client {
         if was_present && is_refused_retry(&exchange, ErrorCode::NotFound) {
             return Ok(());
         }
-        exchange.result.map(drop)
+        exchange.result?;
+        check_deletion(
+            self.list_login_rules().await?.iter().any(|rule| rule.name == name),
+            "login rule",
+        )
     }
 }

@@ -28,10 +28,12 @@ pub enum Message {
     File(Arc<MessageFile>),
 }
 
-/// An open regular file. Reading it fails once it has been modified.
+/// An open regular file. Reading it fails once it has been modified or replaced.
 #[derive(Debug)]
 pub struct MessageFile {
     path: PathBuf,
+    /// Whether `file` was opened at `path`, which must then go on naming it.
+    is_at_path: bool,
     file: File,
     metadata: Metadata,
     first_error: OnceLock<Error>,
@@ -45,7 +47,7 @@ impl MessageFile {
         let path = path.into();
         // Checked before opening, which would block on a named pipe.
         let file = path.metadata().and_then(check_regular_file).and_then(|_| File::open(&path));
-        Self::from_open_result(path, file)
+        Ok(Self { is_at_path: true, ..Self::from_open_result(path, file)? })
     }
 
     /// Wraps an open regular file, whose content counts from offset 0. Errors name `path`.
@@ -57,6 +59,7 @@ impl MessageFile {
         match file.and_then(|file| Ok((check_regular_file(file.metadata()?)?, file))) {
             Ok((metadata, file)) => Ok(Self {
                 path,
+                is_at_path: false,
                 file,
                 metadata,
                 first_error: OnceLock::new(),
@@ -107,10 +110,16 @@ impl MessageFile {
     }
 
     fn check_unmodified(&self) -> std::io::Result<()> {
-        let get_version =
-            |metadata: &Metadata| (metadata.len(), metadata.mtime(), metadata.mtime_nsec());
+        // A writer can restore the modification time, but not the change time.
+        let get_version = |metadata: &Metadata| {
+            let times =
+                [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
+            (metadata.dev(), metadata.ino(), metadata.len(), times)
+        };
         let has_more_bytes = self.file.read_at(&mut [0], self.get_len())? > 0;
-        if has_more_bytes || get_version(&self.file.metadata()?) != get_version(&self.metadata) {
+        let metadata =
+            if self.is_at_path { self.path.metadata()? } else { self.file.metadata()? };
+        if has_more_bytes || get_version(&metadata) != get_version(&self.metadata) {
             return Err(std::io::Error::other("the file changed while it was being read"));
         }
         Ok(())

@@ -15,6 +15,7 @@ use crate::connection::Request;
 use crate::endpoints::EndpointPool;
 use crate::error::TransportError;
 use crate::policy::{Call, CallOptions, Reply, Step};
+use crate::reply_kind::ReplyKind;
 use crate::{Client, Error};
 
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
@@ -54,6 +55,7 @@ pub(crate) struct Exchange {
 struct RunningCall<'a> {
     pool: &'a EndpointPool,
     call: Call,
+    reply_kind: ReplyKind,
     attempts: Vec<Attempt>,
     /// Endpoints whose certificate or gateway rules this call out.
     unusable_endpoints: BTreeSet<usize>,
@@ -89,7 +91,7 @@ impl Client {
             extra_time,
             avoided_endpoint: self.avoided_endpoint,
         };
-        let mut call = RunningCall::new(pool, options);
+        let mut call = RunningCall::new(pool, options, request.reply_kind);
         let mut replies = FuturesUnordered::new();
         let result = loop {
             let (until, silence) = {
@@ -139,9 +141,10 @@ impl Client {
 }
 
 impl<'a> RunningCall<'a> {
-    fn new(pool: &'a EndpointPool, options: CallOptions) -> Self {
+    fn new(pool: &'a EndpointPool, options: CallOptions, reply_kind: ReplyKind) -> Self {
         Self {
             pool,
+            reply_kind,
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
             unusable_endpoints: BTreeSet::new(),
@@ -195,9 +198,7 @@ impl<'a> RunningCall<'a> {
         let code = problem.as_ref().map(|problem| problem.code);
         attempt.outcome = AttemptOutcome::Replied { status: status.as_u16(), code };
         let endpoint_index = attempt.endpoint_index;
-        let is_web_page = (response.headers().get(header::CONTENT_TYPE))
-            .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
-        if status.is_success() && !is_web_page {
+        if self.reply_kind.matches_response(&response) {
             return (Reply::Definite, Some(Ok(response.into_body())));
         }
         let mut cause = format!("{}: HTTP {status}", self.pool.format_endpoint(endpoint_index));

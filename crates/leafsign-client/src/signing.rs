@@ -17,6 +17,7 @@ use leafsign_protocol::{Attributes, KeyLeafIndex, Refusal};
 use crate::connection::Request;
 use crate::encoding::{create_json_header, create_json_request, format_path, parse_reply};
 use crate::message::run_blocking;
+use crate::reply_kind::ReplyKind;
 use crate::retry::Exchange;
 use crate::{Attempt, Client, Error, Message};
 
@@ -62,6 +63,7 @@ impl Client {
         let message = message.into();
         let mut request = create_sign_request(key, request_id, message.clone())?;
         request.headers.insert(header::ACCEPT, HeaderValue::from_static("application/json"));
+        request.reply_kind = ReplyKind::JsonObject;
         if !self.public_keys.lock().contains_key(key) {
             request.headers.insert(INCLUDE_PUBLIC_KEY_HEADER, HeaderValue::from_static("true"));
         }
@@ -156,7 +158,8 @@ impl Client {
         if let Some(public_key) = self.public_keys.lock().get(key) {
             return Ok(public_key.clone());
         }
-        let request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
+        let mut request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
+        request.reply_kind = ReplyKind::Binary;
         let public_key = self.send_with_retries(request, Duration::ZERO).await.result?;
         Ok(self.public_keys.lock().entry(key.into()).or_insert(public_key).clone())
     }
@@ -221,6 +224,7 @@ fn create_sign_request(
     message: Message,
 ) -> Result<Request, Error> {
     let mut request = Request::new(Method::POST, format_path("key", key, "/sign")?);
+    request.reply_kind = ReplyKind::Binary;
     if let Some(request_id) = request_id {
         check_request_id(request_id)?;
         let mut value = HeaderValue::from_str(request_id).expect("the request ID is visible ASCII");

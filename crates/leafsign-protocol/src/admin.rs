@@ -215,6 +215,7 @@ pub struct TeamSpec {
     pub leaf_quota: Option<u64>,
     /// By key name, the leaves of that key that the team may spend.
     #[serde(default)]
+    #[serde(deserialize_with = "serde_with::rust::maps_duplicate_key_is_error::deserialize")]
     pub grant_quotas: BTreeMap<String, u64>,
 }
 
@@ -230,6 +231,7 @@ pub struct TeamUpdate {
     pub remove_leaf_quota: bool,
     /// By key name, the leaves of that key that the team may spend, counted from when the grant
     /// got a quota.
+    #[serde(deserialize_with = "serde_with::rust::maps_duplicate_key_is_error::deserialize")]
     pub grant_quotas: BTreeMap<String, u64>,
     /// Names of keys.
     pub remove_grant_quotas: Vec<String>,

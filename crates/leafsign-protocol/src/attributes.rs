@@ -95,6 +95,9 @@ impl Serialize for Attributes {
 
 impl<'de> Deserialize<'de> for Attributes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        BTreeMap::deserialize(deserializer).map(Self::from)
+        // Readers of JSON differ in which of two members with one name they take.
+        let map: BTreeMap<_, _> =
+            serde_with::rust::maps_duplicate_key_is_error::deserialize(deserializer)?;
+        Ok(map.into())
     }
 }

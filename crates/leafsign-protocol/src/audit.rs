@@ -92,6 +92,14 @@ pub struct AuditHead {
     pub hash: [u8; 32],
 }
 
+impl AuditRecord {
+    /// Returns whether this is the record of a restore or a seal.
+    pub fn is_rollback(&self) -> bool {
+        let prefixes = ["recover --restored", "seal "];
+        matches!(self, Self::Admin { action, .. } if prefixes.iter().any(|prefix| action.starts_with(prefix)))
+    }
+}
+
 impl AuditHead {
     /// Sets `hash` to SHA-256(`hash` || postcard encoding of `record`). A binding without an
     /// attribution is hashed up to its `digest`, as in release 0.1.0.

@@ -85,6 +85,7 @@ pub struct LoginRule {
     #[serde(default = "get_default_audience")]
     pub audience: String,
     /// The values that must all match. One that ends in `*` is a prefix.
+    #[serde(deserialize_with = "serde_with::rust::maps_duplicate_key_is_error::deserialize")]
     pub claims: BTreeMap<String, String>,
 }
 

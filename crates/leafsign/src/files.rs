@@ -27,6 +27,17 @@ pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Syncs `file`, moves it to `path` with `persist`, and syncs that name.
+pub fn persist_file(
+    file: NamedTempFile,
+    path: &Path,
+    persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> std::io::Result<()> {
+    file.as_file().sync_all()?;
+    persist(file)?;
+    File::open(get_parent_directory(path))?.sync_all()
+}
+
 fn write_file(
     path: &Path,
     contents: &str,
@@ -39,9 +50,7 @@ fn write_file(
         let mut file = NamedTempFile::new_in(directory)?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         file.write_all(contents.as_bytes())?;
-        file.as_file().sync_all()?;
-        persist(file)?;
-        File::open(directory)?.sync_all()
+        persist_file(file, path, persist)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

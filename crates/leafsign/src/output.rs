@@ -12,10 +12,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Context;
 use rustix::fs::Access;
 use serde::Serialize;
-use tempfile::{NamedTempFile, TempPath};
+use tempfile::NamedTempFile;
 
 use crate::GlobalOptions;
-use crate::files::get_parent_directory;
+use crate::files::{get_parent_directory, persist_file};
 
 /// Whether standard output holds a command's data, so that its report goes to standard error.
 static IS_STANDARD_OUTPUT_RESERVED: AtomicBool = AtomicBool::new(false);
@@ -25,7 +25,7 @@ static IS_STANDARD_OUTPUT_RESERVED: AtomicBool = AtomicBool::new(false);
 pub struct OutputFile {
     writer: BufWriter<Box<dyn Write + Send>>,
     /// The temporary file, and the regular file that it replaces.
-    replacement: Option<(TempPath, PathBuf)>,
+    replacement: Option<(NamedTempFile, PathBuf)>,
     path: PathBuf,
 }
 
@@ -43,9 +43,11 @@ impl OutputFile {
         Self::open_writer(path).with_context(|| format_write_error(path))
     }
 
-    /// Moves the file to its name.
+    /// Moves the file to its name. It then survives a power loss.
     pub fn commit(mut self) -> anyhow::Result<()> {
-        let rename = |(source, target): (TempPath, PathBuf)| Ok(source.persist(target)?);
+        let rename = |(file, target): (_, PathBuf)| {
+            persist_file(file, &target, |file| file.persist(&target))
+        };
         let result = self.writer.flush().and_then(|()| self.replacement.map_or(Ok(()), rename));
         result.with_context(|| format_write_error(&self.path))
     }
@@ -56,9 +58,8 @@ impl OutputFile {
             Destination::StandardOutput => (Box::new(StandardOutput), None),
             Destination::Stream => (Box::new(File::options().append(true).open(path)?), None),
             Destination::File(target) => {
-                let (file, source) =
-                    create_temporary_file(get_parent_directory(&target))?.into_parts();
-                (Box::new(file), Some((source, target)))
+                let file = create_temporary_file(get_parent_directory(&target))?;
+                (Box::new(file.as_file().try_clone()?), Some((file, target)))
             }
         };
         Ok(Self { writer: BufWriter::new(writer), replacement, path: path.into() })

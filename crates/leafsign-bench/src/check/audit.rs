@@ -53,6 +53,7 @@ impl Checker {
 
     pub(super) async fn search_audit_log(&mut self, log: &impl AuditLog) -> Result<()> {
         self.add_audit_records(&[])?;
+        self.allows_second_binding = true;
         // A search is linearizable, so these records include all bindings of the histories.
         let first_page =
             log.fetch_page(AuditQuery { limit: Some(1), ..Default::default() }).await?;

@@ -15,6 +15,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -60,6 +61,11 @@ pub struct Checker {
     certificates: LeafChecker<String>,
     by_leaf: Partitions<(RequestKey, LeafUse)>,
     by_request: Partitions<(RequestKey, RequestEvent)>,
+    /// The key, the leaf and a hash of the request of each binding in the audit log.
+    by_bound_leaf: Partitions<(u32, KeyLeafIndex, u64)>,
+    /// A request gets a second binding after a restore or a skip of faulty leaves. Only the whole audit
+    /// log can rule those out.
+    allows_second_binding: bool,
     pending_leaves: PendingLeaves,
     audit_record_count: u64,
     latency: LatencyTables,
@@ -125,6 +131,8 @@ impl Checker {
             certificates: LeafChecker::default(),
             by_leaf: Partitions::create(partition_count as usize)?,
             by_request: Partitions::create(partition_count as usize)?,
+            by_bound_leaf: Partitions::create(partition_count as usize)?,
+            allows_second_binding: false,
             pending_leaves: PendingLeaves::default(),
             audit_record_count: 0,
             latency: LatencyTables::new(&headers, &options.faults),
@@ -143,6 +151,19 @@ impl Checker {
     pub fn add_audit_records(&mut self, records: &[AuditRecord]) -> Result<()> {
         self.report.coverage.ledger_lookups = Some(0);
         for record in records {
+            match record {
+                AuditRecord::Admin { actor, .. } => {
+                    self.allows_second_binding |= actor == "ledger" || record.is_rollback()
+                }
+                AuditRecord::Binding { team, key, request_id, leaf_index, digest, .. } => {
+                    if let Some(key) = self.names.get_index_of(key.as_str()) {
+                        let hash = BuildHasherDefault::<DefaultHasher>::new()
+                            .hash_one((team, request_id, digest));
+                        self.by_bound_leaf
+                            .push((key, leaf_index), &(key as u32, *leaf_index, hash))?;
+                    }
+                }
+            }
             if let Some((request, leaf_index)) = self.match_binding(record) {
                 self.pending_leaves.remove_leaf(request.key, leaf_index);
                 self.by_request.push(request, &(request, RequestEvent::Binding { leaf_index }))?;
@@ -176,6 +197,22 @@ impl Checker {
             }
         }
 
+        for partition in self.by_bound_leaf.into_partitions() {
+            let mut bindings = partition?;
+            // Overlapping searches read a binding more than once.
+            bindings.sort_unstable();
+            bindings.dedup();
+            for group in bindings.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
+                if let [(key, leaf_index, _), _, ..] = group {
+                    let (name, count) = (&names[*key as usize], group.len());
+                    let detail = format!(
+                        "the ledger binds leaf {leaf_index} of key {name} to {count} requests"
+                    );
+                    report.violations.add(ViolationKind::LeafReused.describe(detail));
+                }
+            }
+        }
+
         let clock_error_us = i64::from(options.clock_error_ms) * 1000;
         let mut counters: HashMap<_, _> = keys
             .iter()
@@ -188,7 +225,14 @@ impl Checker {
             for group in partition.chunk_by(|left, right| left.0 == right.0) {
                 let request = NamedRequest(group[0].0, &names);
                 let counter = counters.get_mut(&request.0.key).expect("records name known keys");
-                check_request(request, group, &trees, counter, &mut report);
+                check_request(
+                    request,
+                    group,
+                    &trees,
+                    self.allows_second_binding,
+                    counter,
+                    &mut report,
+                );
             }
         }
 
@@ -228,6 +272,7 @@ fn check_request(
     request: NamedRequest,
     group: &[(RequestKey, RequestEvent)],
     trees: &IndexSet<([u8; 16], u64)>,
+    allows_second_binding: bool,
     counter: &mut CounterCheck,
     report: &mut Report,
 ) {
@@ -255,14 +300,18 @@ fn check_request(
     if let Some(sent_us) = first_sent_us {
         counter.add_request(sent_us, first_signed_us);
     }
+    // Overlapping searches read a binding more than once.
+    bound_leaves.sort_unstable();
+    bound_leaves.dedup();
+    if bound_leaves.len() > 1 && !allows_second_binding {
+        let detail = format!("the ledger binds {request:?} to the leaves {bound_leaves:?}");
+        report.violations.add(ViolationKind::LeafSpentWithoutRequest.describe(detail));
+    }
     if let (Some(lookups), Some(leaf_index)) =
         (&mut report.coverage.ledger_lookups, returned_leaf_index)
     {
         *lookups += 1;
         if !bound_leaves.contains(&leaf_index) {
-            // Overlapping searches read a binding more than once.
-            bound_leaves.sort_unstable();
-            bound_leaves.dedup();
             report.violations.add(ViolationKind::MissingFromLedger.describe(format!(
                 "{request:?} got leaf {leaf_index}, but the ledger binds it to {bound_leaves:?}"
             )));

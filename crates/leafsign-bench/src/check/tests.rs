@@ -254,6 +254,20 @@ fn detects_signature_that_the_ledger_lacks() {
     }
 }
 
+#[test]
+fn detects_second_binding_of_a_request_or_a_leaf() {
+    for (sequence, leaf_index, expected) in
+        [(1, 33, &[][..]), (1, 34, &[LeafSpentWithoutRequest]), (9, 33, &[LeafReused])]
+    {
+        let records = vec![
+            create_binding(0, 32),
+            create_binding(1, 33),
+            create_binding(sequence, leaf_index),
+        ];
+        assert_violations(expected, |run| run.audit_log = Some(records));
+    }
+}
+
 /// An audit log that grows faster than it is read, with one record per 10 ms of the ledger's clock.
 #[derive(Clone)]
 struct GrowingLog {

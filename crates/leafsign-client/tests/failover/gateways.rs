@@ -1,7 +1,10 @@
 //! Replies that come from a gateway or a load balancer, not from a signer.
 
+use http::Method;
+use serde_json::json;
+
 use crate::mock::{Action, MockSigners};
-use crate::{create_client, send_sample};
+use crate::{create_client, reply_with_json, send_sample};
 
 #[tokio::test]
 async fn fails_over_after_any_reply_of_a_gateway() {
@@ -35,4 +38,46 @@ async fn fails_once_every_gateway_has_rejected_the_request() {
         error.starts_with("invalid reply") && error.contains("Too Large from a gateway"),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn fails_over_after_an_empty_success() {
+    for status in [200, 204] {
+        let mocks =
+            MockSigners::start(2, move |request| match (request.signer_index, &request.method) {
+                (0, _) => Action::ReplyEmpty(status),
+                (_, &Method::GET) => reply_with_json(json!({ "rules": [] })),
+                _ => Action::Reply(b"signature".into()),
+            })
+            .await;
+        assert_eq!(send_sample(&create_client(&mocks)).await.result.unwrap(), "signature");
+        assert_eq!(create_client(&mocks).list_login_rules().await.unwrap(), []);
+    }
+}
+
+#[tokio::test]
+async fn reports_no_deletion_that_only_a_gateway_has_answered() {
+    const TOKEN_ID: &str = "0123456789abcdef";
+    for status in [200, 204] {
+        let mocks = MockSigners::start(1, move |request| match request.path.as_str() {
+            _ if request.method == Method::DELETE => Action::ReplyEmpty(status),
+            "/v1/time" => reply_with_json(json!({ "time_ms": 1 })),
+            "/v1/login-rules" => {
+                let rule = json!({ "name": "rule", "team": "boot", "issuer": "", "claims": {} });
+                reply_with_json(json!({ "rules": [rule] }))
+            }
+            _ => {
+                let token =
+                    json!({ "id": TOKEN_ID, "team": "boot", "created_at_ms": 1, "role": "signer" });
+                reply_with_json(json!({ "tokens": [token] }))
+            }
+        })
+        .await;
+        let client = create_client(&mocks);
+        let results =
+            tokio::join!(client.revoke_token("boot", TOKEN_ID), client.delete_login_rule("rule"));
+        for error in [results.0.unwrap_err(), results.1.unwrap_err()] {
+            assert!(error.to_string().contains("a gateway or proxy"), "HTTP {status}: {error}");
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! The client's retries, failover and verification, against scripted signers.
 
+mod changed_files;
 mod gateways;
 mod mock;
 mod overload;
@@ -89,7 +90,11 @@ async fn fails_over_with_same_request_id() {
 async fn skips_silent_region_and_remembers_it() {
     for has_regions in [false, true] {
         let script = |request: &mock::Received| {
-            if request.signer_index < 20 { Action::Hang } else { Action::Reply(vec![]) }
+            if request.signer_index < 20 {
+                Action::Hang
+            } else {
+                Action::Reply(b"signature".into())
+            }
         };
         let mut mocks = MockSigners::start(24, script).await;
         if has_regions {
@@ -147,7 +152,7 @@ async fn returns_to_recovered_endpoint() {
 
 #[tokio::test]
 async fn spreads_load_over_preferred_region() {
-    let mut mocks = MockSigners::start(5, |_| Action::Reply(vec![])).await;
+    let mut mocks = MockSigners::start(5, |_| Action::Reply(b"signature".into())).await;
     mocks.add_region("near", 0..3);
     let client = create_client(&mocks);
     assert_eq!(count_first_attempts(&client, 30).await, [10, 10, 10, 0, 0]);
@@ -158,7 +163,7 @@ async fn waits_for_retry_after() {
     for (code, signer_count) in [(ErrorCode::RateLimited, 2), (ErrorCode::Unavailable, 1)] {
         let mocks = MockSigners::start(signer_count, move |request| match request.repeat_count {
             0 => Action::Refuse(code),
-            _ => Action::Reply(vec![]),
+            _ => Action::Reply(b"signature".into()),
         })
         .await;
         let client = create_client(&mocks);
@@ -208,7 +213,7 @@ async fn key_creation_gives_up_on_unavailable_cluster() {
 
 #[tokio::test]
 async fn refuses_untrusted_certificate() {
-    let mocks = MockSigners::start(2, |_| Action::Reply(vec![])).await;
+    let mocks = MockSigners::start(2, |_| Action::Reply(b"signature".into())).await;
     let other = MockSigners::start(0, |_| Action::Hang).await;
     let client =
         Client::new(ClientConfig { ca_file: other.config.ca_file.clone(), ..mocks.config.clone() })
@@ -256,7 +261,7 @@ async fn verifies_single_and_batched_signatures() {
 
 #[tokio::test]
 async fn aborts_upload_of_modified_file() {
-    let mocks = MockSigners::start(1, |_| Action::Reply(vec![])).await;
+    let mocks = MockSigners::start(1, |_| Action::Reply(b"signature".into())).await;
     let client = create_client(&mocks);
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     for (old_len, new_len) in [(1 << 20, 1 << 20), (1 << 20, 9), (1 << 20, 2 << 20), (0, 1)] {

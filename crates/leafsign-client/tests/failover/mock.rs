@@ -34,6 +34,8 @@ pub enum Action {
     Refuse(ErrorCode),
     /// A web page with this status.
     ReplyAsGateway(u16),
+    /// This status, with no header and no body.
+    ReplyEmpty(u16),
     ResetStream,
     Hang,
 }
@@ -155,6 +157,9 @@ async fn run_action(action: Action) -> Result<Response<Full<Bytes>>, &'static st
         Action::ReplyAsGateway(status) => {
             let builder = Response::builder().status(status).header("content-type", "text/html");
             Ok(builder.body("<html></html>".into()).unwrap())
+        }
+        Action::ReplyEmpty(status) => {
+            Ok(Response::builder().status(status).body(Full::default()).unwrap())
         }
         Action::ResetStream => Err("scripted reset"),
         Action::Hang => std::future::pending().await,

@@ -20,7 +20,7 @@ async fn start_shedding_signers(signer_count: usize) -> (MockSigners, Arc<Atomic
     let flag = is_shedding.clone();
     let mocks = MockSigners::start(signer_count, move |request| match request.method {
         Method::POST if flag.load(Ordering::SeqCst) => Action::Refuse(ErrorCode::Unavailable),
-        _ => Action::Reply(vec![]),
+        _ => Action::Reply(b"signature".into()),
     })
     .await;
     (mocks, is_shedding)
@@ -64,7 +64,7 @@ async fn drains_backlog_after_overload() {
 async fn keeps_refused_calls_and_later_calls_in_region() {
     let mut mocks = MockSigners::start(6, |request| match request.method {
         Method::POST if request.repeat_count < 3 => Action::Refuse(ErrorCode::Unavailable),
-        _ => Action::Reply(vec![]),
+        _ => Action::Reply(b"signature".into()),
     })
     .await;
     mocks.add_region("near", 0..4);
@@ -80,9 +80,9 @@ async fn keeps_refused_calls_and_later_calls_in_region() {
 async fn avoids_refusing_signer_only_if_unready() {
     for is_ready in [true, false] {
         let mocks = MockSigners::start(2, move |request| match request.signer_index {
-            0 if is_ready && request.method == Method::GET => Action::Reply(vec![]),
+            0 if is_ready && request.method == Method::GET => Action::Reply(b"signature".into()),
             0 => Action::Refuse(ErrorCode::Unavailable),
-            _ => Action::ReplyAfter(Duration::from_millis(20), vec![]),
+            _ => Action::ReplyAfter(Duration::from_millis(20), b"signature".into()),
         })
         .await;
         let client = create_client(&mocks);

@@ -18,7 +18,7 @@ async fn start_two_regions() -> (MockSigners, Client, Arc<AtomicUsize>) {
     let counter = silent_count.clone();
     let mut mocks = MockSigners::start(12, move |request| {
         let is_silent = request.signer_index < counter.load(Ordering::SeqCst);
-        if is_silent { Action::Hang } else { Action::Reply(vec![]) }
+        if is_silent { Action::Hang } else { Action::Reply(b"signature".into()) }
     })
     .await;
     mocks.add_region("near", 0..8);
@@ -71,8 +71,8 @@ async fn limits_share_of_first_recovered_signer() {
 #[tokio::test]
 async fn stays_in_region_during_election() {
     let mut mocks = MockSigners::start(12, |request| match request.method {
-        Method::POST => Action::ReplyAfter(Duration::from_millis(700), vec![]),
-        _ => Action::Reply(vec![]),
+        Method::POST => Action::ReplyAfter(Duration::from_millis(700), b"signature".into()),
+        _ => Action::Reply(b"signature".into()),
     })
     .await;
     mocks.add_region("near", 0..8);

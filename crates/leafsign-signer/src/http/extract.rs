@@ -49,6 +49,12 @@ pub(super) struct Path<T>(pub T);
 
 pub(super) struct Query<T>(pub T);
 
+/// The query or body of a route that has none. An ignored field could widen a change, as in
+/// `suspend-teams?team=boot`.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoFields {}
+
 impl Caller {
     pub fn new(
         api: &Arc<Api>,

@@ -21,7 +21,7 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{Caller, Path, Query, call_ledger};
+use super::extract::{Caller, NoFields, Path, Query, call_ledger};
 use super::openapi::Binary;
 use super::pages::{PageQuery, check_page_len, encode_page};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
@@ -56,7 +56,11 @@ struct PublicKeyQuery {
     post, path = "/v1/keys", tag = "keys", request_body = CreateKeyBody,
     responses((status = CREATED, description = "The new key", body = KeyStatus), ApiError)
 )]
-async fn create_key(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Json<KeyStatus>)> {
+async fn create_key(
+    mut caller: Caller,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<(StatusCode, Json<KeyStatus>)> {
     let body: CreateKeyBody = receive_json(&mut caller, body).await?;
     check_name("key", &body.name)?;
     let params = body.parse_params()?;
@@ -96,7 +100,11 @@ async fn list_keys(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult<
     get, path = "/v1/keys/{key}", tag = "keys", params(("key" = String, Path)),
     responses((status = OK, description = "The key", body = KeyStatus), ApiError)
 )]
-async fn get_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<KeyStatus>> {
+async fn get_key(
+    caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+) -> ApiResult<Json<KeyStatus>> {
     fetch_key(&caller, name).await.map(Json)
 }
 
@@ -108,6 +116,7 @@ async fn get_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<Key
 async fn update_key(
     mut caller: Caller,
     Path(name): Path<String>,
+    _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<Json<KeyStatus>> {
     let update = receive_json(&mut caller, body).await?;
@@ -143,7 +152,13 @@ async fn get_public_key(
     post, path = "/v1/keys/{key}/freeze", tag = "keys", params(("key" = String, Path)),
     responses((status = OK, description = "The key", body = KeyStatus), ApiError)
 )]
-async fn freeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<KeyStatus>> {
+async fn freeze_key(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Json<KeyStatus>> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     Ok(Json(*call_ledger!(caller, AdminRequest::SetKeyFrozen { name, is_frozen: true }, Key)))
 }
 
@@ -152,7 +167,13 @@ async fn freeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<
     post, path = "/v1/keys/{key}/unfreeze", tag = "keys", params(("key" = String, Path)),
     responses((status = OK, description = "The key", body = KeyStatus), ApiError)
 )]
-async fn unfreeze_key(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<KeyStatus>> {
+async fn unfreeze_key(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Json<KeyStatus>> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     Ok(Json(*call_ledger!(caller, AdminRequest::SetKeyFrozen { name, is_frozen: false }, Key)))
 }
 

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{Caller, Path, call_ledger};
+use super::extract::{Caller, NoFields, Path, Query, call_ledger};
 use super::headers::find_bearer_token;
 use super::id_tokens::{UnverifiedToken, VerifiedToken, refuse_token};
 use super::problem::{ApiError, ApiResult};
@@ -43,6 +43,7 @@ pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
 async fn log_in(
     mut caller: Caller,
     headers: HeaderMap,
+    _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<impl IntoResponse> {
     let id_token = UnverifiedToken::parse(find_bearer_token(&headers).unwrap_or_default())?;
@@ -65,6 +66,7 @@ async fn log_in(
 )]
 async fn create_login_rule(
     mut caller: Caller,
+    _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<(StatusCode, Json<LoginRule>)> {
     let rule: LoginRule = receive_json(&mut caller, body).await?;
@@ -79,7 +81,7 @@ async fn create_login_rule(
     get, path = "/v1/login-rules", tag = "login",
     responses((status = OK, description = "Every rule, in name order", body = LoginRuleList), ApiError)
 )]
-async fn list_login_rules(caller: Caller) -> ApiResult<Json<LoginRuleList>> {
+async fn list_login_rules(caller: Caller, _: Query<NoFields>) -> ApiResult<Json<LoginRuleList>> {
     Ok(Json(LoginRuleList {
         rules: call_ledger!(caller, AdminRequest::ListLoginRules, LoginRules),
     }))
@@ -90,7 +92,13 @@ async fn list_login_rules(caller: Caller) -> ApiResult<Json<LoginRuleList>> {
     delete, path = "/v1/login-rules/{rule}", tag = "login", params(("rule" = String, Path)),
     responses((status = NO_CONTENT, description = "Deleted"), ApiError)
 )]
-async fn delete_login_rule(caller: Caller, Path(name): Path<String>) -> ApiResult<StatusCode> {
+async fn delete_login_rule(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<StatusCode> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     call_ledger!(caller, AdminRequest::DeleteLoginRule { name }, LoginRules);
     Ok(StatusCode::NO_CONTENT)
 }

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::body::receive_json;
-use super::extract::{Caller, Path, Query, call_ledger};
+use super::extract::{Caller, NoFields, Path, Query, call_ledger};
 use super::pages::{PageQuery, encode_page, fetch_whole_list};
 use super::problem::{ApiError, ApiResult};
 
@@ -38,7 +38,11 @@ pub(super) fn create_routes() -> OpenApiRouter<Arc<Api>> {
     post, path = "/v1/teams", tag = "teams", request_body = TeamSpec,
     responses((status = CREATED, description = "The new team", body = TeamStatus), ApiError)
 )]
-async fn create_team(mut caller: Caller, body: Body) -> ApiResult<(StatusCode, Json<TeamStatus>)> {
+async fn create_team(
+    mut caller: Caller,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<(StatusCode, Json<TeamStatus>)> {
     let spec = receive_json(&mut caller, body).await?;
     Ok((StatusCode::CREATED, Json(call_ledger!(caller, AdminRequest::CreateTeam(spec), Team))))
 }
@@ -62,7 +66,11 @@ async fn list_teams(caller: Caller, Query(query): Query<PageQuery>) -> ApiResult
     get, path = "/v1/teams/{team}", tag = "teams", params(("team" = String, Path)),
     responses((status = OK, description = "The team", body = TeamStatus), ApiError)
 )]
-async fn get_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<TeamStatus>> {
+async fn get_team(
+    caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+) -> ApiResult<Json<TeamStatus>> {
     Ok(Json(call_ledger!(caller, AdminRequest::GetTeam { name }, Team)))
 }
 
@@ -74,6 +82,7 @@ async fn get_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Json<Te
 async fn update_team(
     mut caller: Caller,
     Path(name): Path<String>,
+    _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<Json<TeamStatus>> {
     let update = receive_json(&mut caller, body).await?;
@@ -85,7 +94,13 @@ async fn update_team(
     post, path = "/v1/teams/{team}/suspend", tag = "teams", params(("team" = String, Path)),
     responses((status = OK, description = "The team", body = TeamList), ApiError)
 )]
-async fn suspend_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Response> {
+async fn suspend_team(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Response> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     set_suspended(caller, Some(name), true).await
 }
 
@@ -94,7 +109,13 @@ async fn suspend_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Res
     post, path = "/v1/teams/{team}/resume", tag = "teams", params(("team" = String, Path)),
     responses((status = OK, description = "The team", body = TeamList), ApiError)
 )]
-async fn resume_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Response> {
+async fn resume_team(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Response> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     set_suspended(caller, Some(name), false).await
 }
 
@@ -103,7 +124,12 @@ async fn resume_team(caller: Caller, Path(name): Path<String>) -> ApiResult<Resp
     post, path = "/v1/suspend-teams", tag = "teams",
     responses((status = OK, description = "The first page of the teams", body = TeamList), ApiError)
 )]
-async fn suspend_all_teams(caller: Caller) -> ApiResult<Response> {
+async fn suspend_all_teams(
+    mut caller: Caller,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Response> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     set_suspended(caller, None, true).await
 }
 
@@ -112,7 +138,12 @@ async fn suspend_all_teams(caller: Caller) -> ApiResult<Response> {
     post, path = "/v1/resume-teams", tag = "teams",
     responses((status = OK, description = "The first page of the teams", body = TeamList), ApiError)
 )]
-async fn resume_all_teams(caller: Caller) -> ApiResult<Response> {
+async fn resume_all_teams(
+    mut caller: Caller,
+    _: Query<NoFields>,
+    body: Body,
+) -> ApiResult<Response> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     set_suspended(caller, None, false).await
 }
 
@@ -125,6 +156,7 @@ async fn resume_all_teams(caller: Caller) -> ApiResult<Response> {
 async fn create_token(
     mut caller: Caller,
     Path(team): Path<String>,
+    _: Query<NoFields>,
     body: Body,
 ) -> ApiResult<impl IntoResponse> {
     let body: CreateTokenBody = receive_json(&mut caller, body).await?;
@@ -166,9 +198,12 @@ async fn list_tokens(
     responses((status = NO_CONTENT, description = "Revoked"), ApiError)
 )]
 async fn revoke_token(
-    caller: Caller,
+    mut caller: Caller,
     Path((team, id)): Path<(String, String)>,
+    _: Query<NoFields>,
+    body: Body,
 ) -> ApiResult<StatusCode> {
+    receive_json::<NoFields>(&mut caller, body).await?;
     call_ledger!(caller, AdminRequest::RevokeToken { team, id }, Token);
     Ok(StatusCode::NO_CONTENT)
 }

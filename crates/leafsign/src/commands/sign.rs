@@ -1,5 +1,6 @@
 //! `leafsign sign`: sign files, verify the signatures and write them.
 
+use std::collections::HashMap;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -97,6 +98,7 @@ fn create_jobs(args: &Args) -> anyhow::Result<Vec<FileJob>> {
     }
     let inputs = list_signed_files(&args.files).into_iter();
     let jobs = inputs.map(|input| create_job(input, args)).collect::<anyhow::Result<Vec<_>>>()?;
+    check_outputs_are_distinct(&jobs, args)?;
     check_outputs(jobs.iter().map(|job| job.output.as_path()))?;
     Ok(jobs)
 }
@@ -109,10 +111,7 @@ fn create_job(input: &Path, args: &Args) -> anyhow::Result<FileJob> {
         len = Some(metadata.len());
     }
     let output = match &args.output {
-        Some(output) => {
-            check_input_is_kept(output, [input].into_iter().chain(args.public_key.as_deref()))?;
-            output.clone()
-        }
+        Some(output) => output.clone(),
         None if len.is_some() => input.with_added_extension("sig"),
         None if is_standard_input(input)
             && args.files.len() == 1
@@ -148,20 +147,34 @@ fn create_annotations(file: Option<&Path>, args: &Args) -> Result<Attributes, Us
     Ok(annotations)
 }
 
-fn check_input_is_kept<'a>(
-    output: &Path,
-    inputs: impl Iterator<Item = &'a Path>,
-) -> Result<(), UsageError> {
-    let target = output.canonicalize().ok().filter(|_| !is_standard_output(output));
-    let mut files = inputs.filter(|input| !is_stream(input));
-    match files.find(|input| target.is_some() && input.canonicalize().ok() == target) {
-        Some(input) => Err(UsageError(format!(
-            "--output {} would overwrite the input {}",
-            output.display(),
-            input.display()
-        ))),
-        None => Ok(()),
+/// Through a symbolic link, an output can be an input, or the output of another input.
+fn check_outputs_are_distinct(jobs: &[FileJob], args: &Args) -> Result<(), UsageError> {
+    let resolve_file = |path: &Path| {
+        path.canonicalize().ok().filter(|_| !is_stream(path) && !is_standard_output(path))
+    };
+    let paths = jobs.iter().map(|job| &job.input).chain(&args.public_key);
+    let inputs: HashMap<_, _> =
+        paths.filter_map(|path| Some((resolve_file(path)?, path))).collect();
+    let option = if args.output.is_some() { "--output " } else { "" };
+    let mut writers = HashMap::new();
+    for job in jobs {
+        let Some(target) = resolve_file(&job.output) else { continue };
+        let output = job.output.display();
+        if let Some(input) = inputs.get(&target) {
+            return Err(UsageError(format!(
+                "{option}{output} would overwrite the input {}",
+                input.display()
+            )));
+        }
+        let first = *writers.entry(target).or_insert(job);
+        if resolve_file(&first.input) != resolve_file(&job.input) {
+            return Err(UsageError(format!(
+                "{output} and {} are one file, but their inputs are not: remove the link",
+                first.output.display()
+            )));
+        }
     }
+    Ok(())
 }
 
 /// Signs in one round trip, as if the key had no profile; the ledger refuses if that is wrong. Returns

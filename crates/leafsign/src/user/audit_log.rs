@@ -132,11 +132,6 @@ impl<W: Write> ExportWriter<W> {
     }
 }
 
-fn is_rollback(record: &AuditRecord) -> bool {
-    let prefixes = ["recover --restored", "seal "];
-    matches!(record, AuditRecord::Admin { action, .. } if prefixes.iter().any(|prefix| action.starts_with(prefix)))
-}
-
 /// Recomputes the hash chain of an export, and checks that no leaf appears twice.
 pub fn verify_export(
     mut reader: impl BufRead + Send,
@@ -167,7 +162,7 @@ pub fn verify_export(
                         .with_context(|| format!("line {line_number}"))?;
                     summary.binding_count += 1;
                 }
-                if is_rollback(record) && summary.rollbacks.len() < MAX_ROLLBACK_COUNT {
+                if record.is_rollback() && summary.rollbacks.len() < MAX_ROLLBACK_COUNT {
                     summary.rollbacks.push(record.clone());
                 }
                 summary.head.append_record(record);

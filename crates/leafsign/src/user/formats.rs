@@ -105,11 +105,18 @@ pub fn open_message_file(path: &Path) -> anyhow::Result<MessageFile> {
     Ok(MessageFile::from_file(path, copy)?)
 }
 
-/// Removes duplicates, and each path that is the signature of another, so that `dist/*` lists the
+/// Removes duplicates, and each path that is the signature of a listed one, so that `dist/*` lists the
 /// same files before and after they are signed.
 pub fn list_signed_files(paths: &[PathBuf]) -> Vec<&PathBuf> {
-    let mut excluded_paths: HashSet<PathBuf> =
-        paths.iter().map(|path| path.with_added_extension("sig")).collect();
+    // A path is shorter than its signature's, so it is classified first.
+    let mut sorted_paths = Vec::from_iter(paths);
+    sorted_paths.sort_by_key(|path| path.file_name().map(|name| name.len()));
+    let mut excluded_paths = HashSet::new();
+    for path in sorted_paths {
+        if !excluded_paths.contains(path) {
+            excluded_paths.insert(path.with_added_extension("sig"));
+        }
+    }
     paths.iter().filter(|&path| excluded_paths.insert(path.clone())).collect()
 }
 

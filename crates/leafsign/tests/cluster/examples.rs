@@ -2,6 +2,7 @@
 
 use sha2::{Digest, Sha256};
 
+use crate::networks::{CREATE_CERTIFICATE, Intermediary};
 use crate::signing_fixture::{Fixture, verify_outside};
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
@@ -19,6 +20,8 @@ fn curl_example_signs_digest() {
     );
     fixture.assert_failure(&format!("{script} absent 'an image'"), 1, "not_found");
     assert!(!fixture.get_path("an image.sig").exists());
+    fixture.assert_failure(&format!("{script} key missing"), 1, "No such file");
+    assert_eq!(fixture.get_status().spent, 0);
     fixture.run_shell(&format!("{script} key 'an image'"));
     verify_outside(
         &fixture.get_public_key("key"),
@@ -80,4 +83,42 @@ fn workflow_example_signs_release_and_can_be_rerun() {
         .run_shell(&format!("export LEAFSIGN_TOKEN=$(leafsign token create ci); {step}; {step}"));
     fixture.run_shell("leafsign verify --public-key signing/firmware.pem dist/*");
     assert_eq!(fixture.run_json("team status ci")["spent"], 2);
+}
+
+#[test]
+fn examples_take_no_reply_of_a_gateway_for_a_signature() {
+    let fixture = Fixture::start("h5w4");
+    let config = fixture.load_config();
+    fixture.run_shell(&format!(
+        "{CREATE_CERTIFICATE}; cat public.pem {:?} > trusted.pem
+        echo image > image; leafsign key public key --output key.pub",
+        config.ca_file
+    ));
+    for status in [200, 302, 403] {
+        let gateway = Intermediary::start(
+            &fixture,
+            &format!("gateway --certificate server.pem --status {status}"),
+        );
+        let url = format!("https://{}", gateway.address);
+        let variables = format!(
+            "LEAFSIGN_URL={url} LEAFSIGN_CA_FILE=trusted.pem LEAFSIGN_TOKEN={}",
+            config.token
+        );
+        fixture.assert_failure(
+            &format!("{variables} '{EXAMPLES}/sign-with-curl.sh' key image"),
+            1,
+            "no signature",
+        );
+        assert!(!fixture.get_path("image.sig").exists());
+
+        let endpoints = [&url, &config.endpoints[0]];
+        fixture.write_file(
+            "gateway.toml",
+            format!("endpoints = {endpoints:?}\nca_file = 'trusted.pem'"),
+        );
+        fixture.run_shell(&format!(
+            "{variables} python3 '{EXAMPLES}/sign_with_python.py' --config gateway.toml --key key --public-key key.pub image
+            leafsign verify --public-key key.pub --prehash sha256 image; rm image.sig"
+        ));
+    }
 }

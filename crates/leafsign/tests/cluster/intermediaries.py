@@ -1,4 +1,4 @@
-"""A proxy or a load balancer on loopback, for the tests in networks.rs.
+"""A proxy, a load balancer or a gateway on loopback, for networks.rs and examples.rs.
 
 Prints its port, appends one line per tunnel or request to --log, and exits when its input closes.
 """
@@ -97,6 +97,19 @@ class LoadBalancer(http.server.BaseHTTPRequestHandler):
     do_GET = do_POST = forward_request
 
 
+class Gateway(http.server.BaseHTTPRequestHandler):
+    """Answers every request itself, with --status and a page in Latin-1."""
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        page = "indisponible, réessayez".encode("latin-1")
+        self.send_response(args.status)
+        self.send_header("Content-Type", "text/html")
+        self.send_header("Content-Length", str(len(page)))
+        self.end_headers()
+        self.wfile.write(page)
+
+
 class Server(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 128
@@ -106,6 +119,7 @@ HANDLERS: dict[str, type[socketserver.BaseRequestHandler]] = {
     "socks": SocksProxy,
     "proxy": HttpProxy,
     "balancer": LoadBalancer,
+    "gateway": Gateway,
 }
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -115,6 +129,7 @@ parser.add_argument("--certificate", help="a PEM file with the certificate and i
 parser.add_argument("--tls-1-2", action="store_true")
 parser.add_argument("--backend")
 parser.add_argument("--backend-ca-file")
+parser.add_argument("--status", type=int)
 args = parser.parse_args()
 
 server = Server(("127.0.0.1", 0), HANDLERS[args.kind])

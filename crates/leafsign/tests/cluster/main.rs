@@ -16,6 +16,7 @@ mod commands_files;
 mod deploy_files;
 mod examples;
 mod faults;
+mod ignored_input;
 mod key_limits;
 mod links;
 mod login;

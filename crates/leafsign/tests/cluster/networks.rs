@@ -10,16 +10,16 @@ use crate::signing_fixture::{Fixture, create_builder};
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/intermediaries.py");
 /// Creates a self-signed CA certificate, which is what this command does by default.
-const CREATE_CERTIFICATE: &str = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test \
+pub const CREATE_CERTIFICATE: &str = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test \
     -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out public.pem; cat key.pem public.pem > server.pem";
 
-struct Intermediary {
-    address: String,
+pub struct Intermediary {
+    pub address: String,
     child: Child,
 }
 
 impl Intermediary {
-    fn start(fixture: &Fixture, arguments: &str) -> Self {
+    pub fn start(fixture: &Fixture, arguments: &str) -> Self {
         let mut command =
             fixture.create_shell(&format!("exec python3 '{SCRIPT}' --log log {arguments}"));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());

@@ -78,3 +78,20 @@ fn commands_exit_with_1_when_standard_output_fails() {
         assert_eq!(run(open_closed_pipe()), "", "`{script}` reported a closed pipe");
     }
 }
+
+#[test]
+#[ignore = "needs root, for a loop device"]
+fn output_files_survive_a_power_loss() {
+    let (fixture, disk) =
+        (Fixture::start("h5w4"), leafsign_testkit::loop_disk::LoopDisk::create("defaults"));
+    let directory = disk.mount_point.display();
+    disk.sync_all();
+    fixture.run_shell(&format!(
+        "echo a > a; leafsign key public key --output {directory}/key.pub; leafsign sign --key key a --output {directory}/a.sig"
+    ));
+    disk.cut_power();
+    disk.restore_power();
+    fixture.run_shell(&format!(
+        "leafsign verify --public-key {directory}/key.pub --signature {directory}/a.sig a"
+    ));
+}

@@ -1,0 +1,82 @@
+//! Input that must be refused or checked, because ignoring it would report a false success.
+
+use reqwest::Method;
+use serde_json::json;
+
+use crate::api_fixture::{expect_json, expect_problem, expect_status, start_cluster};
+use crate::signing_fixture::Fixture;
+
+#[test]
+fn routes_without_parameters_refuse_them() {
+    let (_cluster, api) = start_cluster("");
+    api.create_team(json!({ "name": "boot" }));
+    for (method, path) in [
+        (Method::POST, "/v1/suspend-teams"),
+        (Method::POST, "/v1/resume-teams"),
+        (Method::POST, "/v1/teams/boot/suspend"),
+        (Method::POST, "/v1/teams/boot/tokens"),
+        (Method::POST, "/v1/keys/k/unfreeze"),
+        (Method::DELETE, "/v1/login-rules/rule"),
+    ] {
+        let with_query = api.request(method.clone(), &format!("{path}?team=other"));
+        let with_body = api.request(method, path).json(&json!({ "team": "other" }));
+        for request in [with_query, with_body] {
+            assert!(expect_problem(request, 400, "invalid_request").contains("`team`"), "{path}");
+        }
+    }
+    assert_eq!(expect_json(api.get("/v1/teams/boot"), 200)["suspended"], false);
+    expect_status(api.post("/v1/suspend-teams").json(&json!({})), 200);
+}
+
+#[test]
+fn routes_refuse_a_repeated_member_of_a_map() {
+    let (_cluster, api) = start_cluster("");
+    api.create_team(json!({ "name": "boot" }));
+    let team = r#"{"name": "other", "keys": ["k"], "grant_quotas": {"k": 1, "k": 900}}"#;
+    let rule = r#"{"name": "rule", "team": "boot", "issuer": "https://issuer.invalid",
+        "claims": {"repository": "acme/boot", "repository": "other/boot"}}"#;
+    for (path, body) in [("/v1/teams", team), ("/v1/login-rules", rule)] {
+        assert!(
+            expect_problem(api.post(path).body(body), 400, "invalid_request").contains("duplicate")
+        );
+    }
+}
+
+#[test]
+fn sign_refuses_an_output_that_is_an_input_or_another_output() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("echo a > a; echo b > b; touch a.sig; ln -s a.sig b.sig");
+    fixture.assert_failure("leafsign sign --key key a b", 2, "are one file");
+    fixture.assert_failure(
+        "ln -sf a b.sig; leafsign sign --key key a b",
+        2,
+        "would overwrite the input a",
+    );
+    assert_eq!(fixture.get_status().spent, 0);
+    fixture.run_shell(
+        "ln -s a latest; ln -s a.sig latest.sig; leafsign sign --key key a latest
+        leafsign key public key --output key.pub; leafsign verify --public-key key.pub a latest",
+    );
+}
+
+#[test]
+fn verify_checks_a_file_that_is_named_like_the_signature_of_a_signature() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(
+        "mkdir dist; echo a > dist/a; leafsign sign --key key dist/a; echo unsigned > dist/a.sig.sig
+        leafsign key public key --output key.pub",
+    );
+    fixture.assert_failure("leafsign verify --public-key key.pub dist/*", 1, "dist/a.sig.sig");
+    fixture
+        .run_shell("leafsign sign --key key dist/*; leafsign verify --public-key key.pub dist/*");
+}
+
+#[test]
+fn audit_verify_refuses_a_repeated_annotation() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(
+        r#"echo a > a; leafsign sign --key key a; leafsign audit export > audit; leafsign audit verify audit
+        sed -i 's/"file":/"file":"forged",&/' audit"#,
+    );
+    fixture.assert_failure("leafsign audit verify audit", 1, "duplicate");
+}
