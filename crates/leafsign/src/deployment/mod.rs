@@ -64,6 +64,7 @@ pub fn write_deployment(
     let configs: Vec<_> =
         spec.list_nodes().map(|node| format_node_config(spec, node)).collect::<Result<_, _>>()?;
     let mut registry = open_registry(output_directory)?;
+    check_key_encryption_keys(spec, output_directory, &registry.key_encryption_key)?;
     check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
     registry.set_ledger_addresses(spec.list_ledger_addresses())?;
     let is_new_generation = registry.merge_output(output_directory)?;
@@ -185,6 +186,24 @@ fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
     .map_err(flatten_error)
     .with_context(|| format!("{}: the settings of {}", spec.path.display(), node.name))?;
     Ok(contents)
+}
+
+/// A replica that gets another key than the authority's fails only at its next start.
+fn check_key_encryption_keys(
+    spec: &Spec,
+    output_directory: &Path,
+    expected: &str,
+) -> anyhow::Result<()> {
+    for node in &spec.ledgers {
+        let path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
+        anyhow::ensure!(
+            !path.exists() || read_text(&path)?.trim().eq_ignore_ascii_case(expected.trim()),
+            "{} differs from the key-encryption key in authority/, so they belong to different \
+             clusters; put this cluster's authority/ into an empty directory, and run the command there",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn write_client_files(spec: &Spec, output_directory: &Path) -> anyhow::Result<()> {

@@ -150,6 +150,25 @@ fn dev_refuses_a_store_inside_its_directory() {
 }
 
 #[test]
+fn dev_refuses_another_store_than_that_of_its_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let port_block = PortBlock::reserve(9);
+    let args = format!("dev --data-dir cluster --signers 1 --base-port {}", port_block.ports.start);
+    assert!(start_dev(path, &args, "ready").terminate().success());
+    let store = read_store_url(path);
+    let dev = Process::new("dev", path.join("refused.log")).with_graceful_drop();
+    dev.spawn(&mut create_command(path, &format!("{args} --reservation-store {store}-other")));
+    assert_eq!(dev.wait_for_exit().code(), Some(1));
+    assert!(dev.read_log().contains("leave --reservation-store out"));
+    assert!(
+        start_dev(path, &format!("{args} --reservation-store {store}"), "sealed")
+            .terminate()
+            .success()
+    );
+}
+
+#[test]
 fn temporary_cluster_removes_its_store() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

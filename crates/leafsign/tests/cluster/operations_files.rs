@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use leafsign_client::ClientConfig;
-use leafsign_testkit::cluster::{expect_failure, expect_success};
+use leafsign_testkit::cluster::{copy_directory, expect_failure, expect_success};
 
 use crate::signing_fixture::create_builder;
 
@@ -50,6 +50,20 @@ fn node_with_a_dns_name_listens_on_both_address_families() {
         let config = &files[&Path::new(node).join("config.toml")];
         assert!(config.contains(&format!("listen = {expected:?}")), "{config}");
     }
+}
+
+#[test]
+fn refuses_the_key_encryption_key_of_another_authority() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [original, output] = directories.each_ref().map(|directory| {
+        expect_success(&mut create_init(directory.path(), get_manual_spec()));
+        directory.path().join("cluster")
+    });
+    copy_directory(&original.join("authority"), &output.join("authority"));
+    let before = read_files(&output);
+    let error = expect_failure(&mut create_init(directories[1].path(), get_manual_spec()), 1);
+    assert!(error.contains("differs from the key-encryption key"), "{error}");
+    assert!(read_files(&output) == before, "the refused command changed a file");
 }
 
 #[test]

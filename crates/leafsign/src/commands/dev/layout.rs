@@ -138,6 +138,15 @@ impl Settings {
             "this directory has {} ledgers; leave --ledgers out, or use a new --data-dir",
             previous.ledgers
         );
+        // The ledger's log names its stores, so it would ignore other ones.
+        ensure!(
+            !previous.is_bootstrapped
+                || previous.reservation_stores.is_empty()
+                || args.reservation_stores.is_empty()
+                || args.reservation_stores == previous.reservation_stores,
+            "this directory uses the reservation stores {:?}; leave --reservation-store out, or use a new --data-dir",
+            previous.reservation_stores
+        );
         let reservation_stores = match args.reservation_stores.is_empty() {
             true => previous.reservation_stores,
             false => args.reservation_stores.clone(),
