@@ -201,7 +201,7 @@ pub struct RecoveryPlan {
     pub losses: Vec<KeyLoss>,
     /// Only a restore has one.
     pub receipt: Option<Receipt>,
-    /// The keys that the stores know and the log lacks.
+    /// The keys that the stores or the earlier receipt know and the log lacks.
     pub missing_keys: Appended<Vec<String>>,
     /// The start of the skip by time, if that is an epoch's start because the log does not show
     /// when another history branched off.

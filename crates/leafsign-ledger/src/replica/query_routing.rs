@@ -13,6 +13,7 @@ use super::messages::Request;
 use super::query_queue::QueryEvent;
 use super::requests::{Content, Proposer};
 use super::{Action, Replica};
+use crate::state::{CeilingId, LedgerState};
 use crate::timing::KEY_UPLOAD_TIMEOUT;
 use crate::vault::{GeneratedKey, KeyOrigin, PartialKey};
 use crate::work::{AdminQuery, Job, JobQueueKind, Waiter};
@@ -60,6 +61,11 @@ impl Replica {
             panic!("only a request for a key builds one");
         };
         let refusal = match check_key_request(&snapshot.state, operation_id, &token_hash, spec) {
+            // As for the leader's answer, the stores must know the key, so that a restore can name it.
+            Ok(false) if !self.is_key_recorded(&snapshot.state, &spec.name) => {
+                self.stores.poll_records(self.now.monotonic);
+                return self.decline_submission(waiter, actions);
+            }
             Ok(false) => return self.enqueue_query(waiter, mark, deadline, query, actions),
             Ok(true) if self.is_ledger_full() => Refusal::LedgerFull,
             Ok(true) => {
@@ -76,6 +82,15 @@ impl Replica {
         };
         let outcome = Outcome::Admin { operation_id, result: Err(refusal) };
         self.send_reply(waiter, mark, deadline, Content::Outcome(outcome), actions);
+    }
+
+    /// Returns whether a majority of the records, as last read, has the key `name` of `state`.
+    fn is_key_recorded(&self, state: &LedgerState, name: &str) -> bool {
+        let Ok(key_index) = state.find_key(name) else { return true };
+        let id = CeilingId::from_public_key(&state.get_key(key_index).identity.public_key);
+        let records = self.stores.list_valid_records();
+        let record_count = records.filter(|(_, record)| record.find_ceiling(id).is_some()).count();
+        self.stores.get_records().is_majority(record_count)
     }
 
     /// The next step waits behind those of the other builds.

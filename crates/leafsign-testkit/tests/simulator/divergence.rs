@@ -19,7 +19,7 @@ const MAX_RATE: u64 = 40;
 /// The only node that remembers the lost history.
 const WITNESS: NodeId = NodeId::Signer(1);
 
-fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
+pub fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
     let (settings, mut result) = (Settings { signer_count: 2, ..create_settings() }, None);
     let report = run_scenario(0, settings, |world| scenario(world).map(|it| result = Some(it)));
     assert_eq!(report.violation, None);

@@ -18,6 +18,7 @@ mod seals;
 mod slow_disks;
 mod slow_links;
 mod slowest_request;
+mod time_skips;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
 

@@ -301,7 +301,9 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
     };
     for name in plan.list_key_losses() {
         let cause = match plan.missing_keys.0.contains(name) {
-            true => "the stores know it, but this data lacks it; a later backup may have it",
+            true => {
+                "the receipt or the stores know it, but this data lacks it; a later backup may have it"
+            }
             false => "the skip exhausts it",
         };
         text += &format!("Key {} can never sign again: {cause}.\n", name.escape_debug());

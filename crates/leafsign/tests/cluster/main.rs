@@ -27,6 +27,7 @@ mod operations_files;
 mod output_streams;
 mod postgres;
 mod recovery;
+mod recovery_evidence;
 mod recovery_fixture;
 mod recovery_key_losses;
 mod recovery_moves;

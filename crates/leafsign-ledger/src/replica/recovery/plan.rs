@@ -8,7 +8,7 @@ use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
 
 use super::divergence::{compute_skip_start_ms, create_missing_seal, find_divergence};
 use super::kept_history::KeptHistory;
-use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
+use super::receipt::{TimeSkip, TimeSkipError, create_receipt, list_key_ids};
 use super::report::{ClusterReport, HeadsAssessment, NodeReport, StoresReport};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
@@ -185,7 +185,7 @@ pub fn plan_recovery(
     let skip_start_ms = compute_skip_start_ms(nodes, kept, divergence);
     let time_skip = restore
         .filter(|_| is_time_skip)
-        .map(|request| TimeSkip::new(nodes, state, request, skip_start_ms))
+        .map(|request| TimeSkip::new(report, state, request, skip_start_ms))
         .transpose()?;
     if let Some(request) = restore {
         check_replicas(nodes, request)?;
@@ -208,6 +208,12 @@ pub fn plan_recovery(
         Err(_) => key.format_name(),
     };
     let mut missing_keys = Vec::from_iter(missing_keys.map(format_name));
+    if let Some(request) = restore {
+        // The stores cannot name these keys, and no earlier restore of this history has given them up.
+        let mut known_ids = list_key_ids(state.receipt.as_deref());
+        known_ids.extend(record.keys.iter().map(|key| hex::encode(key.id.0)));
+        missing_keys.extend(&list_key_ids(request.earlier_receipt.as_ref()) - &known_ids);
+    }
     missing_keys.sort_unstable();
     let description = RecoveryPlan {
         epoch,

@@ -1,12 +1,12 @@
 //! The skip by time, for a restore that cannot trust the stores (S8), and the receipts that it needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::operator::{RECEIPT_VERSION, Receipt, ReceiptLine, RestoreRequest};
 use leafsign_protocol::{Epoch, Slot, encode, is_mutant};
 use sha2::{Digest, Sha256};
 
-use super::report::NodeReport;
+use super::report::{ClusterReport, NodeReport};
 use crate::state::{CeilingId, Key, LedgerState};
 
 /// The clock margin is this many times `max_clock_error_ms`: once for the clock that stamped the
@@ -54,8 +54,13 @@ pub enum TimeSkipError {
     SignerClock { tolerance_ms: u64 },
     #[error("the replicas' clocks are {0} ms before the last entry or the receipt; correct them")]
     ClockBehind(u64),
-    #[error("a node heard the ledger {0} ms after the time of --stopped-at")]
+    #[error("a store or a node heard the ledger {0} ms after the time of --stopped-at")]
     LaterActivity(u64),
+    #[error(
+        "the receipt was written {0} ms after the time of --stopped-at, and the stores do not show that its restore \
+         never took effect; pass a time after the receipt's, and after the last at which that history can have run"
+    )]
+    LaterReceipt(u64),
 }
 
 /// Bounds what a lost history can have leased, from each key's pacing.
@@ -69,7 +74,7 @@ pub struct TimeSkip<'a> {
 impl<'a> TimeSkip<'a> {
     /// No lost history has branched off before `start_ms`.
     pub fn new(
-        nodes: &NodeReport,
+        ClusterReport { nodes, stores }: &ClusterReport,
         state: &LedgerState,
         request: &'a RestoreRequest,
         start_ms: u64,
@@ -90,11 +95,20 @@ impl<'a> TimeSkip<'a> {
             _ => {}
         }
         let lines = receipt.iter().flat_map(|receipt| &receipt.keys);
-        check_clocks(
-            nodes,
-            request,
-            lines.clone().map(|line| line.wall_time_ms).fold(header.clock.wall_time_ms, u64::max),
-        )?;
+        let receipt_time_ms = lines.clone().map(|line| line.wall_time_ms).max().unwrap_or(0);
+        check_clocks(nodes, request, header.clock.wall_time_ms.max(receipt_time_ms))?;
+        if let Some(stopped_at_ms) = request.stopped_at_ms {
+            let activity_time_ms = nodes.observed.activity_time_ms.max(header.clock.wall_time_ms);
+            let activity_time_ms = activity_time_ms.max(stores.find_written_time_ms().unwrap_or(0));
+            if stopped_at_ms < activity_time_ms {
+                return Err(TimeSkipError::LaterActivity(activity_time_ms - stopped_at_ms));
+            }
+            let may_have_run =
+                receipt.is_some_and(|receipt| !stores.is_restore_pending(receipt.epoch));
+            if may_have_run && stopped_at_ms < receipt_time_ms {
+                return Err(TimeSkipError::LaterReceipt(receipt_time_ms - stopped_at_ms));
+            }
+        }
         // If the log contains the earlier restore, its own frontiers already bound all that followed it.
         let is_lacking = header.last_restore != receipt.map(|receipt| receipt.epoch)
             && !is_mutant!(IgnoresReceipt);
@@ -176,6 +190,17 @@ pub fn create_receipt(
     Ok(Receipt { checksum: compute_checksum(&receipt), ..receipt })
 }
 
+/// Returns the IDs of the keys in `receipt`, in hexadecimal.
+pub fn list_key_ids(receipt: Option<&Receipt>) -> BTreeSet<String> {
+    let get_id = |line: &ReceiptLine| match hex::decode(&line.public_key) {
+        Ok(public_key) if public_key.len() > size_of::<CeilingId>() => {
+            hex::encode(CeilingId::from_public_key(&public_key).0)
+        }
+        _ => line.public_key.clone(),
+    };
+    receipt.iter().flat_map(|receipt| &receipt.keys).map(get_id).collect()
+}
+
 fn check_receipt(state: &LedgerState, receipt: Option<&Receipt>) -> Result<(), TimeSkipError> {
     let expected = state.header.origin.unwrap_or_default();
     match receipt {
@@ -216,13 +241,7 @@ fn check_clocks(
     if now_ms < last_known_time_ms {
         return Err(TimeSkipError::ClockBehind(last_known_time_ms - now_ms));
     }
-    let activity_time_ms = nodes.observed.activity_time_ms.max(last_known_time_ms);
-    match request.stopped_at_ms {
-        Some(stopped_at_ms) if stopped_at_ms < activity_time_ms => {
-            Err(TimeSkipError::LaterActivity(activity_time_ms - stopped_at_ms))
-        }
-        _ => Ok(()),
-    }
+    Ok(())
 }
 
 fn compute_checksum(receipt: &Receipt) -> String {

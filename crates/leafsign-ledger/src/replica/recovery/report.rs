@@ -150,6 +150,13 @@ impl StoresReport {
         owners.chain(self.list_heads().map(|head| head.vote.term.epoch)).max()
     }
 
+    /// Returns whether the restore of `epoch` has claimed these stores, and has logged nothing.
+    pub fn is_restore_pending(&self, epoch: Epoch) -> bool {
+        let records = self.records.iter().filter(|record| record.pending_restore == Some(epoch));
+        self.is_majority(records.count())
+            && self.find_highest_mark().is_none_or(|position| position.term.epoch < epoch)
+    }
+
     /// Returns when a ledger last wrote a mark to the stores.
     pub fn find_written_time_ms(&self) -> Option<u64> {
         let heads = self.list_heads().filter(|head| head.mark.is_some());

@@ -275,6 +275,25 @@ mod tests {
     }
 
     #[test]
+    fn finds_a_higher_log_only_on_an_isolated_replica() {
+        let describe_logs = |missing_slots: &[u8], indexes: [u64; 3]| {
+            let rows = (0..).zip(indexes).map(|(slot, index)| {
+                create_row(slot, |status| {
+                    status.last_log.get_or_insert_default().index = index;
+                    let missing_slots = if slot == 0 { missing_slots } else { &[0] };
+                    status.missing_replicas = missing_slots.iter().copied().map(Slot).collect();
+                })
+            });
+            ClusterStatus::combine(rows.collect()).describe_isolated_log()
+        };
+        assert!(describe_logs(&[1, 2], [9, 5, 6]).unwrap().starts_with("ledger-0 answers"));
+        assert_eq!(
+            [describe_logs(&[1, 2], [6, 5, 6]), describe_logs(&[], [9, 5, 6])],
+            [None, None]
+        );
+    }
+
+    #[test]
     fn names_a_wire_version_mismatch_from_link_errors() {
         let error = Some(format!("{VERSION_MISMATCH}: this process supports [3] and the peer [2]"));
         let rows = (0..3).map(|slot| ReplicaRow {

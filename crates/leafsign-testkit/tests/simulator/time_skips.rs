@@ -1,0 +1,169 @@
+//! What a skip by time asks of the operator, and when it is needed.
+
+use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
+use leafsign_testkit::simulator::{Fault, NodeId, World, run_scenario};
+
+use crate::divergence::run_to_result;
+use crate::script::*;
+
+fn get_wall_time_ms(world: &World) -> u64 {
+    world.list_statuses().next().expect("a replica runs").wall_time_ms
+}
+
+/// Empties every store and `Signer(0)`, and puts `backup` on every replica.
+fn lose_everything(world: &mut World, backup: usize) -> Outcome {
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+    world.inject_fault(Fault::EraseDisks([world.list_stores(), vec![NodeId::Signer(0)]].concat()));
+    wait_for_seal(world).map(drop)
+}
+
+#[test]
+fn names_a_lost_key_that_only_the_receipt_lists() {
+    assert_passes(&create_settings(), |world| {
+        create_key(world, "second", "h10w2/h5w2")?;
+        take_backup(world)?;
+        world.run_for(5000)?;
+        restore_backup(world, 1)?;
+        lose_everything(world, 0)?;
+        world.keep_all_keys(true);
+        assert_refused(
+            world.recover_restored(world.create_restore_request())?,
+            "--accept-key-loss",
+        );
+        world.keep_all_keys(false);
+        assert_eq!(recover_restored(world)?.missing_keys.0.len(), 1);
+
+        // That loss is accepted once.
+        world.wait_for_recovery()?;
+        take_backup(world)?;
+        lose_everything(world, 2)?;
+        assert!(recover_restored(world)?.missing_keys.0.is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn accepts_a_stop_time_before_a_receipt_only_if_that_restore_never_ran() {
+    assert_passes(&create_settings(), |world| {
+        lose_everything(world, 0)?;
+        let stopped_at_ms = Some(get_wall_time_ms(world));
+        let create_request =
+            |world: &World| RestoreRequest { stopped_at_ms, ..world.create_restore_request() };
+        world.run_for(3000)?;
+        world.prepare_restore(create_request(world))?.expect("the stop time is true");
+        world.recover_restored(create_request(world))?.expect("the stop time is still true");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        keep_signing(world, 500)?;
+
+        lose_everything(world, 0)?;
+        assert_refused(world.recover_restored(create_request(world))?, "the receipt was written");
+        Ok(())
+    });
+}
+
+/// Skips by time with a `--stopped-at` that is 20 s early. Only `Signer(1)` knows better, and it is
+/// down for the next 15 s. Returns whether the restore is accepted.
+fn restore_with_false_stop_time(world: &mut World) -> Outcome<bool> {
+    let stopped_at_ms = Some(get_wall_time_ms(world) + 500);
+    world.run_for(20_000)?;
+    kill(world, vec![NodeId::Signer(1)], 15_000);
+    lose_everything(world, 0)?;
+    let request = RestoreRequest { stopped_at_ms, ..world.create_restore_request() };
+    Ok(world.recover_restored(request)?.is_ok())
+}
+
+#[test]
+fn seals_when_a_returning_signer_contradicts_the_stop_time() {
+    let advice = run_to_result(|world| {
+        assert!(restore_with_false_stop_time(world)?);
+        world.run_for(15_000)?;
+        wait_for_seal(world)
+    });
+    assert!(advice.contains("--stores-lost"), "{advice}");
+}
+
+/// Every running node, disk and store is as it would be if the stop time were true.
+#[test]
+#[should_panic(expected = "known issue: a false --stopped-at is accepted")]
+fn known_issue_refuses_a_false_stop_time() {
+    let is_accepted = run_to_result(restore_with_false_stop_time);
+    assert!(!is_accepted, "known issue: a false --stopped-at is accepted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore during a move needs the skip by time")]
+fn known_issue_restores_with_intact_stores_between_retirement_and_fill() {
+    const DESTINATION: usize = 2;
+    let mut is_accepted = false;
+    let report = run_scenario(0, create_settings(), |world| {
+        world.inject_fault(Fault::MoveStores(DESTINATION));
+        assert!(world.run_until(3000, |world| world.get_counters().contains_key("move.Retiring"))?);
+        refuse_writes(world, vec![4, 5], 2000);
+        world.run_for(1000)?;
+        assert!(world.get_counters().contains_key("move.Filling"));
+        for store_set in [0, DESTINATION] {
+            world.configure_stores(store_set);
+            world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+            wait_for_seal(world)?;
+            let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
+            is_accepted = world.recover_restored(request)?.is_ok();
+            if is_accepted {
+                break;
+            }
+        }
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    assert!(is_accepted, "known issue: a restore during a move needs the skip by time");
+}
+
+#[test]
+fn refuses_a_stop_time_before_the_last_write_of_a_head() {
+    assert_passes(&create_settings(), |world| {
+        let stopped_at_ms = Some(get_wall_time_ms(world) + 500);
+        world.run_for(10_000)?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        world.inject_fault(Fault::EraseDisks(vec![
+            NodeId::Store(0),
+            NodeId::Store(1),
+            NodeId::Signer(0),
+        ]));
+        wait_for_seal(world)?;
+        let request = RestoreRequest { stopped_at_ms, ..world.create_restore_request() };
+        assert_refused(world.recover_restored(request)?, "after the time of --stopped-at");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a denial of the latest restore is accepted")]
+fn known_issue_refuses_a_denial_of_the_latest_restore() {
+    let is_accepted = run_to_result(|world| {
+        let request =
+            RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
+        world.run_for(5000)?;
+        restore_backup(world, 0)?;
+        kill(world, list_replicas(world), 1000);
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(1)]));
+        lose_everything(world, 0)?;
+        Ok(world.prepare_restore(request)?.is_ok())
+    });
+    assert!(!is_accepted, "known issue: a denial of the latest restore is accepted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a false --nothing-lost is accepted")]
+fn known_issue_refuses_nothing_lost_after_everything_went_back() {
+    let is_accepted = run_to_result(|world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(5000)?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_endpoints(), snapshot: 0 });
+        wait_for_seal(world)?;
+        Ok(world.recover_nothing_lost()?.is_ok())
+    });
+    assert!(!is_accepted, "known issue: a false --nothing-lost is accepted");
+}
