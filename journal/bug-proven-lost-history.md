@@ -27,6 +27,7 @@ Rejected:
 
 - **Always skipping from the epoch's start.** It exhausts default keys after 12 hours, also where the log shows the branch.
 - **Taking the gap that contains the mark's time, whatever its ballot.** A clone that ran beside the ledger can give its last answer during an outage of the ledger.
+- **Counting every mark from before the last entry's time as proof.** Simulator seed 7149 then refused intact stores, after a signer resumed with an old clock. A time now counts only for a mark beyond the heads.
 - **Older marks in each signer, at growing intervals.** They prove a shared prefix, but overstate its age by the ratio of the intervals, and a clone's new signer has none.
 
 The restore model has one history at a time and no seals, so it was not extended.

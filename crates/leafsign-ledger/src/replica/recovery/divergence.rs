@@ -6,7 +6,7 @@
 use leafsign_protocol::Mark;
 
 use super::kept_history::KeptHistory;
-use super::report::NodeReport;
+use super::report::{ClusterReport, NodeReport};
 use crate::replica::messages::AnsweredMark;
 use crate::replica::seal_cause::{create_seal_decision, list_suspect_keys};
 use crate::state::{Branch, Decision, Seal};
@@ -21,7 +21,7 @@ pub struct Divergence {
 /// Returns the earliest divergence that a seal or a node shows. `diverged_at_ms` is the operator's
 /// assertion, which counts only where the log does not locate the branch.
 pub fn find_divergence(
-    nodes: &NodeReport,
+    ClusterReport { nodes, stores }: &ClusterReport,
     kept: &KeptHistory,
     diverged_at_ms: Option<u64>,
 ) -> Option<Divergence> {
@@ -35,9 +35,13 @@ pub fn find_divergence(
         _ => None,
     };
     let is_proof = |AnsweredMark { mark, wall_time_ms }: &AnsweredMark| {
+        // A node's clock can be wrong, so its time counts only for a mark beyond the heads (I9).
+        let precedes_last_entry = *wall_time_ms > 0
+            && wall_time_ms + margin_ms < header.clock.wall_time_ms
+            && Some(mark.position) > stores.find_highest_mark();
         Some(*mark) == sealing_mark
             || Some(mark.position) <= kept.get_last_mark().map(|last| last.position)
-            || (*wall_time_ms > 0 && wall_time_ms + margin_ms < header.clock.wall_time_ms)
+            || precedes_last_entry
     };
     let locate_branch = |AnsweredMark { mark, wall_time_ms }| {
         let mut branch = timeline.find_branch(header, mark.position, wall_time_ms, margin_ms);

@@ -178,7 +178,7 @@ pub fn plan_recovery(
     };
     let is_time_skip = restore.is_some() && !trusts_stores;
     let diverged_at_ms = restore.and_then(|request| request.diverged_at_ms.0);
-    let divergence = find_divergence(nodes, kept, diverged_at_ms);
+    let divergence = find_divergence(report, kept, diverged_at_ms);
     if divergence.is_some() && !is_time_skip {
         return Err(SealCause::StoresRolledBack.into());
     }
@@ -500,14 +500,14 @@ fn compute_coverage(
     skip_start_ms: Option<u64>,
 ) -> Coverage {
     let has_ceilings = skip_start_ms.is_none() || stores.records.len() == stores.store_count;
-    let highest_position = stores.find_covered_position().filter(|_| has_ceilings);
+    let highest_position = stores.find_highest_mark().filter(|_| has_ceilings);
     let written_time_ms = stores.find_written_time_ms().unwrap_or(0);
     let times_ms = match skip_start_ms {
         Some(start_ms) => {
             let stop_time_ms = request.stopped_at_ms.unwrap_or(u64::MAX).min(nodes.wall_time_ms);
             Some((start_ms, stop_time_ms.max(written_time_ms)))
         }
-        None if highest_position.is_some() => None,
+        None if stores.find_covered_position().is_some() => None,
         None => Some((kept.state.header.clock.wall_time_ms, written_time_ms)),
     };
     let margin_ms = nodes.timing.get_answer_margin_ms();

@@ -9,7 +9,7 @@ use super::kept_history::KeptHistory;
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
 use super::receipt::TimeSkipError;
 use super::report::{ClusterReport, NodeReport, StoresReport};
-use crate::replica::messages::{DiskReport, ObservedMarks};
+use crate::replica::messages::{AnsweredMark, DiskReport, ObservedMarks};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{Head, Record, RecordedKey, RecordedMark};
 use crate::state::tests::fixture::*;
@@ -522,4 +522,17 @@ fn never_certifies_a_tree_again_that_release_0_1_0_certified_ahead() {
     assert!(bound >= upgraded.get_key().get_certified_end(), "bound {bound}");
     // The lost history may also have leased a burst, and certified another above that.
     assert!(bound >= 2 * BURST, "bound {bound}");
+}
+
+#[test]
+fn trusts_heads_that_hold_a_lost_mark_whatever_its_time() {
+    let mut lost = Fixture::with_lease(10);
+    let mut backup = Fixture::replay(&lost.entries);
+    lost.advance_time(1000);
+    for fixture in [&mut backup, &mut lost] {
+        fixture.state.header.cluster_version = HEADS_VERSION;
+    }
+    let mut report = report_loss(&lost);
+    report.nodes.lost_marks.push(AnsweredMark { mark: lost.get_mark(), wall_time_ms: 1 });
+    assert_eq!(get_start(&plan_with_stores(&report, &backup)).bounds, [100]);
 }
