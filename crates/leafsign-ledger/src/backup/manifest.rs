@@ -67,6 +67,14 @@ impl Piece {
         Self { start, end: start + bytes.len() as u64, hash: compute_hash(bytes) }
     }
 
+    /// Reverses [`Self::get_name`].
+    pub(super) fn parse_name(name: &str) -> Option<Self> {
+        let (start, rest) = name.strip_prefix(RECORDS_PREFIX)?.split_once('-')?;
+        let (end, hash) = rest.split_once('-')?;
+        let hash = hex::FromHex::from_hex(hash).ok()?;
+        Some(Self { start: start.parse().ok()?, end: end.parse().ok()?, hash })
+    }
+
     pub fn get_range(&self) -> Range<u64> {
         self.start..self.end
     }

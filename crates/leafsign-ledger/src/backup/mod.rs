@@ -6,6 +6,7 @@
 mod checkpoint;
 mod keys;
 mod manifest;
+mod reconstruction;
 mod restore;
 mod retention;
 mod scrub;
@@ -25,7 +26,7 @@ use self::manifest::{
 };
 pub use self::manifest::{Generation, Piece};
 pub use self::restore::Verification;
-pub use self::scrub::Damage;
+pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
 use crate::ReplicaError;
 use crate::storage::{FileSystem, StorageError, StorageOptions, parse_records};
@@ -189,6 +190,22 @@ impl Backup {
         // Otherwise the next `open_store` would read each of these manifests again.
         self.generations.extend(expired.into_iter().filter(|(name, _)| self.names.contains(name)));
         result
+    }
+
+    /// Removes what failed runs left, so that it cannot fill the disk. Records stay while a checkpoint
+    /// or a damaged manifest may need them. The caller must be the only writer.
+    pub fn remove_unfinished_objects(&mut self) -> Result<()> {
+        let unneeded = &self.names - &self.list_needed_names();
+        let keeps_records = unneeded.iter().any(|name| {
+            parse_number(CHECKPOINT_PREFIX, name).or(parse_number(MANIFEST_PREFIX, name)).is_some()
+        });
+        for name in unneeded {
+            if is_own_name(&name) && (name.ends_with(".tmp") || !keeps_records) {
+                self.store.remove_object(&name)?;
+                self.names.remove(&name);
+            }
+        }
+        Ok(())
     }
 
     fn remove_unneeded_objects(&mut self) -> Result<()> {

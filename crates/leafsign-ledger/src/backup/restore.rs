@@ -31,12 +31,14 @@ impl Backup {
     /// Returns generation `number`, or else the latest one that has all its objects. A copy of a
     /// live backup can lack some of a later one's. A damaged manifest is not skipped.
     pub fn select_generation(&self, number: Option<u64>) -> Result<&Generation> {
-        let mut candidates = (self.list_generations().rev())
-            .filter(|generation| number.is_none_or(|number| number == generation.number))
-            .peekable();
-        let latest = candidates.peek().copied();
+        let is_named =
+            |generation: &&Generation| number.is_none_or(|number| number == generation.number);
+        let mut candidates = Vec::from_iter(self.list_generations().filter(is_named));
+        // A copy can hold the backups from before and after a restore, whose numbers both start at 1.
+        candidates.sort_by_key(|generation| generation.mark.position);
+        let latest = candidates.last().copied();
         let is_complete = |generation: &&Generation| self.find_missing_object(generation).is_none();
-        let selected = candidates.find(is_complete);
+        let selected = candidates.into_iter().rfind(is_complete);
         let is_relevant = |other| match number {
             Some(number) => other == number,
             None => selected.is_none_or(|selected| other > selected.number),

@@ -1,10 +1,35 @@
 //! Finding and repairing the damaged objects of a backup.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 
 use super::manifest::Piece;
 use super::{Backup, Result};
+
+/// A pass takes at most this long, and reads at least [`MIN_BYTES_PER_SECOND`].
+const PASS_SECONDS: u64 = 7 * 86_400;
+const MIN_BYTES_PER_SECOND: u64 = 32 << 10;
+
+/// One reading of the objects that a backup had when the pass began. Later ones cannot delay its end.
+#[derive(Clone, Default)]
+pub struct ScrubPass {
+    unread_names: BTreeSet<String>,
+    object_count: u64,
+    remaining_seconds: u64,
+    /// Bytes that may still be read; negative after a large object.
+    budget_len: i64,
+}
+
+impl ScrubPass {
+    pub fn is_finished(&self) -> bool {
+        self.unread_names.is_empty()
+    }
+
+    fn is_read_due(&self) -> bool {
+        self.budget_len > 0
+            || self.unread_names.len() as u64
+                > (self.object_count * self.remaining_seconds).div_ceil(PASS_SECONDS)
+    }
+}
 
 /// Objects that are missing, or differ from their hashes.
 #[derive(Debug, Default)]
@@ -16,33 +41,37 @@ pub struct Damage {
 }
 
 impl Backup {
-    /// Verifies the objects after `cursor`, a name that it advances, until `budget_len` is used up
-    /// or the cursor has wrapped around to the empty name. It adds the damaged ones to `damage`,
-    /// and every missing one.
+    /// Verifies the objects that are due in the next `seconds` of `pass`, or of a new pass if it is
+    /// finished. It adds the damaged ones to `damage`, and every missing one.
     pub fn scrub_objects(
         &self,
-        cursor: &mut String,
-        budget_len: &mut i64,
+        pass: &mut ScrubPass,
+        seconds: u64,
         damage: &mut Damage,
     ) -> Result<()> {
         let needed_names = self.list_needed_names();
-        let mut damaged = BTreeSet::from_iter(needed_names.difference(&self.names));
-        damaged.extend(self.list_manifest_names().filter(|name| !needed_names.contains(*name)));
-        let mut names = needed_names.range((Bound::Excluded(cursor.clone()), Bound::Unbounded));
-        while *budget_len > 0 {
-            let Some(name) = names.next() else {
-                cursor.clear();
-                break;
-            };
-            match self.read_intact_object(name)? {
-                Some(bytes) => *budget_len -= bytes.len() as i64,
+        let mut damaged = &needed_names - &self.names;
+        damaged.extend(
+            self.list_manifest_names().filter(|name| !needed_names.contains(*name)).cloned(),
+        );
+        if pass.is_finished() {
+            pass.unread_names = needed_names.clone();
+            (pass.object_count, pass.remaining_seconds) = (needed_names.len() as u64, PASS_SECONDS);
+        }
+        pass.unread_names.retain(|name| needed_names.contains(name));
+        pass.remaining_seconds = pass.remaining_seconds.saturating_sub(seconds);
+        pass.budget_len = pass.budget_len.min(0) + (seconds * MIN_BYTES_PER_SECOND) as i64;
+        while pass.is_read_due()
+            && let Some(name) = pass.unread_names.pop_first()
+        {
+            match self.read_intact_object(&name)? {
+                Some(bytes) => pass.budget_len -= bytes.len() as i64,
                 None => _ = damaged.insert(name),
             }
-            cursor.clone_from(name);
         }
         let pieces = self.list_pieces().into_iter();
         damage.pieces.extend(pieces.filter(|piece| damaged.remove(&piece.get_name())));
-        damage.other_names.extend(damaged.into_iter().cloned());
+        damage.other_names.extend(damaged);
         Ok(())
     }
 
@@ -60,10 +89,5 @@ impl Backup {
         self.generations.retain(|name, generation| {
             !names.contains(name) && !names.contains(&generation.get_checkpoint_name())
         });
-    }
-
-    /// Returns the total length of the pieces.
-    pub fn get_stored_len(&self) -> u64 {
-        self.list_pieces().iter().map(|piece| piece.get_range().count() as u64).sum()
     }
 }

@@ -165,11 +165,11 @@ fn finds_damage_to_every_object_and_repairs_pieces() {
         });
         assert!(is_reported, "{name}");
 
-        // With one object per step.
-        let (mut cursor, mut damage) = (String::new(), Damage::default());
-        backup.scrub_objects(&mut cursor, &mut 1, &mut damage).unwrap();
-        while !cursor.is_empty() {
-            backup.scrub_objects(&mut cursor, &mut 1, &mut damage).unwrap();
+        // In the smallest steps.
+        let (mut pass, mut damage) = (ScrubPass::default(), Damage::default());
+        backup.scrub_objects(&mut pass, 0, &mut damage).unwrap();
+        while !pass.is_finished() {
+            backup.scrub_objects(&mut pass, 1, &mut damage).unwrap();
         }
         let names = damage.pieces.iter().map(Piece::get_name).chain(damage.other_names.clone());
         assert_eq!(Vec::from_iter(names), [&*name]);
@@ -204,6 +204,55 @@ fn falls_back_only_over_generations_with_missing_objects() {
     assert!(
         restore_generation(&disk, Some(3)).unwrap_err().to_string().contains("no generation 3")
     );
+}
+
+#[test]
+fn scrub_reads_old_records_again_while_generations_are_added() {
+    let disk = create_backup_disk(1);
+    let piece = open_backup(&disk).unwrap().pieces[0];
+    let (mut pass, mut damage) = (ScrubPass::default(), Damage::default());
+    let checkpoint = decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap();
+    for run_index in 0..60 {
+        if run_index == 20 {
+            disk.flip_bit(&piece.get_name(), 0);
+        }
+        let mut backup = open_backup(&disk).unwrap();
+        backup.scrub_objects(&mut pass, 1, &mut damage).unwrap();
+        // More than one run reads.
+        let state = vec![0; 40 << 10].into();
+        backup.commit_checkpoint(&Checkpoint { state, ..checkpoint }).unwrap();
+    }
+    assert_eq!(damage.pieces, [piece].into());
+}
+
+#[test]
+fn reconstructs_a_generation_whose_manifest_is_missing() {
+    let disk = create_backup_disk(3);
+    let (name, expected) = open_backup(&disk).unwrap().generations.pop_last().unwrap();
+    disk.remove_file(&name).unwrap();
+    let mut backup = open_backup(&disk).unwrap();
+    assert_eq!(backup.reconstruct_generations().unwrap(), [""; 0]);
+    let generation = backup.select_generation(None).unwrap();
+    assert_eq!(generation.number, 3);
+    assert_eq!(backup.verify_generation(generation, None).unwrap().binding_count, 41);
+
+    disk.remove_file(&expected.pieces.last().unwrap().get_name()).unwrap();
+    let unusable_names = open_backup(&disk).unwrap().reconstruct_generations().unwrap();
+    assert_eq!(unusable_names, [expected.get_checkpoint_name()]);
+}
+
+#[test]
+fn selects_the_later_history_in_a_copy_of_two_backups() {
+    let (copy, later_disk) = (create_backup_disk(3), MemoryFileSystem::new());
+    let mut checkpoint = decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap();
+    checkpoint.mark.position.term.epoch.number += 1;
+    let mut later = open_backup(&later_disk).unwrap();
+    later.append_archive(STREAM).unwrap();
+    later.commit_checkpoint(&checkpoint).unwrap();
+    for name in &later.names {
+        copy.create_file(name).unwrap().write_at(0, &later.read_object(name).unwrap()).unwrap();
+    }
+    assert_eq!(open_backup(&copy).unwrap().select_generation(None).unwrap().mark, checkpoint.mark);
 }
 
 proptest! {

@@ -80,6 +80,43 @@ fn finds_and_repairs_a_flipped_bit_in_an_old_record() {
 }
 
 #[test]
+fn reads_the_latest_generation_without_its_manifest() {
+    let mut recorded = RecordedCluster::start();
+    run_backup(&recorded, "backup");
+    recorded.sign_round();
+    let expected = run_backup(&recorded, "backup");
+    recorded.run_shell("rm backup/manifest-0000000002-*");
+    assert_eq!(verify_backup(&recorded, "backup")["archive_len"], expected["archive_len"]);
+}
+
+#[test]
+fn backup_succeeds_once_its_full_disk_has_room_again() {
+    // A failed run's temporary file takes the whole disk.
+    let script = format!(
+        "mount -t tmpfs -o size=4m tmpfs disk; ! cat /dev/zero > disk/archive-{:016}-{:016}-{:032}.tmp
+        leafsign cluster backup --output disk",
+        0, 1, 0
+    );
+    RecordedCluster::start().run_shell(&format!("mkdir disk; unshare --mount bash -ec '{script}'"));
+}
+
+#[test]
+fn continuous_backup_waits_for_another_writer() {
+    let recorded = RecordedCluster::start();
+    let cluster = &recorded.fixture.cluster;
+    let lock =
+        leafsign_ledger::storage::OsFileSystem::open(&cluster.directory().join("backup")).unwrap();
+    let backup = cluster
+        .spawn_command("cluster backup --output backup --continuous --interval 1".split(' '));
+    wait_until("the backup retries", || {
+        assert!(backup.is_running(), "the backup exited");
+        backup.read_log().contains("retrying").then_some(())
+    });
+    drop(lock);
+    wait_for_current_backup(&recorded);
+}
+
+#[test]
 fn backs_up_to_a_bucket() {
     let (mut recorded, server) = (RecordedCluster::start(), S3Server::start());
     let url = server.get_store_url("backups/ledger");

@@ -7,6 +7,7 @@ mod api_limits;
 mod archive;
 mod attribution;
 mod backups;
+mod backups_uploads;
 mod bench;
 mod bounds;
 mod cases;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use leafsign_ledger::backup::{Backup, Damage, ManifestCache};
+use leafsign_ledger::backup::{Backup, Damage, ManifestCache, ScrubPass};
+use leafsign_ledger::storage::StorageError;
 use leafsign_ledger::transfer::{
     Source, TransferError, complete_checkpoint, copy_archive, read_range,
 };
@@ -29,12 +30,11 @@ use crate::time::format_time;
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A continuous backup reads all its objects once in this time, but at least `MIN_SCRUB_RATE`
-/// bytes per second.
-const SCRUB_PERIOD_SECONDS: u64 = 7 * 86_400;
-const MIN_SCRUB_RATE: u64 = 32 << 10;
-/// A single backup reads all its objects, and can be interrupted after this many bytes.
-const SCRUB_STEP_LEN: i64 = 64 << 20;
+/// A single backup reads all its objects, and can be interrupted after those that a continuous one
+/// reads in this time.
+const SCRUB_STEP_SECONDS: u64 = 2000;
+/// A replica closes a checkpoint's export if it is not read, as during a slow upload.
+const EXPORT_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,15 +74,8 @@ struct BackupJob<'a> {
     /// Open during an attempt. A blocking task that uses it holds the lock.
     backup: Arc<Mutex<Option<Backup>>>,
     manifest_cache: ManifestCache,
-    scrub_position: ScrubPosition,
+    scrub_position: ScrubPass,
     failed_slot: Option<Slot>,
-}
-
-#[derive(Clone, Default)]
-struct ScrubPosition {
-    last_name: String,
-    /// Bytes that may still be read; negative after a large object.
-    budget_len: i64,
 }
 
 pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -93,7 +86,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         options,
         backup: Arc::default(),
         manifest_cache: ManifestCache::default(),
-        scrub_position: ScrubPosition::default(),
+        scrub_position: ScrubPass::default(),
         failed_slot: None,
     };
     // A request to a bucket blocks this task, so another task cancels it.
@@ -173,6 +166,9 @@ impl BackupJob<'_> {
         self.open_backup()?;
         let (base, start_offset) = self.access_backup(|backup| {
             backup.check_writable()?;
+            if matches!(self.location, BackupLocation::Directory(_)) {
+                backup.remove_unfinished_objects()?;
+            }
             Ok((backup.get_base(), backup.get_archive_len()))
         })?;
         let (damage, scrub_position) = self.scrub_backup().await?;
@@ -195,7 +191,10 @@ impl BackupJob<'_> {
             });
             async { append.await.expect("the append does not panic") }
         };
-        let result = copy_archive(source, &checkpoint, start_offset, append_records).await;
+        let result = tokio::select! {
+            result = copy_archive(source, &checkpoint, start_offset, append_records) => result,
+            never = source.renew_export(checkpoint.mark) => never,
+        };
         result.map_err(|error| self.convert_transfer_error(source, error))?;
         let number = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint))?;
         // The generation is complete, so a retry would only add another.
@@ -228,19 +227,13 @@ impl BackupJob<'_> {
     }
 
     /// Verifies all stored objects, or for a continuous backup the next few.
-    async fn scrub_backup(&self) -> Result<(Damage, ScrubPosition), BackupError> {
+    async fn scrub_backup(&self) -> Result<(Damage, ScrubPass), BackupError> {
         let (mut damage, mut position) = (Damage::default(), self.scrub_position.clone());
         loop {
-            let ScrubPosition { last_name, budget_len } = &mut position;
-            self.access_backup(|backup| {
-                let rate = MIN_SCRUB_RATE.max(backup.get_stored_len() / SCRUB_PERIOD_SECONDS);
-                *budget_len = match self.args.continuous {
-                    true => (*budget_len).min(0) + (rate * u64::from(self.args.interval)) as i64,
-                    false => SCRUB_STEP_LEN,
-                };
-                backup.scrub_objects(last_name, budget_len, &mut damage)
-            })?;
-            if self.args.continuous || last_name.is_empty() {
+            let seconds =
+                if self.args.continuous { self.args.interval.into() } else { SCRUB_STEP_SECONDS };
+            self.access_backup(|backup| backup.scrub_objects(&mut position, seconds, &mut damage))?;
+            if self.args.continuous || position.is_finished() {
                 return Ok((damage, position));
             }
             tokio::task::yield_now().await;
@@ -298,10 +291,9 @@ impl BackupJob<'_> {
     }
 
     fn convert_error(&self, error: ReplicaError) -> BackupError {
-        let is_transient = matches!(
-            (&self.location, &error),
-            (BackupLocation::Bucket(_), ReplicaError::Storage(_))
-        );
+        let is_bucket = matches!(self.location, BackupLocation::Bucket(_));
+        let is_transient = matches!(&error, ReplicaError::Storage(cause)
+            if is_bucket || (self.args.continuous && matches!(&**cause, StorageError::Io { operation: "lock", .. })));
         let error = anyhow!(error).context(format!("cannot update the backup {}", self.location));
         if is_transient { BackupError::Transient(error) } else { BackupError::Fatal(error) }
     }
@@ -356,6 +348,14 @@ impl ReplicaSource<'_> {
         };
         check_checkpoint(&checkpoint, base).context(slot)?;
         Ok(checkpoint)
+    }
+
+    /// The copy itself reports a failure of the replica.
+    async fn renew_export(&self, checkpoint: Mark) -> ! {
+        loop {
+            sleep(EXPORT_RENEWAL_INTERVAL).await;
+            let _ = read_range(self, checkpoint, Part::Archive, 0..1).await;
+        }
     }
 
     async fn record_backup(&self, checkpoint: &Checkpoint) {

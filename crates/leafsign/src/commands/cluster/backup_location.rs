@@ -99,12 +99,19 @@ impl SourceOptions {
     pub fn open_backup(&self) -> anyhow::Result<(BackupLocation, Backup, Generation)> {
         let location = BackupLocation::parse(&self.backup)?;
         let describe_failure = || format!("cannot open the backup {location}");
-        let backup = location.open_for_reading().with_context(describe_failure)?;
+        let mut backup = location.open_for_reading().with_context(describe_failure)?;
+        for name in backup.reconstruct_generations().with_context(describe_failure)? {
+            eprintln!(
+                "warning: skipping {name}, which has no manifest, and is damaged or lacks records"
+            );
+        }
         let generation = (backup.select_generation(self.generation))
             .map_err(|error| suggest_generation(&backup, error))
             .with_context(describe_failure)?
             .clone();
-        for later in backup.list_generations().filter(|later| later.number > generation.number) {
+        for later in backup.list_generations().filter(|later| {
+            (later.mark.position, later.number) > (generation.mark.position, generation.number)
+        }) {
             if let (None, Some(name)) = (self.generation, backup.find_missing_object(later)) {
                 let (number, time) = (later.number, format_time(later.wall_time_ms));
                 eprintln!("warning: skipping generation {number} of {time}, which lacks {name}");

@@ -1,0 +1,81 @@
+//! Backups to a bucket whose uploads are slow or stall.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use leafsign_client::BatchRequest;
+use leafsign_protocol::Attributes;
+use leafsign_testkit::cluster::{WAIT_TIMEOUT, wait_until};
+use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
+use leafsign_testkit::s3::{FaultProxy, S3Server, StoreFault};
+
+use crate::signing_fixture::Fixture;
+
+#[test]
+fn finishes_although_an_upload_outlasts_the_timeout_of_an_export() {
+    // The download pauses one segment of 32 MiB ahead of the upload.
+    let (fixture, server) = (start_with_archive(70), S3Server::start());
+    let proxy = FaultProxy::start(&server);
+    let backup = fixture.cluster.spawn_command([
+        "cluster",
+        "backup",
+        "--output",
+        &proxy.get_store_url("backup"),
+    ]);
+    // The first request is a list, and the second one the first upload.
+    for (request_count, fault) in
+        [(1, StoreFault::Slow(Duration::from_secs(25))), (2, StoreFault::None)]
+    {
+        wait_until("a request arrives", || {
+            (proxy.get_counters().request_count >= request_count).then_some(())
+        });
+        proxy.set_fault(fault);
+    }
+    assert!(backup.wait_for_exit().success());
+    assert!(!backup.read_log().contains("cannot read Archive"), "the backup started again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stalled upload is retried only after minutes")]
+fn known_issue_retries_a_stalled_upload_like_any_stalled_request() {
+    let (fixture, server) = (start_with_archive(8), S3Server::start());
+    let (upload_sender, uploads) = mpsc::channel();
+    let mock = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
+        let upload_sender = upload_sender.clone();
+        async move {
+            if request.method() == http::Method::PUT {
+                upload_sender.send(())?;
+                std::future::pending::<()>().await;
+            }
+            Ok(http::Response::new("<ListBucketResult/>".into()))
+        }
+    });
+    let proxy = FaultProxy::start(&server);
+    let url = proxy
+        .get_store_url("backup")
+        .replace(&proxy.address.to_string(), &mock.address.to_string());
+    let _backup = fixture.cluster.spawn_command(["cluster", "backup", "--output", &url]);
+    uploads.recv_timeout(WAIT_TIMEOUT).expect("the upload starts");
+    assert!(
+        uploads.recv_timeout(Duration::from_secs(20)).is_ok(),
+        "known issue: a stalled upload is retried only after minutes"
+    );
+}
+
+/// Each batch adds more than 1 MiB of annotations.
+fn start_with_archive(batch_count: usize) -> Fixture {
+    let fixture = Fixture::start("h10w2/h15w2");
+    let annotations: Attributes =
+        (0..8).map(|index| (index.to_string(), "x".repeat(256))).collect();
+    let client = fixture.client.with_annotations(annotations).unwrap();
+    for batch_index in 0..batch_count {
+        let create_request = |index| BatchRequest {
+            request_id: None,
+            message: format!("{batch_index}-{index}").into(),
+        };
+        let requests = Vec::from_iter((0..512).map(create_request));
+        let results = fixture.runtime.block_on(client.sign_batch("key", &requests)).unwrap();
+        assert!(results.iter().all(Result::is_ok));
+    }
+    fixture
+}

@@ -1,0 +1,22 @@
+# A backup reported success, and did not hold the data
+
+Found by model-made tests of the restore tools and of the operator's tools, on release 0.3.0.
+
+| how it showed | cause | fix |
+|---|---|---|
+| With about 5,000 tokens, a continuous backup never read its records again, so a damaged one stayed. | The scrub walked the names in order, and each run added more checkpoint bytes than it read. | A pass has the names at its start, and reads them at a pace that ends it within a week. |
+| Without its last manifest, a backup verified and restored as the generation before, in silence. | Only manifests named generations. | Readers rebuild a later generation from its checkpoint and the names of the records. If those are incomplete, they name the checkpoint. |
+| A copy of the backups from before and after a restore verified as the older one. | Generations were ordered by number. | Readers order them by their marks. |
+| At 1.4 MB/s, a backup to a bucket started again for ever. | The replica closed the export while an upload held up the download. | The backup reads one byte every 2 s meanwhile. |
+| After one ENOSPC, every later run failed. | Temporary files were removed only after a successful run. | A run removes the leftovers in a directory before it writes. |
+| A single backup ended the continuous one. | A held lock was a fatal error. | A continuous backup waits for the lock. |
+
+Failing on a checkpoint without a manifest was rejected: an interrupted run or a live copy leaves the same files, and both must restore.
+
+**Still open.** A stalled upload is retried only after 10 s plus its length at 60 kB/s, because the HTTP client does not report an upload's progress.
+
+**Cost.** None measured.
+
+**Tests.** In the order of the table: `scrub_reads_old_records_again_while_generations_are_added`, `reads_the_latest_generation_without_its_manifest`,
+`selects_the_later_history_in_a_copy_of_two_backups`, `finishes_although_an_upload_outlasts_the_timeout_of_an_export`, `backup_succeeds_once_its_full_disk_has_room_again`
+and `continuous_backup_waits_for_another_writer`.
