@@ -43,6 +43,11 @@ pub enum Refusal {
         "the ledger's disks are nearly full, so it takes no new request; an operator must enlarge them"
     )]
     LedgerFull,
+    /// Only in replies, never in the log.
+    #[error(
+        "this request needs the ledger's record at archive offset {offset}, which is damaged on every running replica; an operator must repair it from a backup"
+    )]
+    RecordDamaged { offset: u64 },
 }
 
 /// The `code` of an HTTP error.
@@ -84,7 +89,9 @@ impl Refusal {
             Self::QuotaExceeded { .. }
             | Self::GrantQuotaExceeded { .. }
             | Self::LeavesHeld { .. } => ErrorCode::QuotaExceeded,
-            Self::TreeNotReady | Self::LedgerFull => ErrorCode::Unavailable,
+            Self::TreeNotReady | Self::LedgerFull | Self::RecordDamaged { .. } => {
+                ErrorCode::Unavailable
+            }
         }
     }
 }

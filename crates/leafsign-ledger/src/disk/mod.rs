@@ -3,7 +3,10 @@
 //! Everything here blocks. The checkpoint and the archive prefix that it names hold only committed
 //! entries; the log holds the entries after them.
 
+mod quarantine;
 mod replacement;
+#[cfg(test)]
+mod tests;
 mod upgrade;
 
 use std::sync::Arc;
@@ -13,12 +16,17 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::quarantine::{HistoryEpochs, remove_replaced_files};
+use self::quarantine::{has_quarantined_files, quarantine_files};
 pub use self::replacement::replace_entries;
 use crate::ReplicaError;
 use crate::consensus::{Entry, Log};
 use crate::migration::is_version_1;
 use crate::state::LedgerState;
-use crate::storage::{Archive, FileSystem, RaftLog, StorageOptions, read_document, write_document};
+use crate::storage::{
+    Archive, FileSystem, RaftLog, StorageOptions, get_final_name, is_document_damaged,
+    read_document, write_document,
+};
 
 /// Version of the metadata, and of the log's entries.
 const METADATA_VERSION: u32 = 2;
@@ -26,7 +34,6 @@ const METADATA_VERSION: u32 = 2;
 const CHECKPOINT_VERSION: u32 = 1;
 const METADATA_FILE: &str = "metadata";
 const CHECKPOINT_FILE: &str = "checkpoint";
-const DAMAGED_PREFIX: &str = "damaged-";
 
 /// An open data directory.
 pub struct Disk {
@@ -102,7 +109,8 @@ impl Disk {
             }
             None => (write_checkpoint(&**file_system, None).map(|()| LedgerState::default())?, 0),
         };
-        let mut log_files = RaftLog::open(file_system.clone(), options)?;
+        let mut log_files =
+            RaftLog::open_from(file_system.clone(), options, state.history.get_next_index())?;
         replacement::finish_replacement(&**file_system, &mut log_files)?;
         let log = read_log(&mut log_files, &state)?;
         let archive = Archive::open(file_system.clone(), options, archive_len)?;
@@ -156,10 +164,15 @@ pub fn mark_damaged(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
     write_metadata(file_system, &Metadata { is_quorum_eligible: false, damage: Damage::Detected })
 }
 
-pub fn remove_quarantined_files(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
-    let names = file_system.list_files()?;
-    let mut quarantined = names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX));
-    Ok(quarantined.try_for_each(|name| file_system.remove_file(name))?)
+/// Writes `metadata` again if its file is damaged.
+pub fn repair_metadata(
+    file_system: &dyn FileSystem,
+    metadata: &Metadata,
+) -> Result<(), ReplicaError> {
+    if is_document_damaged(file_system, METADATA_FILE, METADATA_VERSION)? {
+        write_metadata(file_system, metadata)?;
+    }
+    Ok(())
 }
 
 pub fn read_metadata(file_system: &dyn FileSystem) -> Result<Option<Metadata>, ReplicaError> {
@@ -168,7 +181,14 @@ pub fn read_metadata(file_system: &dyn FileSystem) -> Result<Option<Metadata>, R
 }
 
 pub fn read_checkpoint(file_system: &dyn FileSystem) -> Result<Option<Checkpoint>, ReplicaError> {
-    match read_document(file_system, CHECKPOINT_FILE, CHECKPOINT_VERSION)? {
+    read_checkpoint_file(file_system, CHECKPOINT_FILE)
+}
+
+fn read_checkpoint_file(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> Result<Option<Checkpoint>, ReplicaError> {
+    match read_document(file_system, name, CHECKPOINT_VERSION)? {
         Some(bytes) => Ok(decode(&bytes)?),
         None => Ok(None),
     }
@@ -196,24 +216,18 @@ fn create_metadata(file_system: &dyn FileSystem) -> Result<Metadata, ReplicaErro
             "{name} exists, but {METADATA_FILE} does not"
         )));
     }
-    let is_quarantined = names.iter().any(|name| name.starts_with(DAMAGED_PREFIX));
+    let is_quarantined = has_quarantined_files(file_system)?;
     let damage = if is_quarantined { Damage::Quarantined } else { Damage::None };
     let metadata = Metadata { damage, ..Metadata::default() };
     write_metadata(file_system, &metadata)?;
     Ok(metadata)
 }
 
-/// Renames the metadata first, so that an interrupted run leaves a directory that is still damaged.
-fn quarantine_files(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
-    let names = file_system.list_files()?;
-    let metadata_name = names.iter().filter(|name| *name == METADATA_FILE);
-    for name in metadata_name.chain(names.iter().filter(|name| is_data_file(name))) {
-        file_system.rename_file(name, &format!("{DAMAGED_PREFIX}{name}"))?;
-        file_system.sync_directory()?;
-    }
-    Ok(())
-}
-
+/// Returns whether a replica has written the file `name`, unless that is the metadata. A replica
+/// never renames or removes a file of anyone else.
 fn is_data_file(name: &str) -> bool {
-    !name.starts_with(DAMAGED_PREFIX) && !name.starts_with(METADATA_FILE)
+    let name = get_final_name(name);
+    [CHECKPOINT_FILE, replacement::FILE_NAME].contains(&name)
+        || RaftLog::is_own_file(name)
+        || Archive::is_own_file(name)
 }

@@ -8,7 +8,7 @@ use crate::ReplicaError;
 use crate::consensus::Entry;
 use crate::storage::{FileSystem, RaftLog, read_document, write_document};
 
-const FILE_NAME: &str = "replaced-entries";
+pub(super) const FILE_NAME: &str = "replaced-entries";
 const FORMAT_VERSION: u32 = 1;
 
 /// Durably replaces the entries from `next_index` on.

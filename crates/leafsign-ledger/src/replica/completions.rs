@@ -11,7 +11,7 @@ use super::maintenance::Checkpoints;
 use super::messages::{MAX_ENTRY_BYTES, PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Phase, Replica};
-use crate::state::Effects;
+use crate::state::{Effects, Lookup};
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{AppliedSummary, ApplyTask, Completion, JobOutput, Read, Snapshot, Task};
 
@@ -30,6 +30,9 @@ impl Replica {
                 self.handle_applied(summary, effects, snapshot, actions)
             }
             Completion::LookedUp { round, batches, lookups } => {
+                if lookups.contains(&Lookup::Damaged) {
+                    self.scrub.record_waiting_request(self.now.monotonic);
+                }
                 self.with_leader(actions, |leader, context| {
                     leader.handle_lookups(context, round, batches, &lookups)
                 });
@@ -83,7 +86,8 @@ impl Replica {
         if let Some((slot, digest)) = effects.logged_digest {
             self.checkpoints.record_peer_digest(slot, digest);
         }
-        for (_, counter, reply) in effects.replies {
+        for (_, counter, mut reply) in effects.replies {
+            self.defer_damaged_retries(&mut reply);
             self.complete_proposal(counter, reply, snapshot.as_ref(), unchecked_index, actions);
         }
         for leader_slot in last_indexes.into_keys() {
@@ -231,8 +235,8 @@ impl Replica {
                     Err(self.create_unavailable("has replaced its state")),
                     actions,
                 ),
-            JobOutput::Scrubbed { generation, cursor, damaged_offset } => {
-                self.handle_scrubbed(generation, cursor, damaged_offset, actions)
+            JobOutput::Scrubbed { generation, cursor, damaged_offsets } => {
+                self.handle_scrubbed(generation, cursor, damaged_offsets, actions)
             }
             JobOutput::ReadFailed { waiter } => {
                 self.scrub.suspect_damage(self.now.monotonic);

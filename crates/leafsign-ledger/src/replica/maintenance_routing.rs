@@ -1,17 +1,18 @@
 //! Routes the events of the checkpoints, their exports, the scrub and the disk monitor.
 
+use std::collections::BTreeSet;
+
 use leafsign_protocol::operator::{
     Checkpoint, ChunkRequest, OperatorFrame, OperatorReply, OperatorRequest,
 };
-use leafsign_protocol::{Mark, Priority};
+use leafsign_protocol::{Mark, Priority, Refusal};
 
 use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
 use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::ReplicaError;
-use crate::consensus::is_majority;
-use crate::state::{HEADS_VERSION, StateDigest};
+use crate::state::{HEADS_VERSION, Reply, StateDigest};
 use crate::storage::ScrubCursor;
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{ApplyTask, Caller, Job, LogTask, Read, Task};
@@ -57,6 +58,9 @@ impl Replica {
         if self.is_replicating() {
             let next_index = mark.position.index + 1;
             actions.push(Action::Run(Task::Log(LogTask::Purge { next_index })));
+        }
+        if self.eligibility.is_eligible() {
+            actions.push(Action::Run(Task::Log(LogTask::RepairFiles)));
         }
         self.poll_exports(actions);
     }
@@ -114,32 +118,36 @@ impl Replica {
 
 /// The scrub and the disk space.
 impl Replica {
-    /// Gives the data up if no repair unblocks the applier, but only while the other replicas
-    /// serve without this one.
     pub(super) fn poll_scrub(&mut self, actions: &mut Vec<Action>) {
-        let now = self.now.monotonic;
-        if self.scrub.is_repair_overdue(now)
-            && is_majority(
-                self.peers.list_ready_slots(self.now.monotonic).len(),
-                self.config.replica_count,
-            )
-        {
-            let cause = "no peer has supplied a damaged record of the archive".into();
-            return self.stop(Err(ReplicaError::Inconsistent(cause)), actions);
-        }
-        let event = self.scrub.poll(now, self.summary.archive_len);
+        let event = self.scrub.poll(self.now.monotonic, self.summary.archive_len);
         self.route_scrub_event(event, actions);
+    }
+
+    /// Makes the signer submit each retry again whose damaged record a peer may still supply.
+    pub(super) fn defer_damaged_retries(&mut self, reply: &mut Reply) {
+        let Reply::Signed { items, .. } = reply else { return };
+        let now = self.now.monotonic;
+        for item in items {
+            let Err(Refusal::RecordDamaged { offset }) = item.result else { continue };
+            self.scrub.record_waiting_request(now);
+            // Release 0.3.0 cannot decode this refusal.
+            if !self.summary.header.has_version_4()
+                || !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now))
+            {
+                item.result = Err(Refusal::TreeNotReady);
+            }
+        }
     }
 
     pub(super) fn handle_scrubbed(
         &mut self,
         generation: u64,
         cursor: ScrubCursor,
-        damaged_offset: Option<u64>,
+        mut damaged_offsets: BTreeSet<u64>,
         actions: &mut Vec<Action>,
     ) {
         // An unfinished copy is either installed or removed first.
-        let damaged_offset = damaged_offset.filter(|offset| {
+        damaged_offsets.retain(|offset| {
             generation == self.summary.generation && *offset < self.summary.archive_len
         });
         if self.scrub.is_applier_blocked() {
@@ -147,7 +155,8 @@ impl Replica {
         }
         let (now, sources) =
             (self.now.monotonic, self.peers.list_repair_sources(self.now.monotonic));
-        let event = self.scrub.handle_scrubbed(now, cursor, damaged_offset, (generation, &sources));
+        let event =
+            self.scrub.handle_scrubbed(now, cursor, damaged_offsets, (generation, &sources));
         self.route_scrub_event(event, actions);
     }
 

@@ -72,7 +72,7 @@ use self::signers::Signers;
 use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft};
-use crate::disk::Metadata;
+use crate::disk::{HistoryEpochs, Metadata};
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -440,7 +440,9 @@ impl Replica {
             && self.raft.is_intact()
             && self.summary.members.is_promoted(self.raft.get_id());
         if is_promoted && self.eligibility.request_write() {
-            actions.push(Action::Run(Task::Log(LogTask::SetQuorumEligible)));
+            let header = &self.summary.header;
+            let epochs = HistoryEpochs { origin: header.origin, last_restore: header.last_restore };
+            actions.push(Action::Run(Task::Log(LogTask::SetQuorumEligible(epochs))));
         }
     }
 

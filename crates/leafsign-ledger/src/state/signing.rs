@@ -29,6 +29,8 @@ pub enum Lookup {
     Unusable {
         leaf: u64,
     },
+    /// A damaged record may hide the binding. [`LedgerState::look_up`] fails instead.
+    Damaged,
 }
 
 impl LedgerState {
@@ -158,11 +160,16 @@ impl LedgerState {
                 self.get_key_mut(item.key_index)?.tree_wait_count += u64::from(awaits_tree);
                 return Ok(Err(Refusal::TreeNotReady));
             }
-            Verdict::Replay => match self.look_up(item, records)? {
-                Lookup::Bound { leaf } => (leaf, true),
-                Lookup::Conflict => return Ok(Err(Refusal::RequestIdConflict)),
-                // The binding became unusable, or was refused, after the leader's lookup.
-                Lookup::Unusable { .. } | Lookup::Unbound => return Ok(Err(Refusal::TreeNotReady)),
+            Verdict::Replay => match self.look_up(item, records) {
+                Ok(Lookup::Bound { leaf }) => (leaf, true),
+                Ok(Lookup::Conflict) => return Ok(Err(Refusal::RequestIdConflict)),
+                // The binding became unusable, or was refused, or the leader's lookup failed.
+                Ok(_) => return Ok(Err(Refusal::TreeNotReady)),
+                // A replay changes no state, so only this request depends on the record.
+                Err(StorageError::DamagedRecord { offset, .. }) => {
+                    return Ok(Err(Refusal::RecordDamaged { offset }));
+                }
+                Err(error) => return Err(error.into()),
             },
             Verdict::Bind(leaf) | Verdict::Rebind(leaf) => {
                 self.bind_leaf(fencing_token.counter, leaf, item, records)?;

@@ -41,6 +41,24 @@ pub fn read_document(
     Ok(Some(decode_document(name, version, &file.read_all()?)?.to_vec()))
 }
 
+/// Returns whether the file `name` is missing, unreadable or corrupt, and logs that.
+pub fn is_document_damaged(file_system: &dyn FileSystem, name: &str, version: u32) -> Result<bool> {
+    let bytes = file_system.open_file(name)?.map_or(Ok(Vec::new()), |file| file.read_all());
+    let result = bytes.and_then(|bytes| decode_document(name, version, &bytes).map(drop));
+    match result.map_err(StorageError::classify_read_error) {
+        Err(error) if error.is_corruption() => {
+            tracing::error!(%error, "the scrub has found damage");
+            Ok(true)
+        }
+        result => result.map(|()| false),
+    }
+}
+
+/// Returns the name that the file `name` has, or gets once it is complete.
+pub fn get_final_name(name: &str) -> &str {
+    name.strip_suffix(".tmp").unwrap_or(name)
+}
+
 pub(crate) fn encode_document(version: u32, payload: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(ENVELOPE_LEN + payload.len());
     bytes.put_slice(MAGIC);

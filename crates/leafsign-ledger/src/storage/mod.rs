@@ -18,7 +18,7 @@ pub use archive::{
     MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, get_whole_records_len, parse_records,
 };
 pub(crate) use document::{decode_document, encode_document, replace_file};
-pub use document::{read_document, write_document};
+pub use document::{get_final_name, is_document_damaged, read_document, write_document};
 pub use error::{Result, StorageError};
 #[cfg(any(test, feature = "simulation"))]
 pub use file_system::MemoryFileSystem;

@@ -85,6 +85,8 @@ pub struct Applier {
     unsaved: (u64, u64),
     /// The tasks from one whose lookup needs a damaged record on. It has changed nothing.
     blocked_tasks: VecDeque<ApplyTask>,
+    /// The marks whose hashes are in damaged records. They delay no other task.
+    blocked_marks: Vec<Mark>,
 }
 
 impl Applier {
@@ -117,6 +119,7 @@ impl Applier {
             rates,
             unsaved: (0, archive_len),
             blocked_tasks: VecDeque::new(),
+            blocked_marks: Vec::new(),
         };
         applier.adopt_state()?;
         Ok(applier)
@@ -160,10 +163,13 @@ impl Applier {
     ) -> Result<(), ReplicaError> {
         match task {
             ApplyTask::Resume => {
+                for mark in std::mem::take(&mut self.blocked_marks) {
+                    self.try_task(ApplyTask::CheckMark(mark), outputs)?;
+                }
                 for task in std::mem::take(&mut self.blocked_tasks) {
                     self.run_task(task, outputs)?;
                 }
-                if self.blocked_tasks.is_empty() {
+                if self.blocked_tasks.is_empty() && self.blocked_marks.is_empty() {
                     outputs.push(Completion::Blocked(false).into());
                 }
             }
@@ -192,15 +198,15 @@ impl Applier {
                 entries.drain(..applied_count);
                 return Ok((!entries.is_empty()).then_some(ApplyTask::Apply(entries)));
             }
-            ApplyTask::LookUp { round, batches } => match self.look_up(&batches) {
-                Err(StorageError::DamagedRecord { .. }) => {
-                    return Ok(Some(ApplyTask::LookUp { round, batches }));
-                }
-                lookups => Completion::LookedUp { round, lookups: lookups?, batches },
-            },
+            ApplyTask::LookUp { round, batches } => {
+                Completion::LookedUp { round, lookups: self.look_up(&batches)?, batches }
+            }
             ApplyTask::TakeSnapshot => Completion::Snapshot(self.take_snapshot()),
             ApplyTask::CheckMark(mark) => match self.contains(&mark) {
-                Err(StorageError::DamagedRecord { .. }) => return Ok(Some(task)),
+                Err(StorageError::DamagedRecord { .. }) => {
+                    self.blocked_marks.push(mark);
+                    Completion::Blocked(true)
+                }
                 is_contained => Completion::MarkChecked { mark, is_contained: is_contained? },
             },
             ApplyTask::Resume => unreachable!("`run_task` resumes"),
@@ -254,6 +260,7 @@ impl Applier {
     /// Call it after the state was loaded or replaced.
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
         (self.rates, self.unsaved) = (KeyRates::new(&self.state), (0, self.archive_len));
+        self.blocked_marks.clear();
         self.check_state()
     }
 
@@ -312,41 +319,40 @@ impl Applier {
         Ok(applied_count)
     }
 
-    /// Reads the records that applying `batch` will read, while a failure still changes nothing.
+    /// Reads the records that the bindings of `batch` depend on, while a failure still changes nothing.
     fn check_lookups(&mut self, batch: &Batch) -> Result<(), StorageError> {
         for decision in &batch.decisions {
             let Decision::Sign(SignBatch { origin, items, .. }) = decision else { continue };
-            self.archive.index_all_records()?;
-            let needs_record = |item: &&SignItem| match item.verdict {
-                Verdict::Replay => origin.slot == self.slot,
-                Verdict::Rebind(_) => true,
-                _ => false,
-            };
-            let retries = Vec::from_iter(items.iter().filter(needs_record));
-            if !retries.is_empty() {
-                self.look_up_items(retries.into_iter())?;
+            let needs_reply = origin.slot == self.slot;
+            let is_binding =
+                |item: &&SignItem| matches!(item.verdict, Verdict::Bind(_) | Verdict::Rebind(_));
+            self.read_items_ahead(items.iter().filter(|item| {
+                is_binding(item) || (needs_reply && matches!(item.verdict, Verdict::Replay))
+            }));
+            for item in items.iter().filter(is_binding) {
+                self.state.look_up(item, &Records::Archive(&mut self.archive))?;
             }
         }
         Ok(())
     }
 
     fn look_up(&mut self, batches: &[SignBatch]) -> Result<Vec<Lookup>, StorageError> {
-        self.look_up_items(batches.iter().flat_map(|batch| &batch.items))
+        let items = batches.iter().flat_map(|batch| &batch.items);
+        self.read_items_ahead(items.clone());
+        let records = Records::Archive(&mut self.archive);
+        let lookups = items.map(|item| match item.verdict {
+            Verdict::Refuse(_) => Ok(Lookup::Unbound),
+            _ => match self.state.look_up(item, &records) {
+                Err(StorageError::DamagedRecord { .. }) => Ok(Lookup::Damaged),
+                result => result,
+            },
+        });
+        lookups.collect()
     }
 
-    fn look_up_items<'a>(
-        &mut self,
-        items: impl Iterator<Item = &'a SignItem> + Clone,
-    ) -> Result<Vec<Lookup>, StorageError> {
-        self.state.prefetch_items(items.clone(), &Records::Archive(&mut self.archive));
+    fn read_items_ahead<'a>(&mut self, items: impl Iterator<Item = &'a SignItem>) {
+        self.state.prefetch_items(items, &Records::Archive(&mut self.archive));
         self.archive.read_bindings_ahead();
-        let records = Records::Archive(&mut self.archive);
-        items
-            .map(|item| match item.verdict {
-                Verdict::Refuse(_) => Ok(Lookup::Unbound),
-                _ => self.state.look_up(item, &records),
-            })
-            .collect()
     }
 
     fn start_read(&mut self, read: Read) -> Result<Option<Job>, ReplicaError> {

@@ -1,5 +1,6 @@
 //! Work that runs beside applying, on the threads of a [`JobQueueKind`].
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -148,11 +149,11 @@ pub enum JobOutput {
     FreeSpace {
         free_bytes: u64,
     },
-    /// `damaged_offset` is that of a record that needs a peer's copy.
+    /// `damaged_offsets` are those of the records that need a peer's copy.
     Scrubbed {
         generation: u64,
         cursor: ScrubCursor,
-        damaged_offset: Option<u64>,
+        damaged_offsets: BTreeSet<u64>,
     },
     /// A read met damage in the archive. The signer repeats it, once `waiter` is declined.
     ReadFailed {

@@ -6,8 +6,10 @@ use super::Completion;
 use super::jobs::{Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
 use crate::consensus::Entry;
-use crate::disk::{self, Damage, Metadata};
+use crate::disk::{self, Damage, HistoryEpochs, Metadata};
 use crate::storage::{FileSystem, RaftLog};
+
+const ELIGIBLE_METADATA: Metadata = Metadata { is_quorum_eligible: true, damage: Damage::None };
 
 #[derive(Clone, Debug)]
 pub enum LogTask {
@@ -28,8 +30,12 @@ pub enum LogTask {
     Purge {
         next_index: u64,
     },
-    /// Records that the disk holds its own promotion, and removes quarantined files.
-    SetQuorumEligible,
+    /// Records that the disk holds its own promotion, and removes the quarantined files that
+    /// this history replaces.
+    SetQuorumEligible(HistoryEpochs),
+    /// Rewrites an eligible disk's metadata and the log's manifest if they are damaged. Only a start
+    /// reads them otherwise, and no checkpoint replaces them.
+    RepairFiles,
     /// Withdraws the eligibility, and empties the log.
     Discard,
 }
@@ -75,12 +81,15 @@ impl LogWriter {
                         Ok(deletion.run().map(|()| JobOutput::None)?)
                     }));
                 }
-                LogTask::SetQuorumEligible => {
+                LogTask::SetQuorumEligible(epochs) => {
                     self.files.create_sync_job().run()?;
-                    disk::remove_quarantined_files(&*self.file_system)?;
-                    let metadata = Metadata { is_quorum_eligible: true, damage: Damage::None };
-                    disk::write_metadata(&*self.file_system, &metadata)?;
+                    disk::remove_replaced_files(&*self.file_system, epochs)?;
+                    disk::write_metadata(&*self.file_system, &ELIGIBLE_METADATA)?;
                     completions.push(Completion::QuorumEligible);
+                }
+                LogTask::RepairFiles => {
+                    disk::repair_metadata(&*self.file_system, &ELIGIBLE_METADATA)?;
+                    self.files.repair_manifest()?;
                 }
                 LogTask::Discard => {
                     disk::write_metadata(&*self.file_system, &Metadata::default())?;

@@ -11,7 +11,7 @@ impl Job {
         Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
             archive.scrub(&mut cursor, byte_count)?;
-            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offset: archive.find_damage()? })
+            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets: archive.list_damage()? })
         })
     }
 
@@ -36,7 +36,7 @@ impl Job {
                 }
             }
             drop(checkpoint_file);
-            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offset: archive.find_damage()? })
+            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets: archive.list_damage()? })
         })
     }
 }

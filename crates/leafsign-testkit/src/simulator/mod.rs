@@ -20,6 +20,7 @@ mod client;
 mod client_state;
 mod clock;
 mod copies;
+mod damage;
 mod durability;
 mod fault_kinds;
 mod faults;

@@ -28,15 +28,12 @@ impl World {
     /// Ends the faults, and waits until every replica is ready and every signer signs.
     pub fn wait_for_recovery(&mut self) -> Result<(), Violation> {
         self.end_faults();
-        let mut deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
+        let deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
         let mut remedy = Remedy::NoOperator;
         while !(self.are_all_replicas_ready()
             && self.is_move_finished()
             && self.can_all_signers_sign()?)
         {
-            if self.now_ms >= deadline_ms && self.replace_last_damaged_copy() {
-                deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
-            }
             ensure(self.now_ms < deadline_ms, Property::Progress, || {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
             })?;
@@ -136,24 +133,6 @@ impl World {
             }
         }
         Ok(true)
-    }
-
-    /// Erases the disks that hold the highest log, if all of them are damaged. Only a restore helps then.
-    fn replace_last_damaged_copy(&mut self) -> bool {
-        let highest = self.list_statuses().filter_map(|status| status.last_log).max();
-        let holders = self.replicas.iter().filter(|(_, replica)| {
-            highest.is_some()
-                && replica.status.as_ref().and_then(|status| status.last_log) == highest
-        });
-        let nodes = holders
-            .map(|(node, replica)| replica.truth.is_corrupted.then_some(*node))
-            .collect::<Option<Vec<_>>>()
-            .unwrap_or_default();
-        for node in &nodes {
-            self.checker.count_event("last_copy_damaged");
-            self.erase_disk(*node);
-        }
-        !nodes.is_empty()
     }
 
     fn find_allowed_remedy(&self) -> Remedy {

@@ -2,6 +2,7 @@
 
 mod builds;
 mod client;
+mod damage;
 mod divergence;
 mod failover;
 mod kept_entries;

@@ -88,14 +88,14 @@ fn leader_waits_for_the_repair_of_a_retried_binding() {
     let cluster = &recorded.fixture.cluster;
     let leader = cluster.wait_for_leader();
     let [first, second, intact] = [0, 1, 2].map(|step| cluster.get_ledger((leader + step) % 3));
-    wait_until("the leader's applier has waited", || {
+    wait_until("the leader's lookup has failed", || {
         flip_binding_bit(first, "round-0-7");
         flip_binding_bit(second, "round-0-7");
         recorded.assert_retries_match(1);
         assert_repaired(first, intact);
         assert_repaired(second, intact);
         // A follower reads a retried binding only if it is the signer's home.
-        first.read_log().contains("applying waits for the repair").then_some(())
+        first.read_log().contains("a request waits for the repair").then_some(())
     });
     recorded.assert_nothing_lost();
 }
@@ -118,11 +118,11 @@ fn follower_waits_for_the_repair_of_a_retried_binding() {
         signer.restart();
     }
     cluster.wait_until_ready();
-    wait_until("the follower's applier has waited", || {
+    wait_until("the follower's lookup has failed", || {
         flip_binding_bit(follower, "round-0-7");
         recorded.assert_retries_match(1);
         assert_repaired(follower, intact);
-        follower.read_log().contains("applying waits for the repair").then_some(())
+        follower.read_log().contains("a request waits for the repair").then_some(())
     });
 }
 

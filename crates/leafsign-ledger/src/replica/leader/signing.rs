@@ -84,7 +84,8 @@ impl Leader {
         let mut used_keys = Vec::new();
         for (item, lookup) in batch.items.iter_mut().zip(lookups.iter().copied()) {
             // The lookup precedes every limit, so a frozen or exhausted key still answers a retry.
-            let is_bound = matches!(lookup, Lookup::Bound { .. } | Lookup::Conflict);
+            // The replica that replies repeats a lookup that has failed here.
+            let is_bound = !matches!(lookup, Lookup::Unbound | Lookup::Unusable { .. });
             let id = hash_id(&self.id_hasher, item);
             if is_bound || !matches!(item.verdict, Verdict::Replay) || self.bound_ids.contains(&id)
             {

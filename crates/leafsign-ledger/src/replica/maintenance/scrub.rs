@@ -1,8 +1,9 @@
-//! Verifies the archive in the background, and repairs a damaged record from a peer.
+//! Verifies the archive in the background, and repairs damaged records from peers.
 //!
-//! The replica keeps its ID, its vote and its disk meanwhile. Its applier waits only if a lookup
-//! needs the damaged record.
+//! The replica keeps its ID, its vote and its disk however long that takes, since it may hold the
+//! only copy of other records.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
 
 use crate::storage::ScrubCursor;
-use crate::timing::{OPERATOR_TIMEOUT, SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
+use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
 const MIN_STEP_BYTES: u64 = 1 << 20;
@@ -19,12 +20,11 @@ const MIN_STEP_BYTES: u64 = 1 << 20;
 pub struct Scrub {
     cursor: ScrubCursor,
     step: Step,
-    damaged_offset: Option<u64>,
-    /// Requests for that record; each goes to the next peer.
-    request_count: usize,
+    /// By the offset of each damaged record. Each request for a record goes to the next peer.
+    request_counts: BTreeMap<u64, usize>,
     next_sequence: u64,
-    /// Since when the applier waits for a repair.
-    blocked_since: Option<Duration>,
+    /// Whether a task of the applier waits for a repair.
+    is_applier_blocked: bool,
 }
 
 /// `Verify` and `Repair` end with [`Scrub::handle_scrubbed`].
@@ -53,7 +53,7 @@ enum Step {
     Waiting { until: Duration },
     Verifying,
     Repairing,
-    Requesting { sequence: u64, generation: u64, deadline: Duration },
+    Requesting { sequence: u64, generation: u64, offset: u64, deadline: Duration },
 }
 
 impl Scrub {
@@ -62,24 +62,25 @@ impl Scrub {
         Self {
             cursor: ScrubCursor::new(entropy.checked_rem(archive_len).unwrap_or(0)),
             step: Step::Waiting { until: now },
-            damaged_offset: None,
-            request_count: 0,
+            request_counts: BTreeMap::new(),
             next_sequence: entropy,
-            blocked_since: None,
+            is_applier_blocked: false,
         }
     }
 
+    /// Returns the lowest offset of a damaged record.
     pub fn get_damaged_offset(&self) -> Option<u64> {
-        self.damaged_offset
+        self.request_counts.keys().next().copied()
     }
 
     pub fn is_applier_blocked(&self) -> bool {
-        self.blocked_since.is_some()
+        self.is_applier_blocked
     }
 
-    /// Returns whether no repair has unblocked the applier within [`OPERATOR_TIMEOUT`].
-    pub fn is_repair_overdue(&self, now: Duration) -> bool {
-        self.blocked_since.is_some_and(|since| now > since + OPERATOR_TIMEOUT)
+    /// Returns whether each of `sources` has failed to supply the record at `offset`.
+    pub fn is_record_lost(&self, offset: u64, sources: &[Slot]) -> bool {
+        let request_count = self.request_counts.get(&offset);
+        request_count.is_some_and(|count| sources.is_empty() || *count > sources.len())
     }
 
     pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {
@@ -88,16 +89,25 @@ impl Scrub {
 
     /// Starts the next step early, because a read has failed.
     pub fn suspect_damage(&mut self, now: Duration) {
-        if let (Step::Waiting { until }, None) = (&mut self.step, self.damaged_offset) {
+        if let Step::Waiting { until } = &mut self.step
+            && self.request_counts.is_empty()
+        {
             *until = now;
         }
     }
 
+    pub fn record_waiting_request(&mut self, now: Duration) {
+        if self.request_counts.is_empty() {
+            tracing::warn!("a request waits for the repair of a damaged record");
+        }
+        self.suspect_damage(now);
+    }
+
     pub fn set_applier_blocked(&mut self, now: Duration, is_blocked: bool) {
-        if is_blocked && self.blocked_since.is_none() {
+        if is_blocked && !self.is_applier_blocked {
             tracing::warn!("applying waits for the repair of a damaged record");
         }
-        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
+        self.is_applier_blocked = is_blocked;
         if is_blocked {
             self.suspect_damage(now);
         }
@@ -123,55 +133,52 @@ impl Scrub {
         &mut self,
         now: Duration,
         cursor: ScrubCursor,
-        damaged_offset: Option<u64>,
+        damaged_offsets: BTreeSet<u64>,
         (generation, sources): (u64, &[Slot]),
     ) -> Option<ScrubEvent> {
-        let is_same_damage = self.damaged_offset == damaged_offset;
-        let has_repair_failed = matches!(self.step, Step::Repairing) && is_same_damage;
-        (self.cursor, self.damaged_offset) = (cursor, damaged_offset);
-        self.step = Step::Waiting { until: now + SCRUB_INTERVAL };
-        if !is_same_damage {
-            self.request_count = 0;
-            if let Some(offset) = damaged_offset {
+        self.cursor = cursor;
+        self.request_counts.retain(|offset, _| damaged_offsets.contains(offset));
+        for offset in damaged_offsets {
+            self.request_counts.entry(offset).or_insert_with(|| {
                 tracing::error!(offset, "the archive has a damaged record; asking a peer for it");
-            }
+                0
+            });
         }
-        if has_repair_failed { None } else { self.request_records(now, generation, sources) }
+        self.request_records(now, generation, sources)
     }
 
-    /// After a refusal, asks each of `sources` once before it waits for the next step.
     pub fn handle_reply(
         &mut self,
         now: Duration,
         frame: OperatorReplyFrame,
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
-        let Step::Requesting { generation, .. } = self.step else { return None };
-        self.step = Step::Waiting { until: now + SCRUB_INTERVAL };
-        match (frame.result, self.damaged_offset) {
-            (Ok(OperatorReply::Archive(records)), Some(offset)) => {
-                self.step = Step::Repairing;
-                Some(ScrubEvent::Repair { generation, cursor: self.cursor, offset, records })
-            }
-            _ if self.request_count < sources.len() => {
-                self.request_records(now, generation, sources)
-            }
-            _ => None,
-        }
+        let Step::Requesting { generation, offset, .. } = self.step else { return None };
+        let Ok(OperatorReply::Archive(records)) = frame.result else {
+            return self.request_records(now, generation, sources);
+        };
+        self.step = Step::Repairing;
+        Some(ScrubEvent::Repair { generation, cursor: self.cursor, offset, records })
     }
 
+    /// Asks for the record with the fewest requests. Each of `sources` is asked for each record
+    /// without a pause; after that, each step sends one request.
     fn request_records(
         &mut self,
         now: Duration,
         generation: u64,
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
-        let offset = self.damaged_offset?;
-        let peer = sources[self.request_count.checked_rem(sources.len())?];
+        let is_new_step = matches!(self.step, Step::Verifying);
+        self.step = Step::Waiting { until: now + SCRUB_INTERVAL };
+        let (&offset, request_count) = (self.request_counts.iter_mut())
+            .min_by_key(|(_, count)| **count)
+            .filter(|(_, count)| is_new_step || **count < sources.len())?;
+        let peer = sources[request_count.checked_rem(sources.len())?];
+        *request_count += 1;
         let sequence = self.next_sequence;
-        (self.request_count, self.next_sequence) =
-            (self.request_count + 1, sequence.wrapping_add(1));
-        self.step = Step::Requesting { sequence, generation, deadline: now + STEP_TIMEOUT };
+        self.next_sequence = sequence.wrapping_add(1);
+        self.step = Step::Requesting { sequence, generation, offset, deadline: now + STEP_TIMEOUT };
         Some(ScrubEvent::Request { peer, sequence, offset })
     }
 }
@@ -185,8 +192,16 @@ mod tests {
     const START: Duration = Duration::ZERO;
     const SOURCES: &[Slot] = &[Slot(2), Slot(1)];
 
-    fn report_damage(scrub: &mut Scrub, offset: Option<u64>) -> Option<ScrubEvent> {
-        scrub.handle_scrubbed(START, ScrubCursor::new(0), offset, (0, SOURCES))
+    fn report_damage(
+        scrub: &mut Scrub,
+        offsets: impl IntoIterator<Item = u64>,
+    ) -> Option<ScrubEvent> {
+        scrub.handle_scrubbed(
+            START,
+            ScrubCursor::new(0),
+            BTreeSet::from_iter(offsets),
+            (0, SOURCES),
+        )
     }
 
     #[test]
@@ -214,15 +229,22 @@ mod tests {
     }
 
     #[test]
-    fn waits_after_a_repair_that_did_not_help() {
+    fn asks_the_next_source_and_then_waits_after_repairs_that_did_not_help() {
         let mut scrub = Scrub::new(START, 0, 0);
-        report_damage(&mut scrub, Some(64));
-        let result = Ok(OperatorReply::Archive(Bytes::new()));
-        let event = scrub.handle_reply(START, OperatorReplyFrame { sequence: 0, result }, SOURCES);
-        assert!(matches!(event, Some(ScrubEvent::Repair { offset: 64, .. })));
+        for sequence in 0..SOURCES.len() as u64 {
+            assert!(report_damage(&mut scrub, Some(64)).is_some());
+            let result = Ok(OperatorReply::Archive(Bytes::new()));
+            let event = scrub.handle_reply(START, OperatorReplyFrame { sequence, result }, SOURCES);
+            assert!(matches!(event, Some(ScrubEvent::Repair { offset: 64, .. })));
+        }
         assert!(report_damage(&mut scrub, Some(64)).is_none());
-        scrub.set_applier_blocked(START, true);
-        assert!(!scrub.is_repair_overdue(OPERATOR_TIMEOUT));
-        assert!(scrub.is_repair_overdue(2 * OPERATOR_TIMEOUT));
+    }
+
+    #[test]
+    fn asks_for_new_damage_before_a_record_that_no_source_has() {
+        let mut scrub = Scrub::new(START, 0, 0);
+        while report_damage(&mut scrub, [64]).is_some() {}
+        let event = report_damage(&mut scrub, [64, 128]);
+        assert!(matches!(event, Some(ScrubEvent::Request { offset: 128, .. })));
     }
 }

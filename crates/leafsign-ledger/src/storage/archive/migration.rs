@@ -5,8 +5,8 @@ use super::segments::Segments;
 use crate::storage::document::{ENVELOPE_LEN, decode_document};
 use crate::storage::{Result, StorageError};
 
-const FILE_NAME: &str = "archive";
-const INDEX_FILE_NAME: &str = "archive-index";
+pub const FILE_NAME: &str = "archive";
+pub const INDEX_FILE_NAME: &str = "archive-index";
 const FORMAT_VERSION: u32 = 1;
 const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64;
 

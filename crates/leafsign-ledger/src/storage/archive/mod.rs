@@ -50,7 +50,7 @@ impl Archive {
     /// Opens the archive and discards the bytes beyond `len`; a short last segment is `Corrupt`.
     /// With `len` 0 the files need not exist. Missing or damaged indexes are rebuilt.
     ///
-    /// A damaged record does not fail this call: see [`ArchiveReader::find_damage`].
+    /// A damaged record does not fail this call: see [`ArchiveReader::list_damage`].
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         options: &StorageOptions,
@@ -62,6 +62,12 @@ impl Archive {
         let catalog = Arc::new(Catalog::new(segments));
         let index = Mutex::new(RequestIndex::open(catalog.clone(), options, &writer)?);
         Ok(Self { writer, index, reader: ArchiveReader { catalog }, options: options.clone() })
+    }
+
+    pub fn is_own_file(name: &str) -> bool {
+        [migration::FILE_NAME, migration::INDEX_FILE_NAME].contains(&name)
+            || segments::parse_file_name(name).is_some()
+            || index::parse_file_name(name).is_some()
     }
 
     /// Returns the length in bytes, unflushed appends included.
@@ -99,11 +105,6 @@ impl Archive {
         request_id: &str,
     ) -> Result<Option<BindingRecord>> {
         self.index.lock().find_binding(&self.writer, (team_id, key_id, request_id))
-    }
-
-    /// Fails with `DamagedRecord` while a record that is not indexed yet fails every lookup.
-    pub fn index_all_records(&mut self) -> Result<()> {
-        self.index.get_mut().index_missing_records(&self.writer)
     }
 
     /// Probes the filters for each `(team_id, key_id, request_id)`, with the cache misses

@@ -1,8 +1,10 @@
 //! Finding damaged records and index files, and repairing records from a peer's copy.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::ArchiveReader;
+use super::index::terms::ZONE_LEN;
 use super::record::parse_records_at;
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
@@ -27,7 +29,7 @@ impl ScrubCursor {
 
 impl ArchiveReader {
     /// Verifies about `max_len` bytes at `cursor`, and advances it. Damage does not fail this call:
-    /// [`Self::find_damage`] reports a record, and an index file is rebuilt.
+    /// [`Self::list_damage`] reports a record, and an index file is rebuilt.
     pub fn scrub(&self, cursor: &mut ScrubCursor, max_len: usize) -> Result<()> {
         let result = match cursor.run_position {
             None => self.scrub_records(cursor, max_len),
@@ -43,33 +45,42 @@ impl ArchiveReader {
         }
     }
 
-    /// Returns whether [`Self::find_damage`] has a failed read to examine. Does no I/O.
+    /// Returns whether [`Self::list_damage`] has a failed read to examine. Does no I/O.
     pub fn has_suspected_damage(&self) -> bool {
         self.catalog.segments.get_first_suspect().is_some()
     }
 
-    /// Returns the offset of a damaged record, at or shortly before a failed read.
+    /// Returns the offsets of the damaged records, each at or shortly before a failed read.
     /// It dismisses the reads that failed only because of their arguments.
-    pub fn find_damage(&self) -> Result<Option<u64>> {
-        let segments = &self.catalog.segments;
-        while let Some(suspect) = segments.get_first_suspect() {
-            let end = segments.get_flushed_len().min(suspect + 1);
+    pub fn list_damage(&self) -> Result<BTreeSet<u64>> {
+        let (segments, mut offsets) = (&self.catalog.segments, BTreeSet::new());
+        for suspect in segments.list_suspects() {
+            let flushed_len = segments.get_flushed_len();
             let start = match self.catalog.find_scan_start(suspect) {
                 // The rebuild of that run may be waiting for this record.
                 Err(StorageError::Corrupt { .. }) => self.find_run_start(suspect),
                 result => result?,
             };
-            match segments.verify_records(start..end) {
-                Err(StorageError::DamagedRecord { offset, .. }) => return Ok(Some(offset)),
-                result => _ = result?,
+            match segments.verify_records(start..flushed_len.min(suspect + 1)) {
+                Err(StorageError::DamagedRecord { offset, .. }) => {
+                    offsets.insert(offset);
+                    // No scan passes `offset`, which every peer may lack too.
+                    let result = segments.read_records(suspect, flushed_len, 0);
+                    offsets.extend(
+                        result.is_err_and(|error| error.is_corruption()).then_some(suspect),
+                    );
+                }
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    segments.remove_suspects(suspect..suspect + 1);
+                    self.catalog.record_repair();
+                }
             }
-            segments.remove_suspects(suspect..suspect + 1);
-            self.catalog.record_repair();
         }
-        Ok(None)
+        Ok(offsets)
     }
 
-    /// Durably replaces the damaged records from `offset`, which [`Self::find_damage`] returned,
+    /// Durably replaces the damaged records from `offset`, which [`Self::list_damage`] returned,
     /// with their copies in `records`. These must come from a replica with the same history.
     ///
     /// If one is invalid, or differs from an intact record, it changes nothing and returns
@@ -122,11 +133,18 @@ impl ArchiveReader {
         if cursor.offset == flushed_len {
             cursor.run_position = Some(((0, 0), 0));
         }
-        if offset < flushed_len {
-            segments.close_files();
-            segments.verify_records(self.catalog.find_scan_start(offset)?..cursor.offset)?;
+        segments.close_files();
+        let (mut start, mut result) = (offset, Ok(()));
+        while start < cursor.offset {
+            match segments.verify_records(self.catalog.find_scan_start(start)?..cursor.offset) {
+                Err(error @ StorageError::DamagedRecord { offset, .. }) => {
+                    start = (start.max(offset) + 1).next_multiple_of(ZONE_LEN);
+                    result = result.and(Err(error));
+                }
+                other => return other.and(result),
+            }
         }
-        Ok(())
+        result
     }
 
     fn scrub_run(

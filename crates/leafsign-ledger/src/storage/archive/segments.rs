@@ -3,7 +3,7 @@
 //! Segment `number` holds the bytes from `number * segment_len`, so a record can span segments and
 //! every replica has the same files. A full segment changes only in a repair.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,7 +39,8 @@ pub struct Segments {
     unsynced: Mutex<Unsynced>,
     latch: Mutex<FailureLatch>,
     /// Offsets at which a read of a record failed. They need not be the start of a record.
-    suspects: Mutex<BTreeSet<u64>>,
+    /// The oldest is dropped first, so records that no peer has never hide further damage.
+    suspects: Mutex<VecDeque<u64>>,
 }
 
 #[derive(Default)]
@@ -213,8 +214,7 @@ impl Segments {
             self.unsynced.lock().files.insert(number, file);
         }
         for name in self.file_system.list_files()? {
-            let number = name.strip_prefix(FILE_PREFIX).and_then(|suffix| suffix.parse().ok());
-            if number.is_some_and(|number: u64| number >= segment_count) {
+            if parse_file_name(&name).is_some_and(|number| number >= segment_count) {
                 self.file_system.remove_file(&name)?;
             }
         }
@@ -228,14 +228,20 @@ impl Segments {
     }
 
     pub fn get_first_suspect(&self) -> Option<u64> {
-        self.suspects.lock().first().copied()
+        self.suspects.lock().iter().min().copied()
+    }
+
+    pub fn list_suspects(&self) -> Vec<u64> {
+        self.suspects.lock().clone().into()
     }
 
     pub fn add_suspect(&self, offset: u64) {
         let mut suspects = self.suspects.lock();
-        suspects.insert(offset);
+        if !suspects.contains(&offset) {
+            suspects.push_back(offset);
+        }
         if suspects.len() > MAX_SUSPECT_COUNT {
-            suspects.pop_last();
+            suspects.pop_front();
         }
     }
 
@@ -350,4 +356,8 @@ impl Segments {
 
 fn format_file_name(number: u64) -> String {
     format!("{FILE_PREFIX}{number:08}")
+}
+
+pub fn parse_file_name(name: &str) -> Option<u64> {
+    name.strip_prefix(FILE_PREFIX)?.parse().ok().filter(|number| name == format_file_name(*number))
 }

@@ -10,11 +10,12 @@ use super::segment::Segment;
 use crate::storage::document::{decode_document, encode_document};
 use crate::storage::sync_job::FailureLatch;
 use crate::storage::{
-    File, FileSystem, Result, StorageError, SyncJob, read_document, write_document,
+    File, FileSystem, Result, StorageError, SyncJob, is_document_damaged, read_document,
+    write_document,
 };
 
 pub const MANIFEST_NAME: &str = "log-manifest";
-const WATERMARK_NAME: &str = "log-watermark";
+pub const WATERMARK_NAME: &str = "log-watermark";
 /// Covers the manifest, the watermark and the segments.
 const FORMAT_VERSION: u32 = 1;
 const DESCRIPTION: &str = "the Raft log";
@@ -137,6 +138,16 @@ impl Durability {
         if saved.salt == manifest.salt && saved.first_index < manifest.first_index {
             manifest.write(&*self.file_system)?;
             *saved = manifest;
+        }
+        Ok(())
+    }
+
+    /// Does nothing while a purge is writing the manifest.
+    pub fn repair_manifest(&self) -> Result<()> {
+        if let Some(saved) = self.saved_manifest.try_lock()
+            && is_document_damaged(&*self.file_system, MANIFEST_NAME, FORMAT_VERSION)?
+        {
+            saved.write(&*self.file_system)?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use self::durability::{Durability, Manifest};
+use self::durability::{Durability, MANIFEST_NAME, Manifest, WATERMARK_NAME};
 use self::segment::Segment;
 use super::error::ensure_argument;
 use super::{FileSystem, Result, StorageOptions, SyncJob};
@@ -34,7 +34,16 @@ pub struct RaftLog {
 impl RaftLog {
     /// Opens or creates the log. It drops a torn unsynced tail and makes all other records durable.
     pub fn open(file_system: Arc<dyn FileSystem>, options: &StorageOptions) -> Result<Self> {
-        let (manifest, segments) = recovery::recover_log(&*file_system, options)?;
+        Self::open_from(file_system, options, 0)
+    }
+
+    /// Like [`Self::open`], but damage to the records before `needed_index` only drops them all.
+    pub fn open_from(
+        file_system: Arc<dyn FileSystem>,
+        options: &StorageOptions,
+        needed_index: u64,
+    ) -> Result<Self> {
+        let (manifest, segments) = recovery::recover_log(&*file_system, options, needed_index)?;
         let durability = Arc::new(Durability::open(file_system.clone(), manifest)?);
         let (segment_len, spare_segments) = (options.log_segment_len, Arc::default());
         let mut log =
@@ -46,6 +55,15 @@ impl RaftLog {
     /// Returns whether a log was ever opened in this directory.
     pub fn exists(file_system: &dyn FileSystem) -> Result<bool> {
         Ok(Manifest::read(file_system)?.is_some())
+    }
+
+    pub fn is_own_file(name: &str) -> bool {
+        [MANIFEST_NAME, WATERMARK_NAME].contains(&name) || segment::parse_name(name).is_some()
+    }
+
+    /// Writes the manifest again if its file is damaged.
+    pub fn repair_manifest(&self) -> Result<()> {
+        self.durability.repair_manifest()
     }
 
     pub fn get_first_index(&self) -> u64 {

@@ -137,7 +137,22 @@ pub fn format_name(salt: u64, first_index: u64) -> String {
 /// Returns the salt and the first index, if `name` is that of a segment.
 pub fn parse_name(name: &str) -> Option<(u64, u64)> {
     let (salt, first_index) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
-    Some((u64::from_str_radix(salt, 16).ok()?, first_index.parse().ok()?))
+    let (salt, first_index) = (u64::from_str_radix(salt, 16).ok()?, first_index.parse().ok()?);
+    (name == format_name(salt, first_index)).then_some((salt, first_index))
+}
+
+/// Returns the payloads of the consecutive intact records from `first_index` on, wherever in `bytes`
+/// they start.
+pub fn extract_records(bytes: &[u8], salt: u64, first_index: u64) -> Vec<&[u8]> {
+    let is_start = |offset: &usize| decode_record(&bytes[*offset..], salt, first_index).is_some();
+    let mut rest = &bytes[(0..bytes.len()).find(is_start).unwrap_or(bytes.len())..];
+    let mut payloads = Vec::new();
+    while let Some(header) = decode_record(rest, salt, first_index + payloads.len() as u64) {
+        let (payload, tail) = rest[HEADER_LEN..].split_at(header.payload_len as usize);
+        payloads.push(payload);
+        rest = tail;
+    }
+    payloads
 }
 
 /// Returns the header if `bytes` starts with the intact record `index`.

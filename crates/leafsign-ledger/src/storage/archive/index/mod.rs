@@ -33,7 +33,7 @@ use self::filter::Filter;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
-pub use self::run::{Run, remove_other_files};
+pub use self::run::{Run, parse_file_name, remove_other_files};
 use self::terms::{END_TERM, Request, Table, TermHasher, ZONE_LEN, mix_bits};
 use super::record::{BindingRecord, Record, parse_records_at};
 use super::writer::{Writer, start_thread};

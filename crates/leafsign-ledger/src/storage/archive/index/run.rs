@@ -10,7 +10,7 @@ use super::run_file::RunFile;
 use super::table::{TableCursor, TableLayout};
 use super::terms::{Entry, TABLE_COUNT, Table};
 use crate::storage::archive::segments::Segments;
-use crate::storage::{FileSystem, Result, StorageError};
+use crate::storage::{FileSystem, Result, StorageError, get_final_name};
 
 const FILE_PREFIX: &str = "archive-index-";
 
@@ -146,7 +146,9 @@ impl Run {
 /// Durably removes every index file but those of `runs`.
 pub fn remove_other_files(file_system: &dyn FileSystem, runs: &[Run]) -> Result<()> {
     for name in file_system.list_files()? {
-        if name.starts_with(FILE_PREFIX) && runs.iter().all(|run| run.file.name != name) {
+        if parse_file_name(get_final_name(&name)).is_some()
+            && runs.iter().all(|run| run.file.name != name)
+        {
             file_system.remove_file(&name)?;
         }
     }
@@ -157,7 +159,7 @@ pub fn format_file_name(chunks: &Range<u64>) -> String {
     format!("{FILE_PREFIX}{:08}-{:08}", chunks.start, chunks.end)
 }
 
-fn parse_file_name(name: &str) -> Option<Range<u64>> {
+pub fn parse_file_name(name: &str) -> Option<Range<u64>> {
     let (start, end) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
-    Some(start.parse().ok()?..end.parse().ok()?)
+    Some(start.parse().ok()?..end.parse().ok()?).filter(|chunks| name == format_file_name(chunks))
 }

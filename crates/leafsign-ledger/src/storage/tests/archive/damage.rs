@@ -15,7 +15,7 @@ fn repair_from(reader: &ArchiveReader, peer: &ArchiveReader) -> usize {
     let repair = |offset| {
         reader.repair(offset, &peer.read_raw(offset, peer.get_flushed_len(), 500).unwrap()).unwrap()
     };
-    std::iter::from_fn(|| reader.find_damage().unwrap()).map(repair).count()
+    std::iter::from_fn(|| reader.list_damage().unwrap().pop_first()).map(repair).count()
 }
 
 /// Flips a bit, zeroes or cuts a range, removes the file, or replaces it with one of `names`.
@@ -47,7 +47,7 @@ fn opens_without_reading_indexed_records_and_reports_their_damage_on_lookup() {
         assert!(find_number(&archive, 1).unwrap().is_some());
         let result = find_number(&archive, 0);
         assert!(matches!(result, Err(StorageError::DamagedRecord { offset: 0, .. })), "{result:?}");
-        assert_eq!(reader.find_damage().unwrap(), Some(0));
+        assert_eq!(reader.list_damage().unwrap().pop_first(), Some(0));
         assert!(is_corrupt(reader.read_raw(0, len, 1000)), "offset {offset}");
     }
 }
@@ -81,7 +81,7 @@ fn dismisses_read_at_wrong_offset() {
     for (offset, end) in [(1, len), (0, 1), (len - 1, len)] {
         assert!(is_corrupt(reader.read_raw(offset, end, 100)));
         assert!(reader.has_suspected_damage());
-        assert_eq!(reader.find_damage().unwrap(), None);
+        assert_eq!(reader.list_damage().unwrap().pop_first(), None);
         assert!(!reader.has_suspected_damage());
     }
 }

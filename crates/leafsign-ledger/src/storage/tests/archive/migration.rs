@@ -73,7 +73,8 @@ fn migrates_damaged_record_for_later_repair() {
     let disk = create_version_1_disk(VERSION_1_FILE);
     disk.flip_bit("archive", 8 * 5000);
     let reader = open_archive(&disk, STREAM.len() as u64).unwrap().create_reader();
-    let offset = reader.find_damage().unwrap().expect("the indexing has found the damage");
+    let offset =
+        reader.list_damage().unwrap().pop_first().expect("the indexing has found the damage");
     reader.repair(offset, &STREAM[offset as usize..]).unwrap();
     assert!(read_stream(&reader) == STREAM);
 }
