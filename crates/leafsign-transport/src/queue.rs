@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use crate::Role;
 use crate::session::{CHANNEL_COUNT, PRIORITIES, Session};
 
-/// Most bytes in a frame from a replica.
+/// Most bytes in a frame from a replica, or from an operator, whose receipt lists every key.
 pub const MAX_REPLICA_FRAME_LEN: usize = 64 << 20;
-/// Most bytes in a frame from a signer or an operator.
+/// Most bytes in a frame from a signer or a backup.
 pub const MAX_CLIENT_FRAME_LEN: usize = 4 << 20;
 
 /// One connection of a link, at one moment.
@@ -112,7 +112,7 @@ impl SendQueue {
 
 pub(crate) fn get_max_frame_len(sender: Role) -> usize {
     match sender {
-        Role::Replica(_) => MAX_REPLICA_FRAME_LEN,
-        Role::Signer | Role::Operator | Role::BackupOperator => MAX_CLIENT_FRAME_LEN,
+        Role::Replica(_) | Role::Operator => MAX_REPLICA_FRAME_LEN,
+        Role::Signer | Role::BackupOperator => MAX_CLIENT_FRAME_LEN,
     }
 }

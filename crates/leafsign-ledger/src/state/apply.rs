@@ -11,10 +11,11 @@ use super::decision::{
     AdminEvent, Batch, Change, Decision, NewKey, SignItem, TeamChange, TreeUpload,
 };
 use super::effects::{Effects, Reply};
+use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
 use super::{Key, LedgerState, Session, Team, Token};
 use crate::consensus::Entry;
-use crate::storage::StorageError;
+use crate::storage::{MAX_BLOB_LEN, StorageError};
 
 /// Changes that are remembered, so that their copies have no effect.
 const RECENT_OPERATION_COUNT: usize = 1024;
@@ -90,7 +91,14 @@ impl LedgerState {
         action: String,
         records: &mut Records<'_>,
     ) -> Result<(), StorageError> {
-        let record = AuditRecord::Admin { time_ms: self.header.clock.wall_time_ms, actor, action };
+        let mut record =
+            AuditRecord::Admin { time_ms: self.header.clock.wall_time_ms, actor, action };
+        // Release 0.3.0 can commit such a record, and then stops instead of applying it.
+        if encode(&record).len() > MAX_BLOB_LEN
+            && let AuditRecord::Admin { action, .. } = &mut record
+        {
+            truncate_description(action);
+        }
         records.append_blob(BlobKind::AdminAction, &encode(&record))?;
         self.audit_head.append_record(&record);
         Ok(())

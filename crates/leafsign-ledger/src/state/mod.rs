@@ -15,6 +15,7 @@ mod hashed_map;
 mod history;
 mod key;
 mod leaves;
+pub mod limits;
 mod ranges;
 mod rate;
 mod records;

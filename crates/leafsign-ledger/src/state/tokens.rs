@@ -120,10 +120,19 @@ impl Tokens {
         team_id: TeamId,
         after: Option<u64>,
     ) -> impl Iterator<Item = (&TokenHash, &Token)> {
+        self.list_with_revoked(team_id, after).filter(|(_, token)| !token.is_revoked)
+    }
+
+    /// Like [`Self::list_for_team`], with the revoked tokens, so that each item takes a bounded time.
+    pub fn list_with_revoked(
+        &self,
+        team_id: TeamId,
+        after: Option<u64>,
+    ) -> impl Iterator<Item = (&TokenHash, &Token)> {
         let start =
             after.map_or(Bound::Included((team_id, 0)), |id| Bound::Excluded((team_id, id)));
         let hashes = self.hashes_by_id.range((start, Bound::Included((team_id, u64::MAX))));
-        hashes.map(|(_, hash)| (hash, &self.tokens[hash])).filter(|(_, token)| !token.is_revoked)
+        hashes.map(|(_, hash)| (hash, &self.tokens[hash]))
     }
 
     /// Returns the tokens that expired before `wall_time_ms`, oldest first.

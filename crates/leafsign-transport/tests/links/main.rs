@@ -148,6 +148,18 @@ async fn delivers_frames_of_every_size_in_order() {
 }
 
 #[tokio::test]
+async fn delivers_an_operators_receipt_as_long_as_a_log_record() {
+    const RECEIPT_LEN: usize = 32 << 20;
+    let authority = TestAuthority::new();
+    let (server, mut frames) = start_server(authority.load_credentials(REPLICA_0));
+    let (link, _) =
+        start_link(server.get_local_address(), authority.load_credentials(Role::Operator));
+    wait_until(|| link.is_connected()).await;
+    link.send(vec![0; RECEIPT_LEN].into(), Priority::Log);
+    assert_eq!(timeout(TIMEOUT, frames.recv()).await.unwrap().unwrap().1.len(), RECEIPT_LEN);
+}
+
+#[tokio::test]
 async fn refuses_a_server_with_another_slot_or_role() {
     let authority = TestAuthority::new();
     for role in [Role::Replica(Slot(1)), Role::Signer] {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::{AdminRequest, KeySpec, KeyUpdate, TeamUpdate};
-use leafsign_protocol::limits::{MAX_RATE, check_name};
+use leafsign_protocol::limits::{MAX_NAME_LEN, MAX_RATE, check_name};
 use leafsign_protocol::{DeviceProfile, Refusal, TeamId, TokenHash};
 
 use super::entry::{EntryBuilder, Event};
@@ -13,6 +13,7 @@ use super::repeated_seeds::check_key_is_new;
 use super::rule_index::RuleIndex;
 use super::tokens::{create_token, revoke_token};
 use crate::replica::messages::KeyCreation;
+use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
     ADMIN_TEAM_ID, AdminEvent, Answer, KeyIndex, KeyPolicy, LedgerState, NewKey, Origin,
     Suspension, Team, TeamChange,
@@ -37,6 +38,11 @@ pub fn check_key_request(
     match state.find_key(&spec.name) {
         Ok(index) if state.get_key(index).identity.operation_id == operation_id => Ok(false),
         Ok(_) => Err(Refusal::AlreadyExists(format!("key {:?}", spec.name))),
+        Err(_) if state.keys.len() + state.absent_ceilings.len() >= MAX_KEY_COUNT => {
+            Err(Refusal::InvalidRequest(format!(
+                "the ledger has reached its limit of {MAX_KEY_COUNT} keys"
+            )))
+        }
         Err(_) => Ok(true),
     }
 }
@@ -220,6 +226,12 @@ fn create_team_change(
         }
         details += &format!(", quota of {name} {}", format_limit(quota));
         grant_quotas.push((key_index, quota));
+    }
+    // The description adds a verb and the team's name.
+    if details.len() + 2 * MAX_NAME_LEN > MAX_DESCRIPTION_BYTES {
+        return Err(Refusal::InvalidRequest(format!(
+            "the audit record of this change exceeds {MAX_DESCRIPTION_BYTES} bytes: name fewer keys per request"
+        )));
     }
     Ok((TeamChange { granted_keys, revoked_keys, rate_limit, leaf_quota, grant_quotas }, details))
 }

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::TokenHash;
+use leafsign_protocol::{TokenHash, encode};
 
 use crate::replica::io::Now;
 use crate::reservations::StorePlacement;
+use crate::state::limits::truncate_description;
 use crate::state::{
     AdminEvent, Answer, Batch, Change, Decision, Effects, LedgerState, Origin, Records, SignBatch,
     SignItem,
 };
+
+/// Far enough below the limit of a log record that any one request or check still fits.
+const FULL_ENTRY_BYTES: usize = 1 << 20;
 
 /// An event, and its description for the audit log.
 pub type Event = (AdminEvent, String);
@@ -21,6 +25,8 @@ pub struct EntryBuilder {
     state: LedgerState,
     /// Its decisions are in `state` already.
     batch: Option<Batch>,
+    /// The encoded bytes of what [`Self::decide`] has added to `batch`.
+    decision_bytes: usize,
     /// The monotonic time of the last batch's clock.
     batch_opened_at: Duration,
 }
@@ -28,7 +34,8 @@ pub struct EntryBuilder {
 impl EntryBuilder {
     /// `state` includes every entry below `next_index`.
     pub fn new(now: Now, state: LedgerState, next_index: u64) -> Self {
-        let mut builder = Self { now, state, batch: None, batch_opened_at: now.monotonic };
+        let mut builder =
+            Self { now, state, batch: None, decision_bytes: 0, batch_opened_at: now.monotonic };
         builder.set_next_index(next_index);
         builder
     }
@@ -58,12 +65,22 @@ impl EntryBuilder {
         self.batch.is_some()
     }
 
+    /// Returns whether further requests and optional decisions must wait for the next entry. A short
+    /// request can cause a long decision, so the bytes of the requests do not bound an entry.
+    pub fn is_full(&self) -> bool {
+        self.decision_bytes >= FULL_ENTRY_BYTES
+    }
+
     /// Fixes the clocks of the next entry, before its first decision.
     pub fn open_batch(&mut self) {
         self.get_batch();
     }
 
-    pub fn decide(&mut self, decision: Decision) {
+    pub fn decide(&mut self, mut decision: Decision) {
+        if let Some(description) = decision.get_description_mut() {
+            truncate_description(description);
+        }
+        self.decision_bytes += encode(&decision).len();
         self.get_batch().decisions.push(decision.clone());
         let result =
             self.state.apply_decision(decision, &mut Records::Speculative, &mut Effects::default());
@@ -116,7 +133,7 @@ impl EntryBuilder {
         // before it decodes any decision (D5).
         self.get_batch().version = self.state.header.get_entry_version();
         let payload = self.get_batch().encode();
-        self.batch = None;
+        (self.batch, self.decision_bytes) = (None, 0);
         payload
     }
 

@@ -16,6 +16,7 @@ mod logins;
 mod maintenance;
 mod repeated_seeds;
 mod reserving;
+mod revocations;
 mod routing;
 mod rule_index;
 mod sealing;
@@ -30,11 +31,9 @@ mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::hash::BuildHasher;
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Ballot, TeamId, is_mutant};
 
@@ -45,6 +44,7 @@ use self::entry::EntryBuilder;
 use self::leases::Leases;
 use self::maintenance::KeySweep;
 use self::reserving::Reserving;
+use self::revocations::Revocations;
 pub use self::routing::ClusterView;
 use self::sealing::Sealing;
 pub use self::sealing::Suspicion;
@@ -107,8 +107,7 @@ pub struct Leader {
     trees: TreeWork,
     uploads: Uploads,
     rule_index: rule_index::RuleIndex,
-    /// No admin token descends from these, so the next check need not visit every such token.
-    applied_revocations: Option<Arc<RevokedCertificates>>,
+    revocations: Revocations,
     certification: Certification,
     reserving: Reserving,
     store_commands: StoreCommands,
@@ -159,7 +158,7 @@ impl Leader {
             trees: TreeWork::default(),
             uploads: Uploads::default(),
             rule_index: Default::default(),
-            applied_revocations: None,
+            revocations: Revocations::default(),
             certification: Certification::new(&state),
             reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
@@ -263,6 +262,7 @@ impl Leader {
         self.entry.open_batch();
         let (mut sign_inputs, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_ENTRY_BYTES
+            && !self.entry.is_full()
             && (self.rounds.is_empty() || context.proposal_queue.is_next_signing())
             && let Some((origin, proposal, proposal_bytes)) = context.proposal_queue.pop()
         {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::operator::RevokedCertificates;
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::operator::{AdminTokenChange, RevokedCertificates};
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
 use leafsign_protocol::{SessionId, Slot, TreeId};
 
@@ -47,14 +48,16 @@ impl Leader {
         let entry = &mut self.entry;
         store_commands::record_moved_heads(entry, summary, &cluster.settled_slots);
         tokens::revoke_tokens_with_shared_ids(entry);
-        let is_current = |applied| Arc::ptr_eq(applied, &cluster.revoked_certificates);
-        if !self.applied_revocations.as_ref().is_some_and(is_current) {
-            tokens::revoke_operator_tokens(entry, &cluster.revoked_certificates);
-            self.applied_revocations = Some(cluster.revoked_certificates.clone());
-        }
+        self.revocations.run_step(entry, &cluster.revoked_certificates);
         self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
         self.sessions.expire_sessions(entry, config.timing.get_session_timeout());
-        self.key_sweep.check_next_keys(entry, &mut self.leases, config.policy.block_slice_count);
+        if !entry.is_full() {
+            self.key_sweep.check_next_keys(
+                entry,
+                &mut self.leases,
+                config.policy.block_slice_count,
+            );
+        }
         maintenance::remove_expired_tokens(entry);
         self.checkpoints.decide_if_due(entry, context, cluster.last_refused_index);
         if let Some(cluster_version) = cluster.common_version {
@@ -156,6 +159,9 @@ impl Leader {
                     entry.answer(origin, Answer::SessionClosed);
                 }
                 SignerCommand::Admin { operation_id, token_hash, request } => {
+                    if let AdminRequest::CreateToken { token_hash, .. } = &request {
+                        self.revocations.record_token_creation(*token_hash);
+                    }
                     admin::decide_admin_request(
                         entry,
                         &mut self.rule_index,
@@ -181,12 +187,18 @@ impl Leader {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
+            Request::ChangeAdminTokens { operation_id, change: AdminTokenChange::RevokeAll }
+            | Request::ChangeAdminTokensAs {
+                operation_id,
+                change: AdminTokenChange::RevokeAll,
+                ..
+            } => self.revocations.revoke_all_tokens(entry, origin, operation_id),
             Request::ChangeAdminTokens { operation_id, change } => {
                 tokens::decide_admin_token_change(entry, origin, operation_id, change, None)
             }
             Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
                 // The operator's replica may not know yet that `certificate` is revoked.
-                self.applied_revocations = None;
+                self.revocations.restart_certificate_scan();
                 tokens::decide_admin_token_change(
                     entry,
                     origin,

@@ -1,6 +1,7 @@
 //! The leader's policy. A second state applies each decision, and must refuse none.
 
 mod logins;
+mod size_limits;
 
 use std::collections::BTreeSet;
 
@@ -50,27 +51,10 @@ impl Harness {
             placement: None,
             timeline: Default::default(),
         };
-        let config = ReplicaConfig {
-            policy,
-            reservation_stores: vec!["store".into()],
-            ..ReplicaConfig::new(Slot(0), 1, KeyEncryptionKey::new(&[0; 32]))
-        };
-        let log = Log::new(summary.mark, Default::default());
-        let context = Context {
-            config: &config,
-            raft: &mut Raft::new(
-                config.get_consensus_config(),
-                ReplicaId::default(),
-                log,
-                Duration::ZERO,
-            ),
-            summary: &summary,
-            stores: &mut Stores::new(&config),
-            proposal_queue: &mut ProposalQueue::default(),
-            actions: &mut Vec::new(),
-        };
         let now = Now { wall_time_ms: applied.wall_time_ms, ..Now::default() };
-        let leader = Leader::new(now, &context, state.clone()).unwrap();
+        let leader =
+            with_context(&summary, policy, |context| Leader::new(now, context, state.clone()))
+                .unwrap();
         Self { applied, leader, summary }
     }
 
@@ -175,6 +159,33 @@ impl Harness {
     fn sign(&mut self, token_hash: TokenHash, id: u64) -> Result<u64, Refusal> {
         self.sign_batch(1, token_hash, [id]).remove(0)
     }
+}
+
+fn with_context<T>(
+    summary: &AppliedSummary,
+    policy: Policy,
+    access: impl FnOnce(&mut Context<'_>) -> T,
+) -> T {
+    let config = ReplicaConfig {
+        policy,
+        reservation_stores: vec!["store".into()],
+        ..ReplicaConfig::new(Slot(0), 1, KeyEncryptionKey::new(&[0; 32]))
+    };
+    let log = Log::new(summary.mark, Default::default());
+    let mut context = Context {
+        config: &config,
+        raft: &mut Raft::new(
+            config.get_consensus_config(),
+            ReplicaId::default(),
+            log,
+            Duration::ZERO,
+        ),
+        summary,
+        stores: &mut Stores::new(&config),
+        proposal_queue: &mut ProposalQueue::default(),
+        actions: &mut Vec::new(),
+    };
+    access(&mut context)
 }
 
 fn create_token_request(team: &str, token_hash: TokenHash) -> AdminRequest {

@@ -1,7 +1,7 @@
 //! Validates changes to tokens, by an admin or by the operator, and turns them into events.
 
 use leafsign_protocol::admin::TokenRole;
-use leafsign_protocol::operator::{AdminTokenChange, CertificateId, RevokedCertificates};
+use leafsign_protocol::operator::{AdminTokenChange, CertificateId};
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash, format_token_id};
 
 use super::entry::{EntryBuilder, Event};
@@ -35,38 +35,11 @@ pub fn decide_admin_token_change(
             expires_in_seconds,
         )),
         AdminTokenChange::Revoke { id } => Some(revoke_token(entry.get_state(), ADMIN_TEAM, &id)),
-        AdminTokenChange::RevokeAll => {
-            let tokens = entry.get_state().tokens.list_for_team(ADMIN_TEAM_ID, None);
-            let token_hashes: Vec<_> = tokens.map(|(token_hash, _)| *token_hash).collect();
-            let description = format!("revoke all {} tokens of team admin", token_hashes.len());
-            Some(Ok((AdminEvent::RevokeTokens { token_hashes }, description)))
-        }
+        AdminTokenChange::RevokeAll => unreachable!("`Revocations` decides this change"),
     };
     let result = event
         .map_or(Ok(()), |event| event.map(|event| entry.decide_change(operation_id, None, event)));
     entry.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
-}
-
-/// Revokes the admin tokens that descend from a certificate in `revoked`.
-pub fn revoke_operator_tokens(entry: &mut EntryBuilder, revoked: &RevokedCertificates) {
-    let RevokedCertificates { generation, serial_numbers } = revoked;
-    if *generation == 0 && serial_numbers.is_empty() {
-        return;
-    }
-    let is_revoked = |token: &Token| {
-        let certificate = token.login.as_deref().and_then(parse_operator_login);
-        certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
-    };
-    let tokens = entry.get_state().tokens.list_for_team(ADMIN_TEAM_ID, None);
-    let token_hashes: Vec<_> =
-        tokens.filter(|(_, token)| is_revoked(token)).map(|(hash, _)| *hash).collect();
-    if !token_hashes.is_empty() {
-        let count = token_hashes.len();
-        let description =
-            format!("revoke {count} tokens of team admin, whose operator certificate is revoked");
-        let event = (AdminEvent::RevokeTokens { token_hashes }, description);
-        entry.decide_change(entry.get_now().entropy.into(), None, event);
-    }
 }
 
 /// Revokes the tokens that share an ID, and keeps one of them, so that the ID stays taken. These
@@ -142,7 +115,7 @@ fn create_operator_login(certificate: CertificateId) -> TokenLogin {
     TokenLogin { rule_name: OPERATOR_RULE_NAME.into(), claims: claims.into_iter().collect() }
 }
 
-fn parse_operator_login(login: &TokenLogin) -> Option<CertificateId> {
+pub fn parse_operator_login(login: &TokenLogin) -> Option<CertificateId> {
     Some(CertificateId {
         generation: login.claims.get(GENERATION_CLAIM)?.parse().ok()?,
         serial_number: login.claims.get(SERIAL_NUMBER_CLAIM)?.into(),

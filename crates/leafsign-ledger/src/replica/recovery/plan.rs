@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, is_mutant};
+use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
 use super::divergence::{compute_skip_start_ms, create_missing_seal, find_divergence};
 use super::kept_history::KeptHistory;
@@ -14,6 +14,7 @@ use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{Record, RecordedKey, StorePlacement};
+use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{
     CeilingId, Coverage, Decision, EpochCause, EpochRecord, EpochStart, HEADS_VERSION, LedgerState,
 };
@@ -103,6 +104,10 @@ pub enum RecoveryError {
          Repair that store, or pass --stores-intact if no store was restored or rolled back"
     )]
     NeedsEveryRecord,
+    #[error(
+        "the new epoch's first entry, which lists every key, has {0} bytes; the log takes up to {MAX_DECISION_BYTES}"
+    )]
+    EntryTooLong(usize),
 }
 
 #[derive(Clone, Debug)]
@@ -278,6 +283,10 @@ pub fn plan_recovery(
         let mut epochs = timeline.list_unrecorded_epochs(header, state.extension.covered_position);
         epochs.push(EpochRecord { epoch, started_at_ms: nodes.wall_time_ms, coverage });
         decisions.extend(epochs.into_iter().map(|record| Decision::RecordEpoch(Box::new(record))));
+    }
+    let decision_bytes = encode(&decisions).len();
+    if decision_bytes > MAX_DECISION_BYTES {
+        return Err(RecoveryError::EntryTooLong(decision_bytes));
     }
     let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
     let record = Record {

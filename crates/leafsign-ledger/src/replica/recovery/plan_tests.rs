@@ -159,6 +159,25 @@ fn find_seal_cause(result: Result<Plan, RecoveryError>) -> Option<SealCause> {
     }
 }
 
+#[test]
+fn refuses_a_restore_whose_entry_exceeds_a_log_record() {
+    let fixture = Fixture::new("h10w8", 1);
+    let plan_with_keys = |key_count: usize| {
+        let mut report = report_loss(&fixture);
+        let ids = (0..key_count).map(|index| CeilingId::from_public_key(&index.to_le_bytes()));
+        let mut log = Fixture::replay(&fixture.entries);
+        log.state.absent_ceilings = Arc::new(ids.map(|id| (id, u64::MAX >> 1)).collect());
+        let keys = log.state.absent_ceilings.iter();
+        let keys = keys.map(|(&id, &ceiling)| RecordedKey { id, ceiling, name: "".into() });
+        Arc::make_mut(&mut report.stores.records[0]).merge_keys(keys);
+        plan_restore(&report, &log, create_request(&report, StoresAssertion::Unstated, None))
+            .map(drop)
+    };
+    plan_with_keys(crate::state::limits::MAX_KEY_COUNT).unwrap();
+    let result = plan_with_keys(1_000_000);
+    assert!(matches!(result, Err(RecoveryError::EntryTooLong(_))), "{result:?}");
+}
+
 /// Leases all that the pacing allows, once a second.
 fn lease_at_max_rate(fixture: &mut Fixture, seconds: u64) {
     let session = fixture.open_session(1);

@@ -17,7 +17,9 @@ use self::segment::Segment;
 use super::error::ensure_argument;
 use super::{FileSystem, Result, StorageOptions, SyncJob};
 
-pub const MAX_LOG_RECORD_LEN: usize = 16 << 20;
+/// Release 0.3.0 reads any length, and writes up to 16 MiB. Only the entry of a restore exceeds that,
+/// for a ledger that got more keys than this release creates.
+pub const MAX_LOG_RECORD_LEN: usize = 32 << 20;
 
 pub struct RaftLog {
     file_system: Arc<dyn FileSystem>,

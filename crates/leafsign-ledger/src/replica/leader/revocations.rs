@@ -1,0 +1,132 @@
+//! Revokes all admin tokens, or those of revoked operator certificates, in steps.
+//!
+//! One admin token can create any number of others. Each step therefore visits a bounded count, so
+//! that its entry fits a log record, and the leader misses no heartbeat.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use leafsign_protocol::TokenHash;
+use leafsign_protocol::operator::RevokedCertificates;
+
+use super::entry::EntryBuilder;
+use super::tokens::parse_operator_login;
+use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, Origin, Token};
+
+pub(super) const STEP_TOKEN_COUNT: usize = 4096;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Revocations {
+    /// With the scan for their tokens, until it has finished.
+    certificates: Option<(Arc<RevokedCertificates>, Option<TokenScan>)>,
+    /// The unfinished requests to revoke all admin tokens, by operation ID.
+    requests: BTreeMap<u128, (Vec<Origin>, TokenScan)>,
+}
+
+/// Visits each admin token that exists when the scan finishes.
+#[derive(Clone, Debug, Default)]
+struct TokenScan {
+    last_credential_id: Option<u64>,
+    /// The tokens that were created since the last step, which `last_credential_id` may have passed.
+    created_hashes: Vec<TokenHash>,
+    is_finished: bool,
+}
+
+impl Revocations {
+    /// Answers `origin` once no admin token is left.
+    pub fn revoke_all_tokens(
+        &mut self,
+        entry: &mut EntryBuilder,
+        origin: Origin,
+        operation_id: u128,
+    ) {
+        if entry.get_state().recent_operations.contains(&(operation_id, 0)) {
+            return answer_request(entry, origin, operation_id);
+        }
+        self.requests.entry(operation_id).or_default().0.push(origin);
+        self.advance_first_request(entry);
+    }
+
+    /// Call it for each request by which a token may create another.
+    pub fn record_token_creation(&mut self, token_hash: TokenHash) {
+        let certificate_scan = self.certificates.as_mut().and_then(|(_, scan)| scan.as_mut());
+        for scan in self.requests.values_mut().map(|(_, scan)| scan).chain(certificate_scan) {
+            scan.created_hashes.push(token_hash);
+        }
+    }
+
+    /// Makes the next step start the scan for the tokens of revoked certificates again.
+    pub fn restart_certificate_scan(&mut self) {
+        self.certificates = None;
+    }
+
+    pub fn run_step(&mut self, entry: &mut EntryBuilder, revoked: &Arc<RevokedCertificates>) {
+        self.advance_first_request(entry);
+        let RevokedCertificates { generation, serial_numbers } = &**revoked;
+        self.certificates.take_if(|(scanned, _)| !Arc::ptr_eq(scanned, revoked));
+        let (_, unfinished_scan) = self.certificates.get_or_insert_with(|| {
+            let has_revocations = *generation > 0 || !serial_numbers.is_empty();
+            (revoked.clone(), has_revocations.then(TokenScan::default))
+        });
+        let Some(scan) = unfinished_scan else { return };
+        let token_hashes = scan.select_next_tokens(entry.get_state(), |token| {
+            let certificate = token.login.as_deref().and_then(parse_operator_login);
+            certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
+        });
+        unfinished_scan.take_if(|scan| scan.is_finished);
+        decide_step(entry, token_hashes, "whose operator certificate is revoked");
+    }
+
+    fn advance_first_request(&mut self, entry: &mut EntryBuilder) {
+        let Some(mut request) = self.requests.first_entry() else { return };
+        let (_, scan) = request.get_mut();
+        let token_hashes = scan.select_next_tokens(entry.get_state(), |_| true);
+        if !scan.is_finished {
+            return decide_step(entry, token_hashes, "as a part of all its tokens");
+        }
+        // Only the last step has the operation ID, so a later leader repeats an unfinished request.
+        let (operation_id, (origins, _)) = request.remove_entry();
+        let description = format!("revoke all {} tokens of team admin", token_hashes.len());
+        entry.decide_change(
+            operation_id,
+            None,
+            (AdminEvent::RevokeTokens { token_hashes }, description),
+        );
+        origins.into_iter().for_each(|origin| answer_request(entry, origin, operation_id));
+    }
+}
+
+impl TokenScan {
+    /// Returns the unrevoked tokens of the next step that `is_selected` accepts.
+    fn select_next_tokens(
+        &mut self,
+        state: &LedgerState,
+        is_selected: impl Fn(&Token) -> bool,
+    ) -> Vec<TokenHash> {
+        let mut token_hashes = std::mem::take(&mut self.created_hashes);
+        token_hashes.retain(|hash| Some(hash.to_credential_id()) <= self.last_credential_id);
+        let mut tokens = state.tokens.list_with_revoked(ADMIN_TEAM_ID, self.last_credential_id);
+        for (token_hash, token) in tokens.by_ref().take(STEP_TOKEN_COUNT) {
+            self.last_credential_id = Some(token.credential_id);
+            token_hashes.push(*token_hash);
+        }
+        self.is_finished = tokens.next().is_none();
+        token_hashes.retain(|hash| {
+            let token = state.tokens.get(hash).filter(|token| token.team_id == ADMIN_TEAM_ID);
+            token.is_some_and(|token| !token.is_revoked && is_selected(token))
+        });
+        token_hashes
+    }
+}
+
+fn decide_step(entry: &mut EntryBuilder, token_hashes: Vec<TokenHash>, cause: &str) {
+    if !token_hashes.is_empty() {
+        let description = format!("revoke {} tokens of team admin, {cause}", token_hashes.len());
+        let event = (AdminEvent::RevokeTokens { token_hashes }, description);
+        entry.decide_change(entry.get_now().entropy.into(), None, event);
+    }
+}
+
+fn answer_request(entry: &mut EntryBuilder, origin: Origin, operation_id: u128) {
+    entry.answer(origin, Answer::Admin { operation_id, result: Ok(()), is_protective: true });
+}
