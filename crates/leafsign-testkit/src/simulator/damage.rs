@@ -29,4 +29,21 @@ impl World {
         replica.truth.is_corrupted |= is_found;
         Ok(is_found)
     }
+
+    /// Erases the disks that hold the highest log, if the status of each reports a damaged record.
+    /// No other replica can then catch up (docs/storage.md).
+    pub(super) fn replace_last_damaged_copy(&mut self) -> bool {
+        let highest = self.list_statuses().filter_map(|status| status.last_log).max();
+        let holders = self.replicas.iter().filter_map(|(node, replica)| {
+            let status = replica.status.as_ref().filter(|status| status.last_log == highest)?;
+            let is_damaged = replica.truth.is_corrupted && status.damaged_archive_offset.is_some();
+            Some(is_damaged.then_some(*node))
+        });
+        let nodes = holders.collect::<Option<Vec<_>>>().unwrap_or_default();
+        for node in &nodes {
+            self.checker.count_event("last_copy_damaged");
+            self.erase_disk(*node);
+        }
+        !nodes.is_empty()
+    }
 }
