@@ -19,6 +19,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from changes import run_changes
 from checker import check_history
 from cluster import Cluster
 from control import CONTROL_RULES, OPTIONAL_CONTROL_RULES, run_control
@@ -45,7 +46,7 @@ from wrong_answers import run_take_over, run_wrong_answers
 FULL_SET = (
     "dev-a", "dev-b", "three-a", "three-b", "five-a", "five-b", "stores", "links", "restores", "stores-lost",
     "leaders", "liveness-3", "liveness-5", "moves-a", "moves-b", "key-losses", "wrong-answers", "take-over",
-    "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over",
+    "overload-3", "overload-5", "interface", "control", "moves-stalled", "moves-take-over", "changes",
 )  # fmt: skip
 SNAPSHOT_SET = ("criu", "qemu", *PARTIAL_REVERTS)
 UPGRADE_SET = ("upgrade", "upgrade-crash-1", "upgrade-crash-2")
@@ -153,6 +154,8 @@ def run_scenario(name: str, cluster: Cluster, seed: int, binary: Path) -> None:
     match name:
         case "interface":
             run_interface(cluster)
+        case "changes":
+            run_changes(cluster, seed)
         case "stores":
             run_faults(cluster, seed, StoreFaults)
         case "links":

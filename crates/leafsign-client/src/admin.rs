@@ -1,9 +1,6 @@
 //! Keys, teams and tokens.
-//!
-//! A create or a revoke whose reply was lost is refused when it is retried. Those calls therefore
-//! look at the state first, and treat the refusal as success if they caused it themselves.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use http::Method;
 use leafsign_protocol::admin::{
@@ -17,33 +14,18 @@ use serde::de::DeserializeOwned;
 use crate::connection::Request;
 use crate::encoding::{append_query, create_json_request, format_path, parse_reply};
 use crate::reply_kind::check_deletion;
-use crate::retry::Exchange;
 use crate::{Client, Error};
 
 /// Time beyond a small request for a change or a page of results.
 pub(crate) const ADMIN_TIME: Duration = Duration::from_secs(2);
 /// Time for building a key's first trees: 2^25 leaves on a small cluster.
 const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
-const KEY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Client {
     /// Creates a key and returns once it can sign.
     pub async fn create_key(&self, body: &CreateKeyBody) -> Result<KeyStatus, Error> {
-        let was_absent = is_absent(self.get_key(&body.name).await)?;
         let request = create_json_request(Method::POST, "/v1/keys".into(), body);
-        let exchange = self.send_with_retries(request, KEY_CREATION_TIME).await;
-        if was_absent && is_refused_retry(&exchange, ErrorCode::AlreadyExists) {
-            let status = self.wait_for_key(&body.name).await?;
-            let params = body.parse_params()?;
-            if (&status.params, status.hash.as_str())
-                == (&params.to_string(), params.hash().as_str())
-                && body.profile == status.profile
-                && body.max_rate.is_none_or(|max_rate| max_rate == status.max_rate)
-            {
-                return Ok(status);
-            }
-        }
-        parse_reply(exchange)
+        parse_reply(self.send_identified(request, KEY_CREATION_TIME).await?)
     }
 
     pub async fn get_key(&self, key: &str) -> Result<KeyStatus, Error> {
@@ -67,19 +49,7 @@ impl Client {
     }
 
     pub async fn create_team(&self, spec: &TeamSpec) -> Result<TeamStatus, Error> {
-        let was_absent = is_absent(self.get_team(&spec.name).await)?;
-        let request = create_json_request(Method::POST, "/v1/teams".into(), spec);
-        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
-        if was_absent && is_refused_retry(&exchange, ErrorCode::AlreadyExists) {
-            let status = self.get_team(&spec.name).await?;
-            if (status.rate_limit, status.leaf_quota) == (spec.rate_limit, spec.leaf_quota)
-                && status.keys.iter().all(|key| spec.keys.contains(key))
-                && spec.keys.iter().all(|key| status.keys.contains(key))
-            {
-                return Ok(status);
-            }
-        }
-        parse_reply(exchange)
+        self.send_change(create_json_request(Method::POST, "/v1/teams".into(), spec)).await
     }
 
     pub async fn get_team(&self, team: &str) -> Result<TeamStatus, Error> {
@@ -133,21 +103,11 @@ impl Client {
         let path = format_path("team", team, "/tokens")?;
         let purpose = (self.token_hash, "token", team, role, expires_in_seconds);
         let secret = derive_secret(&rand::random(), &purpose);
-        let token = format_token(&secret);
-        let id = TokenHash::from_token(&token).to_token_id();
+        let id = TokenHash::from_token(&format_token(&secret)).to_token_id();
         let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role };
         let request = create_json_request(Method::POST, path, &body);
-        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
-        let get_token = async {
-            if is_refused_retry(&exchange, ErrorCode::AlreadyExists)
-                && let Some(status) =
-                    self.list_tokens(team).await?.iter().find(|status| status.id == id)
-            {
-                return Ok(NewToken { id: id.clone(), token, expires_at_ms: status.expires_at_ms });
-            }
-            parse_reply(exchange)
-        };
-        get_token.await.map_err(|mut error| {
+        let exchange = self.send_identified(request, ADMIN_TIME).await?;
+        parse_reply(exchange).map_err(|mut error| {
             if let Error::Unavailable { cause, .. } = &mut error {
                 *cause += &format!(
                     "; if `leafsign token list {team}` shows token {id}, nobody holds its secret: \
@@ -171,17 +131,10 @@ impl Client {
             return Err(Refusal::InvalidRequest(detail.into()).into());
         }
         let id = id.to_ascii_lowercase();
-        let was_present = self.list_tokens(team).await?.iter().any(|token| token.id == id);
         let request =
             Request::new(Method::DELETE, format_path("team", team, &format!("/tokens/{id}"))?);
-        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
         let is_own_token = id == self.token_hash.to_token_id();
-        let retry_code =
-            if is_own_token { ErrorCode::Unauthenticated } else { ErrorCode::NotFound };
-        if was_present && is_refused_retry(&exchange, retry_code) {
-            return Ok(());
-        }
-        exchange.result?;
+        self.send_identified(request, ADMIN_TIME).await?.result?;
         match self.list_tokens(team).await {
             Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Unauthenticated) => {
                 Ok(())
@@ -213,21 +166,6 @@ impl Client {
         }
     }
 
-    async fn wait_for_key(&self, key: &str) -> Result<KeyStatus, Error> {
-        let deadline = Instant::now() + KEY_CREATION_TIME;
-        loop {
-            let result = self.get_key(key).await;
-            let is_building = match &result {
-                Ok(status) => !status.ready && status.spent == 0,
-                Err(error) => error.get_code() == Some(ErrorCode::NotFound),
-            };
-            if !is_building || Instant::now() >= deadline {
-                return result;
-            }
-            tokio::time::sleep(KEY_POLL_INTERVAL).await;
-        }
-    }
-
     pub(crate) async fn get_json<T: DeserializeOwned>(
         &self,
         path: String,
@@ -240,20 +178,6 @@ impl Client {
         &self,
         request: Request,
     ) -> Result<T, Error> {
-        parse_reply(self.send_with_retries(request, ADMIN_TIME).await)
+        parse_reply(self.send_identified(request, ADMIN_TIME).await?)
     }
-}
-
-fn is_absent<T>(result: Result<T, Error>) -> Result<bool, Error> {
-    match result {
-        Ok(_) => Ok(false),
-        Err(Error::Refused(problem)) => Ok(problem.code == ErrorCode::NotFound),
-        Err(error) => Err(error),
-    }
-}
-
-/// Returns whether the call was refused with `code` after an attempt that may have taken effect.
-pub(crate) fn is_refused_retry(exchange: &Exchange, code: ErrorCode) -> bool {
-    matches!(&exchange.result, Err(Error::Refused(problem)) if problem.code == code)
-        && exchange.has_ambiguous_attempt()
 }

@@ -18,6 +18,7 @@
 
 mod admin;
 mod audit;
+mod change;
 mod config;
 mod connection;
 mod cork;

@@ -1,11 +1,11 @@
 //! OIDC login and its rules.
 
 use http::Method;
+use leafsign_protocol::derive_secret;
 use leafsign_protocol::http::{LoginBody, LoginRuleList, NewToken};
 use leafsign_protocol::login::LoginRule;
-use leafsign_protocol::{ErrorCode, derive_secret};
 
-use crate::admin::{ADMIN_TIME, is_refused_retry};
+use crate::admin::ADMIN_TIME;
 use crate::connection::Request;
 use crate::encoding::{create_json_request, format_path};
 use crate::reply_kind::check_deletion;
@@ -32,12 +32,7 @@ impl Client {
     /// Also ends the tokens that the rule has issued.
     pub async fn delete_login_rule(&self, name: &str) -> Result<(), Error> {
         let request = Request::new(Method::DELETE, format_path("login-rule", name, "")?);
-        let was_present = self.list_login_rules().await?.iter().any(|rule| rule.name == name);
-        let exchange = self.send_with_retries(request, ADMIN_TIME).await;
-        if was_present && is_refused_retry(&exchange, ErrorCode::NotFound) {
-            return Ok(());
-        }
-        exchange.result?;
+        self.send_identified(request, ADMIN_TIME).await?.result?;
         check_deletion(
             self.list_login_rules().await?.iter().any(|rule| rule.name == name),
             "login rule",

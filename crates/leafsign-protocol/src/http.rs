@@ -21,6 +21,16 @@ pub const INCLUDE_PUBLIC_KEY_HEADER: &str = "leafsign-include-public-key";
 /// The header of a signing request that holds its annotations, as a JSON object of strings.
 pub const ANNOTATIONS_HEADER: &str = "leafsign-annotations";
 
+/// The header of a change that holds its [`CallIdentity`](crate::operation::CallIdentity).
+pub const OPERATION_HEADER: &str = "leafsign-operation";
+
+/// The ledger's clock, as a signer knows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LedgerTime {
+    /// Unix time in milliseconds.
+    pub time_ms: u64,
+}
+
 /// Returns the value of [`PUBLIC_KEY_HEADER`] for a raw HSS public key.
 pub fn format_public_key_header(public_key: &[u8]) -> String {
     hex::encode(Sha256::digest(public_key))

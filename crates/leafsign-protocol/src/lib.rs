@@ -17,6 +17,7 @@ pub mod links;
 pub mod login;
 #[cfg(feature = "mutants")]
 pub mod mutants;
+pub mod operation;
 pub mod operator;
 mod profile;
 mod refusal;

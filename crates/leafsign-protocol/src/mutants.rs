@@ -12,6 +12,10 @@ pub enum Mutant {
     MatchesBySequenceNumber,
     /// I7: a replica acknowledges entries before their fsync.
     AcknowledgesBeforeSync,
+    /// I11: the leader decides each copy of a change anew, unless it is among the latest accepted ones.
+    ForgetsOperations,
+    /// I11: the leader accepts a copy that was sent before another copy was refused.
+    AcceptsSupersededCopy,
     /// A restore ignores the lines of the earlier receipt.
     IgnoresReceipt,
     /// R1: a signer uses a binding without raising its mark.

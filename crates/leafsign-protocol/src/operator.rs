@@ -62,8 +62,8 @@ pub enum OperatorRequest {
     RefillStores { are_stores_lost: bool },
     /// Answered with `Done` once the log holds the move, which the leaders then carry out.
     MoveStores { urls: Vec<String>, options: Appended<MoveOptions> },
-    /// Answered with `Done` once the stores have accepted the change. Copies with the same random
-    /// `operation_id` take effect once.
+    /// Answered with `Done` once the stores have accepted the change. Copies with the same
+    /// [`operation_id`](crate::operation) get the outcome of the first.
     ChangeAdminTokens { operation_id: u128, change: AdminTokenChange },
     /// Answered with `Links` by the node itself, from wire version 4 on.
     GetLinks,

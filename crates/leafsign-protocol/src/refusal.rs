@@ -28,7 +28,7 @@ pub enum Refusal {
     TeamRateExceeded { rate_limit: u64 },
     #[error("the team's leaf_quota of {leaf_quota} leaves is spent")]
     QuotaExceeded { leaf_quota: u64 },
-    /// The signer holds the request and submits it again.
+    /// The signer submits the request again. It also answers a copy that the leader cannot decide yet.
     #[error("the key's next tree is still being built")]
     TreeNotReady,
     #[error("the key's public key differs from the expected one; nothing was signed")]
@@ -43,6 +43,11 @@ pub enum Refusal {
         "the ledger's disks are nearly full, so it takes no new request; an operator must enlarge them"
     )]
     LedgerFull,
+    /// An earlier copy may have taken effect. Since cluster version 4.
+    #[error(
+        "the call's start time is too far from the ledger's clock, so its outcome is unknown; check the state, and start a new call"
+    )]
+    OperationExpired,
     /// Only in replies, never in the log.
     #[error(
         "this request needs the ledger's record at archive offset {offset}, which is damaged on every running replica; an operator must repair it from a backup"
@@ -89,9 +94,10 @@ impl Refusal {
             Self::QuotaExceeded { .. }
             | Self::GrantQuotaExceeded { .. }
             | Self::LeavesHeld { .. } => ErrorCode::QuotaExceeded,
-            Self::TreeNotReady | Self::LedgerFull | Self::RecordDamaged { .. } => {
-                ErrorCode::Unavailable
-            }
+            Self::OperationExpired
+            | Self::TreeNotReady
+            | Self::LedgerFull
+            | Self::RecordDamaged { .. } => ErrorCode::Unavailable,
         }
     }
 }

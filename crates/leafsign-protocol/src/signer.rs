@@ -130,7 +130,7 @@ pub enum SignerCommand {
         fencing_token: FencingToken,
         requests: Vec<SignRequest>,
     },
-    /// Copies with the same random `operation_id` take effect once, and get the same reply.
+    /// Copies with the same [`operation_id`](crate::operation) get the outcome of the first.
     Admin {
         operation_id: u128,
         token_hash: TokenHash,

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::signer::{ReplicaFrame, SignRequest};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link};
@@ -171,13 +172,19 @@ impl Engine {
         connection_id: u64,
         token_hash: TokenHash,
         request: AdminRequest,
+        identity: Option<CallIdentity>,
     ) -> Result<AdminReply, Problem> {
         let (reply, receiver) = oneshot::channel();
         self.take_step(|state| {
             let call_id = state.add_caller(Caller::Admin(reply));
-            Input::Admin { connection_id, call_id, token_hash, request }
+            Input::Admin { connection_id, call_id, token_hash, request, identity }
         });
         receiver.await.expect("the core answers every call")
+    }
+
+    pub fn estimate_ledger_time_ms(&self) -> Result<u64, Problem> {
+        let time = read_clocks();
+        self.read_core(|core| core.check_accepting().map(|()| core.estimate_ledger_time_ms(time)))
     }
 
     /// Returns whether a sign request would be queued. `hash_token` runs only during overload.

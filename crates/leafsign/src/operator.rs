@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use leafsign_process::SystemClock;
 use leafsign_process::config::{check_ledger_addresses, load_toml};
+use leafsign_protocol::operation::{CallIdentity, derive_id};
 use leafsign_protocol::operator::{
     OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, ReplicaStatus,
 };
@@ -20,6 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::output::quote_path;
+use crate::secrets::generate_secret;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -205,13 +208,26 @@ impl Operator {
 
     /// Returns a replica that serves; a follower if possible, to spare the leader.
     pub async fn wait_for_ready_replica(&self) -> anyhow::Result<Slot> {
+        Ok(self.wait_for_ready_status().await?.id.slot)
+    }
+
+    /// Returns the ID for all attempts of a call that starts now, by the ledger's clock.
+    pub async fn create_operation_id(&self, request: &impl Serialize) -> anyhow::Result<u128> {
+        let started_at_ms = self.wait_for_ready_status().await?.wall_time_ms;
+        let nonce = derive_id(&(*generate_secret(), SystemClock.get_monotonic_time())).to_string();
+        Ok(CallIdentity { started_at_ms, nonce }.derive_operation_id(request))
+    }
+
+    async fn wait_for_ready_status(&self) -> anyhow::Result<ReplicaStatus> {
         let start_time = Instant::now();
         loop {
             let statuses = self.get_statuses().await;
-            let ready =
-                statuses.iter().flatten().filter(|status| status.readiness == Readiness::Ready);
+            let ready = statuses
+                .into_iter()
+                .flatten()
+                .filter(|status| status.readiness == Readiness::Ready);
             if let Some(status) = ready.min_by_key(|status| status.leader == Some(status.id.slot)) {
-                return Ok(status.id.slot);
+                return Ok(status);
             }
             ensure!(
                 start_time.elapsed() < self.timeout,

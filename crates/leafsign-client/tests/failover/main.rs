@@ -1,6 +1,7 @@
 //! The client's retries, failover and verification, against scripted signers.
 
 mod changed_files;
+mod changes;
 mod gateways;
 mod mock;
 mod overload;
@@ -18,7 +19,6 @@ use leafsign_client::{
 };
 use leafsign_lms::{HashFamily, TreeParams, TreeSecret, TreeSummary};
 use leafsign_protocol::ErrorCode;
-use leafsign_protocol::admin::TeamSpec;
 use leafsign_protocol::http::CreateKeyBody;
 use mock::{Action, MockSigners};
 use serde_json::{Value, json};
@@ -273,49 +273,6 @@ async fn aborts_upload_of_modified_file() {
         assert!(error.to_string().ends_with("changed while it was being read"), "{error}");
     }
     assert!(mocks.get_posts().is_empty());
-}
-
-#[tokio::test]
-async fn settles_team_creation_after_lost_reply() {
-    // Whether the team existed before, whether the first reply is lost, and the expected success.
-    for (did_exist, is_reply_lost, expected) in
-        [(false, true, true), (true, true, false), (false, false, false)]
-    {
-        let mocks =
-            MockSigners::start(1, move |request| match (&request.method, request.repeat_count) {
-                (&Method::GET, 0) if !did_exist => Action::Refuse(ErrorCode::NotFound),
-                (&Method::POST, 0) if is_reply_lost => Action::ResetStream,
-                (&Method::POST, _) => Action::Refuse(ErrorCode::AlreadyExists),
-                _ => reply_with_json(
-                    json!({ "name": "team", "keys": [], "suspended": false, "spent": 0 }),
-                ),
-            })
-            .await;
-        let result = create_client(&mocks)
-            .create_team(&TeamSpec { name: "team".into(), ..TeamSpec::default() })
-            .await;
-        assert_eq!(
-            result.err().and_then(|error| error.get_code()),
-            (!expected).then_some(ErrorCode::AlreadyExists)
-        );
-    }
-}
-
-#[tokio::test]
-async fn settles_revocation_after_lost_reply() {
-    for (id, expected) in [("00aa", None), ("00bb", Some(ErrorCode::NotFound))] {
-        let mocks =
-            MockSigners::start(1, |request| match (&request.method, request.repeat_count) {
-                (&Method::DELETE, 0) => Action::ResetStream,
-                (&Method::DELETE, _) => Action::Refuse(ErrorCode::NotFound),
-                _ => reply_with_json(
-                    json!({ "tokens": [{ "id": "00aa", "team": "team", "created_at_ms": 0 }] }),
-                ),
-            })
-            .await;
-        let result = create_client(&mocks).revoke_token("team", id).await;
-        assert_eq!(result.err().and_then(|error| error.get_code()), expected);
-    }
 }
 
 #[test]

@@ -21,6 +21,7 @@ pub struct Received {
     pub method: Method,
     pub path: String,
     pub request_id: Option<String>,
+    pub operation: Option<http::HeaderValue>,
     pub body: Bytes,
     pub time: Instant,
     /// Earlier requests to any mock with the same method and path.
@@ -122,6 +123,7 @@ async fn serve_signer(
                     method,
                     path,
                     request_id,
+                    operation: parts.headers.get("leafsign-operation").cloned(),
                     body,
                     time: Instant::now(),
                     repeat_count,

@@ -1,4 +1,4 @@
-//! The builds of new keys' first trees: one per request, however often its signer submits it.
+//! The builds of new keys' first trees: one per request, however often signers submit it.
 //! A build ends when no signer waits for it.
 
 use std::collections::BTreeMap;
@@ -26,6 +26,8 @@ pub struct KeyBuilds(BTreeMap<u128, KeyBuild>);
 struct KeyBuild {
     /// The latest submission of the request, which gets the reply.
     waiter: Waiter,
+    /// The latest submission of each other signer that has an attempt of the same call.
+    other_waiters: Vec<Waiter>,
     token_hash: TokenHash,
     spec: KeySpec,
     percent_built: u8,
@@ -55,8 +57,17 @@ impl KeyBuilds {
         token_hash: TokenHash,
         spec: KeySpec,
     ) {
-        let new_build = KeyBuild { waiter, token_hash, spec, percent_built: 0, renewed_at: now };
+        let new_build = KeyBuild {
+            waiter,
+            other_waiters: Vec::new(),
+            token_hash,
+            spec,
+            percent_built: 0,
+            renewed_at: now,
+        };
         let build = self.0.entry(operation_id).or_insert(new_build);
+        build.other_waiters.push(build.waiter);
+        build.other_waiters.retain(|other| other.connection != waiter.connection);
         (build.waiter, build.renewed_at) = (waiter, now);
     }
 
@@ -95,7 +106,13 @@ impl KeyBuilds {
 
     /// Ends every build, and returns who waits for each.
     pub fn remove_all(&mut self) -> Vec<Waiter> {
-        std::mem::take(&mut self.0).into_values().map(|build| build.waiter).collect()
+        let builds = std::mem::take(&mut self.0).into_values();
+        builds.flat_map(|build| build.other_waiters.into_iter().chain([build.waiter])).collect()
+    }
+
+    /// Returns the submissions that [`Self::remove`] does not return.
+    pub fn list_other_waiters(&self, operation_id: u128) -> &[Waiter] {
+        self.0.get(&operation_id).map_or(&[], |build| &build.other_waiters)
     }
 
     /// Ends a build, and returns its latest submission.

@@ -108,6 +108,12 @@ pub enum Request {
         destination: StoreLayout,
         are_stores_lost: bool,
     },
+    /// Replaces `Signer` from cluster version 4 on.
+    SignerWithIndex {
+        command: Arc<SignerCommand>,
+        /// The index of the mark that the signer sent with this copy.
+        signer_index: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,11 +269,23 @@ impl PeerStatus {
 }
 
 impl Request {
-    pub fn get_sign_requests(&self) -> Option<&[SignRequest]> {
+    pub fn get_signer_command(&self) -> Option<&SignerCommand> {
         match self {
-            Self::Signer(command) if let SignerCommand::Sign { requests, .. } = &**command => {
-                Some(requests)
-            }
+            Self::Signer(command) | Self::SignerWithIndex { command, .. } => Some(command),
+            _ => None,
+        }
+    }
+
+    pub fn get_signer_index(&self) -> Option<u64> {
+        match self {
+            Self::SignerWithIndex { signer_index, .. } => Some(*signer_index),
+            _ => None,
+        }
+    }
+
+    pub fn get_sign_requests(&self) -> Option<&[SignRequest]> {
+        match self.get_signer_command()? {
+            SignerCommand::Sign { requests, .. } => Some(requests),
             _ => None,
         }
     }
@@ -283,9 +301,7 @@ impl Request {
     /// Returns roughly the bytes that the request takes in a frame or an entry.
     pub fn estimate_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 56;
-        if let Self::Signer(command) = self
-            && let SignerCommand::Admin { request, .. } = &**command
-        {
+        if let Some(SignerCommand::Admin { request, .. }) = self.get_signer_command() {
             // The entry also has its description for the audit log.
             return OVERHEAD_BYTES + 2 * leafsign_protocol::encode(request).len();
         }

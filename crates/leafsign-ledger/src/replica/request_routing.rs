@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::Mark;
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
-use leafsign_protocol::signer::ReplicaMessage;
+use leafsign_protocol::signer::{ReplicaMessage, SignerCommand};
 
 use super::messages::{PeerMessage, Request};
 use super::migration::RecordCheck;
@@ -79,7 +79,9 @@ impl Replica {
             (proposer, reply) => {
                 let (waiter, command) = match proposer {
                     Proposer::Signer(waiter, command) => (waiter, command),
-                    Proposer::KeyBuild(id) if let Some(submission) = self.key_builds.remove(id) => {
+                    Proposer::KeyBuild(id)
+                        if let Some(submission) = self.end_key_build(id, actions) =>
+                    {
                         submission
                     }
                     proposer => return self.decline_proposal(proposer, actions),
@@ -97,6 +99,18 @@ impl Replica {
             unchecked_index: unchecked_index.filter(|_| self.config.replica_count > 1),
             is_protective,
         });
+    }
+
+    /// Returns the build's latest submission. Other signers submit theirs again, and find the key.
+    fn end_key_build(
+        &mut self,
+        operation_id: u128,
+        actions: &mut Vec<Action>,
+    ) -> Option<(Waiter, Arc<SignerCommand>)> {
+        for waiter in self.key_builds.list_other_waiters(operation_id) {
+            self.decline_submission(*waiter, actions);
+        }
+        self.key_builds.remove(operation_id)
     }
 
     pub(super) fn release_replies(&mut self, actions: &mut Vec<Action>) {
@@ -193,7 +207,7 @@ impl Replica {
         match proposer {
             Proposer::Signer(waiter, _) => self.decline_submission(waiter, actions),
             Proposer::KeyBuild(operation_id) => {
-                if let Some((waiter, _)) = self.key_builds.remove(operation_id) {
+                if let Some((waiter, _)) = self.end_key_build(operation_id, actions) {
                     self.decline_submission(waiter, actions);
                 }
             }

@@ -91,6 +91,10 @@ impl Replica {
         let command = Arc::new(command);
         let request = match &*command {
             SignerCommand::Admin { request, .. } if !is_change(request) => Request::Barrier,
+            _ if self.summary.header.has_version_4() => Request::SignerWithIndex {
+                command: command.clone(),
+                signer_index: mark.map_or(0, |mark| mark.position.index),
+            },
             _ => Request::Signer(command.clone()),
         };
         let (now, mark) = (self.now.monotonic, mark.max(self.summary.mark));

@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 
 use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::{
-    AdminEvent, Batch, Change, Decision, NewKey, SignItem, TeamChange, TreeUpload,
+    AdminEvent, Answer, Batch, Change, Decision, NewKey, SignItem, TeamChange, TreeUpload,
 };
 use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
@@ -17,7 +17,7 @@ use super::{Key, LedgerState, Session, Team, Token};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
 
-/// Changes that are remembered, so that their copies have no effect.
+/// The length of [`LedgerState::recent_operations`].
 const RECENT_OPERATION_COUNT: usize = 1024;
 
 impl LedgerState {
@@ -104,6 +104,12 @@ impl LedgerState {
         Ok(())
     }
 
+    pub(super) fn record_refusal_index(&mut self) {
+        if self.header.has_version_4() {
+            self.extension_4.last_refusal_index = self.header.clock.index;
+        }
+    }
+
     pub(super) fn close_session(&mut self, session_id: SessionId) {
         let Some(&counter) = self.sessions.counters.get(&session_id) else { return };
         let sessions = Arc::make_mut(&mut self.sessions);
@@ -155,7 +161,20 @@ impl LedgerState {
             // The answer may describe a change that was just refused.
             Decision::Answer { .. } if self.header.last_refused_index == Some(clock.index) => {}
             Decision::Answer { origin, answer } => {
+                if let Answer::Admin { result: Err(_), .. } = answer {
+                    self.record_refusal_index();
+                }
                 effects.add_reply(clock.index, origin, Reply::Answer(answer))
+            }
+            Decision::RecordOutcome { key, result } => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                // A change that failed its check has no outcome yet.
+                let is_applied = self.header.last_refused_index != Some(clock.index)
+                    || self.recent_operations.front()
+                        == Some(&(key.operation_id, key.credential_id));
+                if is_applied {
+                    self.extension_4.operations.record_outcome(key, result, clock.wall_time_ms)?;
+                }
             }
             Decision::Change(change) => self.apply_change(*change, records)?,
             Decision::Upload { is_first, bytes } => {

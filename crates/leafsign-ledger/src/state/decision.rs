@@ -141,6 +141,19 @@ pub enum Decision {
     },
     /// Since cluster version 4. Follows [`Self::StartEpoch`].
     RecordEpoch(Box<super::EpochRecord>),
+    /// The first outcome of a change. Since cluster version 4.
+    RecordOutcome {
+        key: OperationKey,
+        result: Result<(), Refusal>,
+    },
+}
+
+/// What the copies of one change have in common.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct OperationKey {
+    pub operation_id: u128,
+    /// That of the new token for a login, and 0 for the operator.
+    pub credential_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod history;
 mod key;
 mod leaves;
 pub mod limits;
+mod operations;
 mod ranges;
 mod rate;
 mod records;
@@ -46,14 +47,15 @@ pub use self::check::CheckFailure;
 pub use self::chunked_vec::ChunkedVec;
 pub use self::decision::{
     AcceptedMark, AdminEvent, Answer, Batch, Change, Decision, EpochCause, EpochStart, KeyIndex,
-    KeyPolicy, NewKey, Origin, Seal, SignBatch, SignItem, StateDigest, Suspension, TeamChange,
-    TokenLogin, TreeUpload, Verdict,
+    KeyPolicy, NewKey, OperationKey, Origin, Seal, SignBatch, SignItem, StateDigest, Suspension,
+    TeamChange, TokenLogin, TreeUpload, Verdict,
 };
 pub use self::effects::{Effects, Reply, SignedItem};
 pub use self::hashed_map::HashedMap;
 pub use self::history::History;
 pub use self::key::{Key, KeyIdentity, Tree};
 pub use self::leaves::Leaves;
+pub use self::operations::Operations;
 pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TokenBucket};
 pub use self::records::{BlobKind, Records};
@@ -100,8 +102,8 @@ pub struct LedgerState {
     pub absent_ceilings: Arc<BTreeMap<CeilingId, u64>>,
     /// The stores of a move that release 0.2.0 has not finished.
     pub destination_store_ids: BTreeSet<u64>,
-    /// The operation and credential IDs of the latest changes, so that a copy has no effect. The
-    /// operator's credential ID is 0.
+    /// The [`OperationKey`] of the latest changes. Only these are recognized before cluster version 4,
+    /// or if a signer of release 0.3.0 submits them.
     pub recent_operations: Arc<VecDeque<(u128, u64)>>,
     /// The fragments of the [`TreeUpload`] that the next slice or key takes.
     pub upload: Vec<Bytes>,
@@ -128,6 +130,9 @@ pub struct Extension {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extension4 {
     pub timeline: Timeline,
+    pub operations: Operations,
+    /// The latest entry that refused a caller's request. A new leader knows no more of the refusals.
+    pub last_refusal_index: u64,
 }
 
 /// The part of the state that is small enough to copy after every entry.

@@ -155,7 +155,10 @@ impl LedgerState {
     ) -> Result<Result<BoundLeaf, Refusal>, ApplyError> {
         ensure(self.sessions.is_current(fencing_token), CheckFailure::StaleFencingToken)?;
         let (leaf, is_replayed) = match item.verdict {
-            Verdict::Refuse(ref refusal) => return Ok(Err((**refusal).clone())),
+            Verdict::Refuse(ref refusal) => {
+                self.record_refusal_index();
+                return Ok(Err((**refusal).clone()));
+            }
             Verdict::Defer { awaits_tree } => {
                 self.get_key_mut(item.key_index)?.tree_wait_count += u64::from(awaits_tree);
                 return Ok(Err(Refusal::TreeNotReady));

@@ -28,10 +28,12 @@ use compact_str::CompactString;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
+use leafsign_protocol::operation::{CallIdentity, derive_id};
 use leafsign_protocol::signer::{
     Readiness, ReplicaFrame, SignRequest, SignerEvidence, SignerHeartbeat, SignerMessage,
 };
 use leafsign_protocol::{ErrorCode, SessionId, Slot, TokenHash};
+use serde::Serialize;
 
 pub use admission::{Client, FairBudget};
 pub use binding::Binding;
@@ -62,6 +64,8 @@ pub struct Core {
     next_heartbeat_at: Duration,
     /// When a home replica last existed, or the process or session began.
     last_home_at: Duration,
+    /// The wall time in the latest frame from the home replica.
+    home_time_ms: u64,
     replicas: Replicas,
     evidence: ObservedMarks,
     session: Session,
@@ -131,6 +135,8 @@ pub enum Input {
         call_id: CallId,
         token_hash: TokenHash,
         request: AdminRequest,
+        /// Without one, this attempt is a call of its own.
+        identity: Option<CallIdentity>,
     },
     Frame {
         slot: Slot,
@@ -144,8 +150,8 @@ pub enum Input {
     SignJobsFinished(Vec<SignReceipt>),
     /// The job with this permit has a long message, which the driver signs in turns with others.
     SignJobDetached(leafsign_flow::Permit),
-    /// The callers of these sign requests have gone. Those not yet at the ledger or in a job are
-    /// refused at once, which frees their share of the queues.
+    /// The callers of these requests have gone. Those not yet at the ledger or in a job are refused
+    /// at once, which frees their share of the queues. The ledger gets no further copy of the others.
     Abandon(BTreeSet<CallId>),
     /// Whether new connections wait for the cores from now on.
     HandshakesWaiting(bool),
@@ -242,8 +248,9 @@ impl CoreConfig {
 }
 
 impl Core {
-    /// Starts a signer process. `session_id` must be fresh randomness.
-    pub fn new(config: CoreConfig, saved: SavedState, session_id: SessionId, time: Time) -> Self {
+    /// Starts a signer process. `session_seed` must be fresh randomness.
+    pub fn new(config: CoreConfig, saved: SavedState, session_seed: SessionId, time: Time) -> Self {
+        let session_id = SessionId(time.derive_unique_id(session_seed.0, &config.name));
         // Counters start at a random value, so replies to an earlier process match nothing.
         let first_counter = u64::from(session_id.0 as u32);
         Self {
@@ -251,6 +258,7 @@ impl Core {
             previous_time: time,
             next_heartbeat_at: time.monotonic,
             last_home_at: time.monotonic,
+            home_time_ms: 0,
             replicas: Replicas::new(config.replica_count, first_counter),
             evidence: ObservedMarks { saved },
             session: Session::new(session_id),
@@ -270,8 +278,15 @@ impl Core {
             Input::Sign { connection_id, calls } => {
                 self.admit_sign_calls(connection_id, calls, context);
             }
-            Input::Admin { connection_id, call_id, token_hash, request } => {
-                self.admit_admin_call(connection_id, call_id, token_hash, request, context);
+            Input::Admin { connection_id, call_id, token_hash, request, identity } => {
+                self.admit_admin_call(
+                    connection_id,
+                    call_id,
+                    token_hash,
+                    request,
+                    identity,
+                    context,
+                );
             }
             Input::Frame { slot, frame } => self.handle_frame(slot, frame, context),
             Input::LinkReset(slot) => self.handle_link_reset(slot),
@@ -317,6 +332,12 @@ impl Core {
 
     pub fn get_session_id(&self) -> SessionId {
         self.session.id
+    }
+
+    /// Returns the start time for a call that arrives at `time`. This signer's own clock can be far
+    /// behind after a snapshot's resumption; if it is far ahead, the signer has no home.
+    pub fn estimate_ledger_time_ms(&self, time: Time) -> u64 {
+        time.wall_ms.max(self.home_time_ms)
     }
 
     /// Whether the ledger has confirmed the end of the session after [`Input::Shutdown`].
@@ -404,9 +425,12 @@ impl Core {
             gap.as_millis(),
             self.config.max_pause.as_millis()
         )));
-        self.session = Session::new(SessionId((context.generate_random)()));
+        self.session = Session::new(SessionId(context.generate_id(&self.session.id)));
         self.replicas.discard_outstanding_replies();
-        self.submissions.discard_outstanding_replies();
+        // The original may also have answered these calls, so they get no further copy (I11).
+        let problem =
+            create_unavailable_problem("this signer was paused, so the outcome is unknown");
+        self.expire_submissions(Some(problem), context);
         for slot in self.replicas.list_slots() {
             self.replicas.set_readiness(slot, Readiness::NotReady);
         }
@@ -416,14 +440,19 @@ impl Core {
 
     fn abandon_calls(&mut self, call_ids: &BTreeSet<CallId>, context: &mut Context<'_>) {
         let is_abandoned = |pending: &PendingRequest| call_ids.contains(&pending.call.id);
+        self.submissions.record_abandoned_calls(call_ids);
         let unbound = self.submissions.remove_requests(is_abandoned);
         let requests = unbound.into_iter().chain(self.signing.remove_requests(is_abandoned));
         for call in requests
             .map(|pending| pending.call)
             .chain(self.submissions.remove_admin_calls(call_ids))
         {
-            self.refuse(call, create_unavailable_problem("the caller has gone"), context);
+            self.refuse_abandoned_call(call, context);
         }
+    }
+
+    fn refuse_abandoned_call(&mut self, call: Call, context: &mut Context<'_>) {
+        self.refuse(call, create_unavailable_problem("the caller has gone"), context);
     }
 
     fn leave_service(&mut self, service: Service) {
@@ -442,7 +471,7 @@ impl Core {
         self.replicas.check_silence(now);
         self.submissions.must_check_copies = true;
         self.admission.expire_tokens(now);
-        self.expire_submissions(context);
+        self.expire_submissions(self.check_ledger().err(), context);
         self.expire_bound_requests(context);
         self.trees.check_timeouts(&self.replicas, context);
     }
@@ -501,9 +530,22 @@ impl Core {
 pub(crate) struct Call {
     pub id: CallId,
     client: Client,
+    /// Whether the caller left while the call was at the ledger.
+    is_abandoned: bool,
+}
+
+impl Time {
+    /// A machine that resumes from a memory snapshot repeats `random`, but not its clocks' readings.
+    fn derive_unique_id(self, random: u128, subject: &impl Serialize) -> u128 {
+        derive_id(&(random, self.wall_ms, self.monotonic, subject))
+    }
 }
 
 impl Context<'_> {
+    fn generate_id(&mut self, subject: &impl Serialize) -> u128 {
+        self.time.derive_unique_id((self.generate_random)(), subject)
+    }
+
     fn send(&mut self, slot: Slot, message: SignerMessage) {
         self.actions.push(Action::Send { slot, message });
     }

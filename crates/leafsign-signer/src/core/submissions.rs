@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics, TokenBucket};
+use leafsign_protocol::http::Problem;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignRequest};
 use leafsign_protocol::{FencingToken, TokenHash};
@@ -256,9 +257,12 @@ impl Core {
         stage.shed_items(now, |pending| now + HEARTBEAT_INTERVAL >= pending.deadline)
     }
 
-    /// Refuses the calls that have expired, or all of them while the ledger is sealed or lost.
-    pub(super) fn expire_submissions(&mut self, context: &mut Context<'_>) {
-        let ledger_problem = self.check_ledger().err();
+    /// Refuses the calls that have expired, or all of them with `ledger_problem`.
+    pub(super) fn expire_submissions(
+        &mut self,
+        ledger_problem: Option<Problem>,
+        context: &mut Context<'_>,
+    ) {
         let now = context.time.monotonic;
         let overdue_requests = self.shed_requests(now);
         let is_expired = |expires_at| ledger_problem.is_some() || now >= expires_at;

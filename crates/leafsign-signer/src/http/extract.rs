@@ -7,13 +7,14 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::{Problem, decode_secret};
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, format_token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::account::Account;
 use super::api::Api;
-use super::headers::{check_headers, find_bearer_token};
+use super::headers::{check_headers, find_bearer_token, find_call_identity};
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 use crate::core::Client;
 use crate::engine::generate_random_bytes;
@@ -43,6 +44,7 @@ pub(super) struct Caller {
     pub is_http2: bool,
     pub token_hash: TokenHash,
     pub client: Client,
+    identity: Option<CallIdentity>,
 }
 
 pub(super) struct Path<T>(pub T);
@@ -76,7 +78,7 @@ impl Caller {
         check_headers(headers)?;
         let client = known_client.unwrap_or(Client::Connection(connection.number));
         let is_http2 = version == Version::HTTP_2;
-        Ok(Self { api: api.clone(), connection, is_http2, token_hash, client })
+        Ok(Self { api: api.clone(), connection, is_http2, token_hash, client, identity: None })
     }
 
     /// Whether the ledger has recently accepted the token.
@@ -85,7 +87,8 @@ impl Caller {
     }
 
     pub async fn request_admin(&self, request: AdminRequest) -> ApiResult<AdminReply> {
-        Ok(self.api.engine.request_admin(self.connection.number, self.token_hash, request).await?)
+        let (engine, identity) = (&self.api.engine, self.identity.clone());
+        Ok(engine.request_admin(self.connection.number, self.token_hash, request, identity).await?)
     }
 
     /// Returns the token with the caller's `secret`, or else a new one for `purpose`.
@@ -144,7 +147,8 @@ impl FromRequestParts<Arc<Api>> for Caller {
         }
         let connection =
             parts.extensions.remove().expect("the connection adds its account to each request");
-        Self::new(api, connection, parts.version, &parts.headers)
+        let caller = Self::new(api, connection, parts.version, &parts.headers)?;
+        Ok(Self { identity: find_call_identity(&parts.headers)?, ..caller })
     }
 }
 

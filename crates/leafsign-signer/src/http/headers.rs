@@ -6,8 +6,9 @@ use axum::http::header::{
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use leafsign_protocol::http::{ANNOTATIONS_HEADER, PUBLIC_KEY_HEADER};
+use leafsign_protocol::http::{ANNOTATIONS_HEADER, OPERATION_HEADER, PUBLIC_KEY_HEADER};
 use leafsign_protocol::limits::check_request_id;
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::request_id::unquote_request_id;
 use leafsign_protocol::{Attributes, KeyFingerprint, MessageDigest, Refusal};
 
@@ -83,6 +84,11 @@ pub(super) fn find_request_id(headers: &HeaderMap) -> ApiResult<Option<&str>> {
     let Some(value) = find_single_header(headers, "idempotency-key")? else { return Ok(None) };
     check_id_text(&String::from_utf8_lossy(value))?;
     str::from_utf8(value).map(Some).map_err(create_invalid_request_error)
+}
+
+pub(super) fn find_call_identity(headers: &HeaderMap) -> ApiResult<Option<CallIdentity>> {
+    let Some(value) = find_single_header(headers, OPERATION_HEADER)? else { return Ok(None) };
+    Ok(Some(String::from_utf8_lossy(value).parse()?))
 }
 
 pub(super) fn find_expected_key(headers: &HeaderMap) -> ApiResult<Option<KeyFingerprint>> {

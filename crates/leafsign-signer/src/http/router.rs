@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use axum::Router;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{Method, StatusCode, Uri};
+use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Json, Router};
 use bytes::Bytes;
 use leafsign_protocol::ErrorCode;
 use leafsign_protocol::formats::PublicKeyFormat;
-use leafsign_protocol::http::Problem;
+use leafsign_protocol::http::{LedgerTime, Problem};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -35,6 +36,7 @@ pub(super) fn create_router(api: Arc<Api>) -> Router {
         .merge(keys::create_routes())
         .merge(teams::create_routes())
         .merge(login::create_routes())
+        .routes(routes!(get_time))
         .routes(routes!(check_health))
         .routes(routes!(check_readiness))
         .split_for_parts();
@@ -46,6 +48,19 @@ pub(super) fn create_router(api: Arc<Api>) -> Router {
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .with_state(api)
+}
+
+/// Get the ledger's time
+///
+/// The attempts of a change take effect at most once if each has the header
+/// `Leafsign-Operation: TIME_MS:NONCE`, with this time and the same random nonce.
+#[utoipa::path(
+    get, path = "/v1/time", tag = "health", security(()),
+    responses((status = OK, description = "The time", body = LedgerTime), ApiError)
+)]
+async fn get_time(State(api): State<Arc<Api>>) -> ApiResult<impl IntoResponse> {
+    let time_ms = api.engine.estimate_ledger_time_ms()?;
+    Ok(([(CACHE_CONTROL, "no-store")], Json(LedgerTime { time_ms })))
 }
 
 /// Check that the process is alive

@@ -219,11 +219,12 @@ fn sends_no_copy_while_a_responsive_replica_has_one() {
 #[test]
 fn reopens_an_idle_session_that_the_home_keeps_denying() {
     let mut harness = Harness::start();
+    let session_id = harness.core.get_session_id();
     harness.replicas[0].is_session_open = false;
     harness.advance_ms(400);
     assert!(harness.take_commands().is_empty());
     harness.advance_ms(300);
-    assert_eq!(harness.open_session(), SessionId(1));
+    assert_eq!(harness.open_session(), session_id);
 }
 
 #[test]
@@ -231,6 +232,7 @@ fn resends_an_admin_request_with_the_same_operation_id() {
     let mut harness = Harness::start();
     let (token_hash, request) = (TokenHash([1; 32]), AdminRequest::ListLoginRules);
     harness.handle_input(Input::Admin {
+        identity: None,
         connection_id: 0,
         call_id: CallId(1),
         token_hash,

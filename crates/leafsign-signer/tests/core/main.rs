@@ -3,6 +3,7 @@
 mod congestion;
 mod failover;
 mod harness;
+mod identities;
 mod overload;
 mod queues;
 mod safety;

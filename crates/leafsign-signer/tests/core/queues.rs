@@ -172,6 +172,7 @@ fn sends_a_quiet_client_s_list_ahead_of_another_s_backlog() {
     let mut harness = Harness::start();
     for (call_id, connection_id) in (0..100).map(|id| (id, 1)).chain([(100, 2)]) {
         harness.handle_input(Input::Admin {
+            identity: None,
             connection_id,
             call_id: CallId(call_id),
             token_hash: TokenHash([connection_id as u8; 32]),
@@ -245,7 +246,13 @@ fn keeps_a_sent_list_in_the_window_after_its_caller_has_gone() {
     for call_id in (0..100).map(CallId) {
         let (token_hash, request) =
             (TokenHash([1; 32]), admin::AdminRequest::ListKeys { after: None, limit: 1000 });
-        harness.handle_input(Input::Admin { connection_id: 1, call_id, token_hash, request });
+        harness.handle_input(Input::Admin {
+            connection_id: 1,
+            call_id,
+            token_hash,
+            request,
+            identity: None,
+        });
         harness.handle_input(Input::Abandon([call_id].into()));
     }
     assert_eq!(harness.take_commands().len(), 4);

@@ -4,6 +4,7 @@ use std::fmt;
 
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{Mark, TokenHash};
 use leafsign_signer::core::{CallId, Input};
@@ -22,6 +23,8 @@ pub struct Call {
 pub enum Request {
     Sign(SignRequest, String),
     Admin(AdminRequest),
+    /// One of the attempts of a change.
+    Attempt(AdminRequest, CallIdentity),
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +55,7 @@ impl fmt::Display for Request {
                 write!(formatter, "sign {message} with {}", request.key_name)
             }
             Self::Admin(request) => write!(formatter, "{request:?}"),
+            Self::Attempt(request, identity) => write!(formatter, "{request:?} as {identity}"),
         }
     }
 }
@@ -59,13 +63,19 @@ impl fmt::Display for Request {
 impl Call {
     pub fn to_input(&self) -> Input {
         let (connection_id, call_id) = (0, self.id);
+        let create_admin_input = |request, identity| Input::Admin {
+            connection_id,
+            call_id,
+            token_hash: ADMIN_TOKEN,
+            request,
+            identity,
+        };
         match self.request.clone() {
             Request::Sign(request, _) => {
                 Input::Sign { connection_id, calls: vec![(call_id, request)] }
             }
-            Request::Admin(request) => {
-                Input::Admin { connection_id, call_id, token_hash: ADMIN_TOKEN, request }
-            }
+            Request::Admin(request) => create_admin_input(request, None),
+            Request::Attempt(request, identity) => create_admin_input(request, Some(identity)),
         }
     }
 
@@ -73,7 +83,7 @@ impl Call {
     pub fn get_message(&self) -> &[u8] {
         match &self.request {
             Request::Sign(_, message) => message.as_bytes(),
-            Request::Admin(_) => unreachable!("an admin request has no message"),
+            _ => unreachable!("an admin request has no message"),
         }
     }
 }

@@ -18,6 +18,10 @@ impl World {
     /// Sends `request` until it has a definite answer; see [`Self::take_call_results`].
     pub fn send_with_retries(&mut self, request: Request) {
         let now = Duration::from_millis(self.now_ms);
+        let request = match request {
+            Request::Admin(request) => self.workload.identify_change(self.now_ms, request),
+            request => request,
+        };
         let client = self.workload.client.get_or_insert_with(|| RetryingClient {
             policy: RetryPolicy::new(now, &vec![0; self.settings.signer_count], self.rng.u64(..)),
             calls: Vec::new(),

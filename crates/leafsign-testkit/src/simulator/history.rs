@@ -31,6 +31,7 @@ pub struct Outline {
     pub public_keys: Arc<Vec<Bytes>>,
     pub last_restore: Option<Epoch>,
     pub cold_start_count: u32,
+    pub cluster_version: u32,
     /// The indexes of the entries whose bindings a restore has voided.
     pub voided_indexes: Arc<Vec<Range<u64>>>,
     session_count: u64,
@@ -70,7 +71,8 @@ impl History {
             parent.map(|parent| self.get_entry(parent).outline.clone()).unwrap_or_default();
         let batch =
             Batch::decode(entry.get_payload(), u32::MAX).expect("a leader logs valid batches");
-        let mut decisions = batch.unwrap_or_default().decisions;
+        let Batch { version, mut decisions, .. } = batch.unwrap_or_default();
+        outline.cluster_version = outline.cluster_version.max(version);
         decisions.retain(|decision| {
             let has_effect = !outline.is_sealed || matches!(decision, Decision::StartEpoch(_));
             has_effect.then(|| self.record_decision(mark, decision, &mut outline)).is_some()

@@ -58,7 +58,7 @@ use self::schedule::Schedule;
 pub use self::settings::{Build, Settings};
 pub use self::store::StoreDegradation;
 pub use self::trace::start_log;
-pub use self::workload::{MAIN_KEY, TEAM, create_key_request};
+pub use self::workload::{MAIN_KEY, TEAM, create_key_request, create_quota_update};
 pub use self::world::World;
 
 /// Runs each of `seeds` on the current rayon pool.

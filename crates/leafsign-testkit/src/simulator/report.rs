@@ -42,6 +42,8 @@ pub enum Property {
     LeafLoss,
     /// A revoked token signs nothing.
     Revocation,
+    /// I11: a change takes effect once before its confirmation, and never after its refusal.
+    Linearizability,
     /// Replicas apply the same entries, and reach the same states.
     Consensus,
     /// The service recovers once the faults stop, without an operator where that is promised.

@@ -81,7 +81,7 @@ impl World {
     }
 
     fn send_workload(&mut self) {
-        for request in self.workload.generate_requests(&self.settings, &mut self.rng) {
+        for request in self.workload.generate_requests(self.now_ms, &self.settings, &mut self.rng) {
             if matches!(request, Request::Sign(..)) && self.rng.bool() {
                 self.send_with_retries(request);
                 continue;

@@ -1,20 +1,23 @@
-//! The clients: new requests, retries on any signer, reused request IDs, status reads and tokens.
+//! The clients: new requests, retries on any signer, reused request IDs, status reads and changes.
 
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use leafsign_lms::{HashFamily, KeyParams};
-use leafsign_protocol::admin::{AdminReply, AdminRequest, KeySpec};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, KeySpec, TeamSpec, TeamUpdate};
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{ErrorCode, MessageDigest, TokenHash};
 use leafsign_signer::core::CallId;
 
 use super::call::{ADMIN_TOKEN, Answer, Call, Request};
 use super::client_state::{CallResult, RetryingClient};
-use super::settings::{Settings, choose};
+use super::settings::{START_TIME_MS, Settings, choose};
 
 pub const TEAM: &str = "builders";
 pub const MAIN_KEY: &str = "main";
+/// The random updates of each team. Some come before the team's creation, and are refused.
+const TEAM_UPDATE_COUNT: usize = 4;
 const MAX_EXTRA_KEY_COUNT: usize = 3;
 
 #[derive(Default)]
@@ -30,6 +33,9 @@ pub struct Workload {
     extra_key_names: Vec<String>,
     ordered_key_count: usize,
     tokens: Vec<TokenHash>,
+    /// The attempts that update a team.
+    updates: Vec<Request>,
+    identity_count: u64,
     call_count: u64,
 }
 
@@ -46,7 +52,19 @@ pub fn create_key_request(name: &str, params: &str, max_rate: u64) -> AdminReque
     })
 }
 
+/// Returns an update that the checker recognizes by `leaf_quota`, which no other call may have.
+pub fn create_quota_update(team: &str, leaf_quota: u64) -> AdminRequest {
+    let update = TeamUpdate { leaf_quota: Some(leaf_quota), ..TeamUpdate::default() };
+    AdminRequest::UpdateTeam { name: team.into(), update }
+}
+
 impl Workload {
+    pub fn identify_change(&mut self, now_ms: u64, request: AdminRequest) -> Request {
+        self.identity_count += 1;
+        let (started_at_ms, nonce) = (START_TIME_MS + now_ms, self.identity_count.to_string());
+        Request::Attempt(request, CallIdentity { started_at_ms, nonce })
+    }
+
     pub fn create_call(&mut self, now_ms: u64, request: Request) -> Call {
         self.call_count += 1;
         Call { id: CallId(self.call_count), started_at_ms: now_ms, request }
@@ -68,12 +86,17 @@ impl Workload {
     }
 
     /// Returns the requests that arrive during one step.
-    pub fn generate_requests(&mut self, settings: &Settings, rng: &mut Rng) -> Vec<Request> {
+    pub fn generate_requests(
+        &mut self,
+        now_ms: u64,
+        settings: &Settings,
+        rng: &mut Rng,
+    ) -> Vec<Request> {
         if !self.is_running || rng.u64(..1000) >= settings.requests_per_second * settings.step_ms {
             return Vec::new();
         }
         let request_count = if rng.u8(..40) == 0 { rng.usize(2..30) } else { 1 };
-        (0..request_count).map(|_| self.generate_request(settings, rng)).collect()
+        (0..request_count).map(|_| self.generate_request(now_ms, settings, rng)).collect()
     }
 
     pub fn record_answer(&mut self, call: Call, answer: Answer) {
@@ -99,7 +122,23 @@ impl Workload {
         }
     }
 
-    fn generate_request(&mut self, settings: &Settings, rng: &mut Rng) -> Request {
+    fn generate_team_request(&mut self, now_ms: u64, rng: &mut Rng) -> Request {
+        let name = format!("updated-{}", self.updates.len() / TEAM_UPDATE_COUNT);
+        match rng.u8(..6) {
+            0 => Request::Admin(AdminRequest::CreateTeam(TeamSpec { name, ..TeamSpec::default() })),
+            1 => Request::Admin(AdminRequest::GetTeam { name }),
+            // A proxy or a paused signer can hold an attempt for any time.
+            2..4 if !self.updates.is_empty() => choose(rng, &self.updates),
+            _ => {
+                let update = create_quota_update(&name, self.updates.len() as u64);
+                let attempt = self.identify_change(now_ms, update);
+                self.updates.push(attempt.clone());
+                attempt
+            }
+        }
+    }
+
+    fn generate_request(&mut self, now_ms: u64, settings: &Settings, rng: &mut Rng) -> Request {
         let is_extra_key = !self.extra_key_names.is_empty() && rng.u8(..3) == 0;
         let key_name =
             if is_extra_key { choose(rng, &self.extra_key_names) } else { MAIN_KEY.into() };
@@ -140,6 +179,7 @@ impl Workload {
             420..620 if !self.tokens.is_empty() => {
                 self.create_sign_request(MAIN_KEY, choose(rng, &self.tokens))
             }
+            620..670 => self.generate_team_request(now_ms, rng),
             _ => self.create_sign_request(&key_name, ADMIN_TOKEN),
         }
     }

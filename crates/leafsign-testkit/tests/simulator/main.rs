@@ -3,6 +3,7 @@
 mod builds;
 mod client;
 mod damage;
+mod delayed_copies;
 mod divergence;
 mod failover;
 mod kept_entries;
@@ -36,6 +37,7 @@ fn keeps_the_promises_under_random_faults() {
         "cold_start.refill",
         "cold_start.restored",
         "cold_start.stores_lost",
+        "confirmed_updates",
         "created_heads",
         "durability_checks",
         "exemption.RetryChanged.LostInRestore",
@@ -43,6 +45,7 @@ fn keeps_the_promises_under_random_faults() {
         "identical_retries",
         "raised_versions",
         "refills",
+        "refused_updates",
         "replica_stopped_by_disk_fault",
         "replica_stopped_by_divergence",
         "revocations",

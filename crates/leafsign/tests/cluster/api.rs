@@ -303,11 +303,12 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
                 (_, "/v1/keys/{key}/sign-batch") => r#"{"requests": []}"#,
                 _ => "",
             };
-            expect_status(request.body(body), if path.starts_with("/v1") { 401 } else { 200 });
+            let needs_token = path.starts_with("/v1") && path != "/v1/time";
+            expect_status(request.body(body), if needs_token { 401 } else { 200 });
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 27);
+    assert_eq!(operation_count, 28);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use leafsign_testkit::cluster::wait_until;
 use leafsign_testkit::faults::network::Network;
 use serde_json::{Value, json};
 
+use crate::api_fixture::read_metric;
 use crate::signing_fixture::{Fixture, create_builder};
 
 /// Creates a team and returns a command prefix that runs `leafsign` with its token.
@@ -268,8 +269,13 @@ fn lost_reply_creates_no_second_token() {
     runtime.block_on(client.get_team("boot")).unwrap();
 
     // The request passes the first link, and only its retry gets a reply.
-    network.set_cuts(|sender, _| sender != "client");
+    fixture.cluster.ledgers.iter().for_each(|ledger| ledger.pause());
     let creation = runtime.spawn(async move { client.create_token("boot", Some(3600)).await });
+    wait_until("the signer has the request", || {
+        read_metric(&fixture.cluster, "leafsign_signer_queue_depth").filter(|depth| *depth > 0.0)
+    });
+    network.set_cuts(|sender, _| sender != "client");
+    fixture.cluster.ledgers.iter().for_each(|ledger| ledger.resume());
     let list_tokens = || runtime.block_on(fixture.client.list_tokens("boot")).unwrap();
     let first = wait_until("the token exists", || list_tokens().pop());
     network.isolate_nodes(&["first"]);
@@ -278,8 +284,10 @@ fn lost_reply_creates_no_second_token() {
     assert_eq!(list_tokens().len(), 1);
     fixture.run_shell(&format!("LEAFSIGN_TOKEN={} leafsign key list", token.token));
 
-    network.isolate_nodes(&["client"]);
-    let config = ClientConfig { timeout_ms: 100, ..config };
+    // The signer tells the time and takes the request, but the ledger never answers.
+    network.set_cuts(|_, _| false);
+    fixture.cluster.ledgers.iter().for_each(|ledger| ledger.pause());
+    let config = ClientConfig { timeout_ms: 3000, ..config };
     let result = runtime.block_on(Client::new(config).unwrap().create_token("boot", None));
     assert!(result.err().unwrap().to_string().contains("run `leafsign token revoke boot "));
 }

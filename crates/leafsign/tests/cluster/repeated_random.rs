@@ -70,6 +70,37 @@ fn commands_generate_distinct_tokens() {
     }
 }
 
+#[test]
+fn signer_and_commands_generate_distinct_operation_ids() {
+    let (cluster, _) = start_cluster("");
+    let library = compile_library(&cluster);
+    let environment = [("LD_PRELOAD", library.as_os_str()), ("REPEAT_IDS", "1".as_ref())];
+    for signer in &cluster.signers {
+        signer.kill();
+        signer.spawn(signer.create_command().envs(environment));
+    }
+    cluster.wait_until_ready();
+    let api = Api::connect(&cluster, Version::HTTP_2);
+    create_key(&api, "firmware");
+    let run_command = |arguments: &str| {
+        expect_success(cluster.create_command(arguments.split(' ')).envs(environment))
+    };
+    for (action, state) in [("freeze", "frozen"), ("unfreeze", "active")].repeat(2) {
+        let reply = expect_json(api.post(&format!("/v1/keys/firmware/{action}")), 200);
+        assert_eq!(reply["state"], state);
+    }
+    for (action, state) in [("freeze", "frozen"), ("unfreeze", "active")].repeat(2) {
+        run_command(&format!("key {action} firmware"));
+        assert_eq!(expect_json(api.get("/v1/keys/firmware"), 200)["state"], state);
+    }
+    for _ in 0..2 {
+        let token = run_command("cluster admin-token create");
+        expect_status(api.with_token(token.trim()).get("/v1/teams"), 200);
+        run_command("cluster admin-token revoke --all");
+        expect_status(api.with_token(token.trim()).get("/v1/teams"), 401);
+    }
+}
+
 /// Returns the public key.
 fn create_key(api: &Api, name: &str) -> Vec<u8> {
     api.create_key(json!({ "name": name, "params": "h5w2" }));

@@ -9,13 +9,15 @@ use leafsign_protocol::{DeviceProfile, Refusal, TeamId, TokenHash};
 
 use super::entry::{EntryBuilder, Event};
 use super::logins::{create_login_rule, decide_login, delete_login_rule};
+use super::operations::{find_outcome, record_outcome};
+use super::refusals::RecentRefusals;
 use super::repeated_seeds::check_key_is_new;
 use super::rule_index::RuleIndex;
 use super::tokens::{create_token, revoke_token};
 use crate::replica::messages::KeyCreation;
 use crate::state::limits::{MAX_DESCRIPTION_BYTES, MAX_KEY_COUNT};
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, Answer, KeyIndex, KeyPolicy, LedgerState, NewKey, Origin,
+    ADMIN_TEAM_ID, AdminEvent, Answer, KeyIndex, KeyPolicy, LedgerState, NewKey, OperationKey,
     Suspension, Team, TeamChange,
 };
 
@@ -47,14 +49,15 @@ pub fn check_key_request(
     }
 }
 
-pub fn decide_admin_request(
+pub(super) fn decide_admin_request(
     entry: &mut EntryBuilder,
     rule_index: &mut RuleIndex,
-    origin: Origin,
+    refusals: &mut RecentRefusals,
+    signer_index: Option<u64>,
     operation_id: u128,
     token_hash: &TokenHash,
     request: AdminRequest,
-) {
+) -> Answer {
     let is_protective = match &request {
         AdminRequest::SetKeyFrozen { is_frozen, .. } => *is_frozen,
         AdminRequest::SetTeamSuspended { is_suspended, .. } => *is_suspended,
@@ -67,15 +70,36 @@ pub fn decide_admin_request(
             AdminRequest::RevokeToken { .. } | AdminRequest::DeleteLoginRule { .. }
         ),
     };
-    let operation = (operation_id, token_hash.to_credential_id());
+    let create_answer = |result: Result<(), Refusal>| Answer::Admin {
+        operation_id,
+        is_protective: is_protective && result.is_ok(),
+        result,
+    };
+    let credential_id = match &request {
+        AdminRequest::LogIn(login) => login.token_hash.to_credential_id(),
+        _ => token_hash.to_credential_id(),
+    };
+    let key = OperationKey { operation_id, credential_id };
+    if let Some(result) = find_outcome(entry.get_state(), key) {
+        return create_answer(result);
+    }
+    let is_admin = entry.get_state().authenticate_admin(token_hash).is_ok();
+    let may_succeed = is_admin || matches!(request, AdminRequest::LogIn(_));
+    if may_succeed && refusals.is_superseded(key, signer_index) {
+        return create_answer(Err(Refusal::TreeNotReady));
+    }
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, rule_index, operation_id, &login),
-        _ if entry.get_state().recent_operations.contains(&operation) => Ok(()),
         request => create_event(entry.get_state(), token_hash, request)
             .map(|event| entry.decide_change(operation_id, Some(token_hash), event)),
     };
-    let is_protective = is_protective && result.is_ok();
-    entry.answer(origin, Answer::Admin { operation_id, result, is_protective });
+    // Anybody can cause the other refusals, so they must not grow the state.
+    if result.is_ok() || is_admin {
+        record_outcome(entry, key, &result);
+    } else {
+        refusals.record_refusal(key, entry.get_state().header.clock.index);
+    }
+    create_answer(result)
 }
 
 /// The token may have been revoked, and the name taken, while the trees were built and uploaded.

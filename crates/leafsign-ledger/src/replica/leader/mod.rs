@@ -14,6 +14,10 @@ mod entry;
 mod leases;
 mod logins;
 mod maintenance;
+mod operations;
+#[cfg(test)]
+mod operations_tests;
+mod refusals;
 mod repeated_seeds;
 mod reserving;
 mod revocations;
@@ -34,7 +38,6 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{Ballot, TeamId, is_mutant};
 
 pub use self::admin::check_key_request;
@@ -43,6 +46,7 @@ use self::checkpoints::CheckpointSchedule;
 use self::entry::EntryBuilder;
 use self::leases::Leases;
 use self::maintenance::KeySweep;
+use self::refusals::RecentRefusals;
 use self::reserving::Reserving;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
@@ -87,8 +91,7 @@ pub struct Leader {
     ballot: Ballot,
     entry: EntryBuilder,
     round_started_at: Duration,
-    /// The name and the request bytes of each round whose lookup is running.
-    rounds: VecDeque<(u64, usize)>,
+    rounds: VecDeque<Round>,
     round_count: u64,
     /// Of this leader's entries in `unapplied`.
     unapplied_bytes: usize,
@@ -98,6 +101,7 @@ pub struct Leader {
     bound_ids: HashSet<u64, FixedState>,
     batch_ids: Vec<u64>,
     id_hasher: FixedState,
+    refusals: RecentRefusals,
     /// The proposals that earlier leaders have logged, and that their origins may forward again.
     inherited_origins: BTreeSet<Origin>,
     /// The applied state's when this state was built from it.
@@ -115,6 +119,15 @@ pub struct Leader {
     key_sweep: KeySweep,
     checkpoints: CheckpointSchedule,
     sealing: Sealing,
+}
+
+/// A round whose lookup is running.
+#[derive(Clone, Debug)]
+struct Round {
+    name: u64,
+    request_bytes: usize,
+    /// [`Request::get_signer_index`] of each batch.
+    signer_indexes: Vec<Option<u64>>,
 }
 
 #[derive(Clone, Debug)]
@@ -150,6 +163,7 @@ impl Leader {
             bound_ids: unapplied.iter().flat_map(|entry| &entry.bound_ids).copied().collect(),
             unapplied,
             batch_ids: Vec::new(),
+            refusals: RecentRefusals::new(id_hasher.clone(), state.extension_4.last_refusal_index),
             id_hasher,
             inherited_origins,
             last_refused_index,
@@ -244,17 +258,17 @@ impl Leader {
         batches: Vec<SignBatch>,
         lookups: &[Lookup],
     ) {
-        let Some((_, request_bytes)) = self.rounds.pop_front_if(|(name, _)| *name == round) else {
+        let Some(round) = self.rounds.pop_front_if(|first| first.name == round) else {
             return;
         };
         self.entry.open_batch();
         let mut lookups = lookups;
-        for batch in batches {
+        for (batch, signer_index) in batches.into_iter().zip(round.signer_indexes) {
             let own_lookups =
                 lookups.split_off(..batch.items.len()).expect("each item has a lookup");
-            self.decide_sign_batch(context.summary, batch, own_lookups);
+            self.decide_sign_batch(context.summary, batch, own_lookups, signer_index);
         }
-        self.finish_round(context, request_bytes);
+        self.finish_round(context, round.request_bytes);
     }
 
     /// Decides every input but the requests to sign, which are authorized after those, and looked up.
@@ -277,23 +291,25 @@ impl Leader {
             }
             byte_count += proposal_bytes;
             match proposal.request {
-                Request::Signer(command) if matches!(*command, SignerCommand::Sign { .. }) => {
-                    sign_inputs.push((origin, command))
+                request if request.get_sign_requests().is_some() => {
+                    sign_inputs.push((origin, request))
                 }
                 request => self.decide_request(context, origin, request),
             }
         }
-        let batches: Vec<_> = sign_inputs
-            .iter()
-            .filter_map(|(origin, command)| self.authorize_batch(*origin, command))
-            .collect();
+        let authorize_input = |(origin, request): &(Origin, Request)| {
+            let batch = self.authorize_batch(*origin, request.get_signer_command()?)?;
+            Some((batch, request.get_signer_index()))
+        };
+        let (batches, signer_indexes): (Vec<_>, _) =
+            sign_inputs.iter().filter_map(authorize_input).unzip();
         if batches.is_empty() {
             return self.finish_round(context, byte_count);
         }
         // A later leader of this replica ignores the result.
         self.round_count += 1;
         let round = self.id_hasher.hash_one((self.ballot, self.round_count));
-        self.rounds.push_back((round, byte_count));
+        self.rounds.push_back(Round { name: round, request_bytes: byte_count, signer_indexes });
         context.actions.push(Action::Run(Task::Apply(ApplyTask::LookUp { round, batches })));
     }
 

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use leafsign_protocol::TokenHash;
 use leafsign_protocol::operator::RevokedCertificates;
+use leafsign_protocol::{Refusal, TokenHash};
 
 use super::entry::EntryBuilder;
+use super::operations::{find_outcome, record_outcome};
 use super::tokens::parse_operator_login;
-use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, Origin, Token};
+use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, OperationKey, Origin, Token};
 
 pub(super) const STEP_TOKEN_COUNT: usize = 4096;
 
@@ -40,8 +41,9 @@ impl Revocations {
         origin: Origin,
         operation_id: u128,
     ) {
-        if entry.get_state().recent_operations.contains(&(operation_id, 0)) {
-            return answer_request(entry, origin, operation_id);
+        let key = OperationKey { operation_id, credential_id: 0 };
+        if let Some(result) = find_outcome(entry.get_state(), key) {
+            return answer_request(entry, origin, operation_id, result);
         }
         self.requests.entry(operation_id).or_default().0.push(origin);
         self.advance_first_request(entry);
@@ -92,7 +94,8 @@ impl Revocations {
             None,
             (AdminEvent::RevokeTokens { token_hashes }, description),
         );
-        origins.into_iter().for_each(|origin| answer_request(entry, origin, operation_id));
+        record_outcome(entry, OperationKey { operation_id, credential_id: 0 }, &Ok(()));
+        origins.into_iter().for_each(|origin| answer_request(entry, origin, operation_id, Ok(())));
     }
 }
 
@@ -127,6 +130,11 @@ fn decide_step(entry: &mut EntryBuilder, token_hashes: Vec<TokenHash>, cause: &s
     }
 }
 
-fn answer_request(entry: &mut EntryBuilder, origin: Origin, operation_id: u128) {
-    entry.answer(origin, Answer::Admin { operation_id, result: Ok(()), is_protective: true });
+fn answer_request(
+    entry: &mut EntryBuilder,
+    origin: Origin,
+    operation_id: u128,
+    result: Result<(), Refusal>,
+) {
+    entry.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
 }

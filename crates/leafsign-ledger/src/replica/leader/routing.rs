@@ -149,30 +149,36 @@ impl Leader {
         request: Request,
     ) {
         let entry = &mut self.entry;
+        let signer_index = request.get_signer_index();
         match request {
-            Request::Signer(command) => match Arc::unwrap_or_clone(command) {
-                SignerCommand::OpenSession { session_id, name, min_lease_len } => {
-                    entry.decide(Decision::OpenSession { origin, session_id, name, min_lease_len })
-                }
-                SignerCommand::CloseSession { session_id } => {
-                    entry.decide(Decision::CloseSession { session_id });
-                    entry.answer(origin, Answer::SessionClosed);
-                }
-                SignerCommand::Admin { operation_id, token_hash, request } => {
-                    if let AdminRequest::CreateToken { token_hash, .. } = &request {
-                        self.revocations.record_token_creation(*token_hash);
+            Request::Signer(command) | Request::SignerWithIndex { command, .. } => {
+                match Arc::unwrap_or_clone(command) {
+                    SignerCommand::OpenSession { session_id, name, min_lease_len } => entry
+                        .decide(Decision::OpenSession { origin, session_id, name, min_lease_len }),
+                    SignerCommand::CloseSession { session_id } => {
+                        entry.decide(Decision::CloseSession { session_id });
+                        entry.answer(origin, Answer::SessionClosed);
                     }
-                    admin::decide_admin_request(
-                        entry,
-                        &mut self.rule_index,
-                        origin,
-                        operation_id,
-                        &token_hash,
-                        request,
-                    )
+                    SignerCommand::Admin { operation_id, token_hash, request } => {
+                        if let AdminRequest::CreateToken { token_hash, .. } = &request {
+                            self.revocations.record_token_creation(*token_hash);
+                        }
+                        let answer = admin::decide_admin_request(
+                            entry,
+                            &mut self.rule_index,
+                            &mut self.refusals,
+                            signer_index,
+                            operation_id,
+                            &token_hash,
+                            request,
+                        );
+                        entry.answer(origin, answer)
+                    }
+                    SignerCommand::Sign { .. } => {
+                        unreachable!("requests to sign are looked up first")
+                    }
                 }
-                SignerCommand::Sign { .. } => unreachable!("requests to sign are looked up first"),
-            },
+            }
             Request::Barrier => entry.answer(origin, Answer::Barrier),
             Request::Checkpoint => {
                 self.checkpoints.request_checkpoint();

@@ -10,7 +10,8 @@ use leafsign_protocol::{DeviceProfile, KeyFingerprint, Refusal, TeamId};
 
 use super::Leader;
 use crate::state::{
-    Answer, Batch, Decision, KeyIndex, Lookup, Origin, SignBatch, SignItem, TokenBucket, Verdict,
+    Answer, Batch, Decision, KeyIndex, LedgerState, Lookup, Origin, SignBatch, SignItem,
+    TokenBucket, Verdict,
 };
 use crate::work::AppliedSummary;
 
@@ -26,6 +27,16 @@ pub(super) fn list_bound_ids(hasher: &FixedState, batch: &Batch) -> Vec<u64> {
 
 fn hash_id(hasher: &FixedState, item: &SignItem) -> u64 {
     hasher.hash_one((item.team_id, item.key_index, item.request_id.as_str()))
+}
+
+/// A request's team, key name and request ID. The key may not exist yet.
+#[derive(Hash)]
+struct RequestIdentity<'a>(TeamId, &'a str, &'a str);
+
+impl<'a> RequestIdentity<'a> {
+    fn from_item(state: &'a LedgerState, item: &'a SignItem) -> Self {
+        Self(item.team_id, &state.get_key(item.key_index).identity.name, &item.request_id)
+    }
 }
 
 impl Leader {
@@ -46,7 +57,15 @@ impl Leader {
         let create_item = |request: &SignRequest| {
             let (grant, verdict) = match self.authorize_request(request) {
                 Ok(grant) => (Some(grant), Verdict::Replay),
-                Err(refusal) => (None, Verdict::Refuse(Box::new(refusal))),
+                Err(refusal) => {
+                    let state = self.entry.get_state();
+                    if let Some(token) = state.tokens.get(&request.token_hash) {
+                        let identity =
+                            RequestIdentity(token.team_id, &request.key_name, &request.request_id);
+                        self.refusals.record_refusal(identity, state.header.clock.index);
+                    }
+                    (None, Verdict::Refuse(Box::new(refusal)))
+                }
             };
             let (team_id, key_index, credential_id) = grant.unwrap_or_default();
             let request_id = grant.map(|_| request.request_id.clone()).unwrap_or_default();
@@ -75,6 +94,7 @@ impl Leader {
         summary: &AppliedSummary,
         mut batch: SignBatch,
         lookups: &[Lookup],
+        signer_index: Option<u64>,
     ) {
         let session = batch.fencing_token.counter;
         // The session may have expired during the lookup.
@@ -91,7 +111,7 @@ impl Leader {
             {
                 continue;
             }
-            item.verdict = match self.choose_leaf(summary, session, item, id) {
+            item.verdict = match self.choose_leaf(summary, session, item, id, signer_index) {
                 Ok(leaf) if lookup == Lookup::Unbound => Verdict::Bind(leaf),
                 Ok(leaf) => Verdict::Rebind(leaf),
                 Err(verdict) => verdict,
@@ -101,6 +121,10 @@ impl Leader {
                 self.bound_ids.insert(id);
                 self.batch_ids.push(id);
                 used_keys.push(item.key_index);
+            } else if let Verdict::Refuse(_) = item.verdict {
+                let state = self.entry.get_state();
+                let identity = RequestIdentity::from_item(state, item);
+                self.refusals.record_refusal(identity, state.header.clock.index);
             }
         }
         batch.items.iter_mut().for_each(SignItem::remove_unused_fields);
@@ -148,6 +172,7 @@ impl Leader {
         session: u64,
         item: &SignItem,
         id: u64,
+        signer_index: Option<u64>,
     ) -> Result<u64, Verdict> {
         let refuse = |refusal| Err(Verdict::Refuse(Box::new(refusal)));
         let (key, team) = (
@@ -183,6 +208,10 @@ impl Leader {
             .filter(|rate| self.get_team_bucket(item.team_id, *rate).get_level(now_us) == 0)
         {
             return refuse(Refusal::TeamRateExceeded { rate_limit });
+        }
+        let identity = RequestIdentity::from_item(self.entry.get_state(), item);
+        if self.refusals.is_superseded(identity, signer_index) {
+            return Err(Verdict::Defer { awaits_tree: false });
         }
         let Some(leaf) = self.leases.find_leased_leaf(
             &mut self.entry,

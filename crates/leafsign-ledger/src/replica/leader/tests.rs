@@ -6,7 +6,7 @@ mod size_limits;
 use std::collections::BTreeSet;
 
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
-use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::signer::{SignRequest, SignerCommand};
 use leafsign_protocol::{
     ADMIN_TEAM, MessageDigest, Refusal, ReplicaId, SessionId, Slot, TokenHash,
 };
@@ -106,8 +106,17 @@ impl Harness {
         request: AdminRequest,
     ) -> Result<(), Refusal> {
         self.leader.entry.open_batch();
-        let Leader { entry, rule_index, .. } = &mut self.leader;
-        admin::decide_admin_request(entry, rule_index, ORIGIN, id, &token_hash, request);
+        let Leader { entry, rule_index, refusals, .. } = &mut self.leader;
+        let answer = admin::decide_admin_request(
+            entry,
+            rule_index,
+            refusals,
+            None,
+            id,
+            &token_hash,
+            request,
+        );
+        entry.answer(ORIGIN, answer);
         match self.commit().remove(0) {
             Reply::Answer(Answer::Admin { result, .. }) => result,
             reply => panic!("expected an admin reply, got {reply:?}"),
@@ -151,7 +160,7 @@ impl Harness {
             .iter()
             .map(|item| self.applied.state.look_up(item, &records).unwrap())
             .collect();
-        self.leader.decide_sign_batch(&self.summary, batch, &lookups);
+        self.leader.decide_sign_batch(&self.summary, batch, &lookups, None);
         let reply = self.commit().pop().unwrap();
         self.applied.list_leaves(&reply)
     }

@@ -5,8 +5,10 @@ use leafsign_protocol::operator::{AdminTokenChange, CertificateId};
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash, format_token_id};
 
 use super::entry::{EntryBuilder, Event};
+use super::operations::{find_outcome, record_outcome};
 use crate::state::{
-    ADMIN_TEAM_ID, AdminEvent, Answer, Decision, LedgerState, Origin, Token, TokenLogin,
+    ADMIN_TEAM_ID, AdminEvent, Answer, Decision, LedgerState, OperationKey, Origin, Token,
+    TokenLogin,
 };
 
 /// The login rule of the admin tokens that descend from an operator's certificate. No real rule's
@@ -24,21 +26,24 @@ pub fn decide_admin_token_change(
     change: AdminTokenChange,
     certificate: Option<CertificateId>,
 ) {
+    let key = OperationKey { operation_id, credential_id: 0 };
+    if let Some(result) = find_outcome(entry.get_state(), key) {
+        return entry.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
+    }
     let event = match change {
-        _ if entry.get_state().recent_operations.contains(&(operation_id, 0)) => None,
-        AdminTokenChange::Create { token_hash, role, expires_in_seconds } => Some(create_token(
+        AdminTokenChange::Create { token_hash, role, expires_in_seconds } => create_token(
             entry.get_state(),
             (TokenRole::Admin, certificate.map(create_operator_login)),
             ADMIN_TEAM,
             token_hash,
             Some(role),
             expires_in_seconds,
-        )),
-        AdminTokenChange::Revoke { id } => Some(revoke_token(entry.get_state(), ADMIN_TEAM, &id)),
+        ),
+        AdminTokenChange::Revoke { id } => revoke_token(entry.get_state(), ADMIN_TEAM, &id),
         AdminTokenChange::RevokeAll => unreachable!("`Revocations` decides this change"),
     };
-    let result = event
-        .map_or(Ok(()), |event| event.map(|event| entry.decide_change(operation_id, None, event)));
+    let result = event.map(|event| entry.decide_change(operation_id, None, event));
+    record_outcome(entry, key, &result);
     entry.answer(origin, Answer::Admin { operation_id, result, is_protective: true });
 }
 

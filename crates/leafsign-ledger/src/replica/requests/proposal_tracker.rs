@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_flow::StageMetrics;
+use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::signer::{Shortcut, SignerCommand};
 use leafsign_protocol::{Ballot, Mark, Priority, Slot};
 
@@ -22,8 +23,8 @@ use crate::work::{Caller, Waiter};
 
 /// Bytes of pending proposals, past which submissions are declined.
 const MAX_PENDING_BYTES: usize = 32 << 20;
-/// The low bits of a counter are random, so that a process that resumes from a memory snapshot does
-/// not take an old decision for the answer to a new read.
+/// The low bits of a counter are a hash of the entropy and the clocks, so that a process that resumes
+/// from a memory snapshot does not take an old decision for the answer to a new read.
 const RANDOM_COUNTER_BITS: u32 = 20;
 /// Set in the counter of a shortcut, and in no other.
 const SHORTCUT_BIT: u64 = 1 << 63;
@@ -122,7 +123,8 @@ impl ProposalTracker {
         mark: Option<Mark>,
         timeout: Duration,
     ) {
-        let random_bits = now.entropy >> (u64::BITS - RANDOM_COUNTER_BITS);
+        let hash = derive_id(&(now.entropy, now.wall_time_ms, now.monotonic)) as u64;
+        let random_bits = hash >> (u64::BITS - RANDOM_COUNTER_BITS);
         let pending = PendingProposal::new(proposer, request, mark, now.monotonic + timeout);
         self.insert_proposal(self.next_sequence << RANDOM_COUNTER_BITS | random_bits, pending);
         self.next_sequence += 1;
@@ -286,6 +288,17 @@ mod tests {
         add_barrier(&mut original, 1 << 60);
         add_barrier(&mut copy, 2 << 60);
         assert!(copy.remove_proposal(take_counters(&mut original, 10, 1)[0]).is_none());
+    }
+
+    #[test]
+    fn gives_a_resumed_copy_other_counters_although_its_entropy_repeats() {
+        let [original, copy] = [0, 1].map(|wall_time_ms| {
+            let mut tracker = ProposalTracker::new(Slot(0), 7);
+            let now = Now { wall_time_ms, ..Now::default() };
+            tracker.add_proposal(now, Proposer::Replica, Request::Barrier, None, TIMEOUT);
+            take_counters(&mut tracker, 10, 1)
+        });
+        assert_ne!(original, copy);
     }
 
     #[test]

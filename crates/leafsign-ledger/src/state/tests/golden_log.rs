@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::{DeviceProfile, Refusal, SessionId, TeamId, TokenHash, decode, encode};
 use sha2::{Digest, Sha256};
 
@@ -184,6 +185,15 @@ fn create_log() -> Vec<Entry> {
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
         Decision::CloseSession { session_id: SessionId(1) },
     ]);
+    // The first outcome is removed at once.
+    fixture.apply_valid([0, fixture.wall_time_ms].map(|started_at_ms| {
+        let identity = CallIdentity { started_at_ms, nonce: "nonce".into() };
+        let key = OperationKey { operation_id: identity.derive_operation_id(&()), credential_id };
+        Decision::RecordOutcome { key, result: Err(Refusal::NotFound("key".into())) }
+    }));
+    let result = Err(Refusal::OperationExpired);
+    let answer = Answer::Admin { operation_id: 1, result, is_protective: false };
+    fixture.apply_valid([Decision::Answer { origin: ORIGIN, answer }]);
     fixture.start_epoch(fixture.create_epoch_start(EpochCause::Automatic, vec![70]));
     let seal = Seal::MissingMark(fixture.get_mark());
     fixture.apply_valid([Decision::Seal {

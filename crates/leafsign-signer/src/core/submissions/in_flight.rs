@@ -66,13 +66,6 @@ impl Submissions {
         entry.is_some_and(|entry| entry.slots.remove(&slot) && now < entry.expires_at)
     }
 
-    /// Renumbers every unanswered submission, so that no reply to an earlier copy matches.
-    pub fn discard_outstanding_replies(&mut self) {
-        for entry in std::mem::take(&mut self.in_flight).into_values() {
-            self.add_entry(entry);
-        }
-    }
-
     pub fn list_key_creations(&self) -> Vec<u128> {
         let get_operation_id = |entry: &InFlight| match entry.payload {
             Payload::Admin { operation_id, .. } if entry.payload.is_costly() => Some(operation_id),
@@ -91,6 +84,46 @@ impl Submissions {
         let queued = self.remove_queued_admin_calls(|call, _| call_ids.contains(&call.id));
         let removed = self.in_flight.extract_if(.., is_removed);
         removed.flat_map(|(_, entry)| entry.payload.list_calls()).chain(queued).collect()
+    }
+
+    pub fn record_abandoned_calls(&mut self, call_ids: &BTreeSet<CallId>) {
+        let update_call = |call: &mut Call| call.is_abandoned |= call_ids.contains(&call.id);
+        for entry in self.in_flight.values_mut() {
+            match &mut entry.payload {
+                Payload::Sign { requests, .. } => {
+                    requests.iter_mut().for_each(|pending| update_call(&mut pending.call))
+                }
+                Payload::Admin { call, .. } => update_call(call),
+                Payload::Session(_) => {}
+            }
+        }
+    }
+
+    /// Removes the abandoned calls from the submissions that need a copy. Another signer may have
+    /// refused their retries, and the copy's newer mark would hide that from the leader (I11).
+    fn remove_abandoned_calls(&mut self, needs_copy: impl Fn(&InFlight) -> bool) -> Vec<Call> {
+        let mut calls = Vec::new();
+        self.in_flight.retain(|_, entry| {
+            if !needs_copy(entry) {
+                return true;
+            }
+            match &mut entry.payload {
+                Payload::Sign { requests, permit, .. } => {
+                    let abandoned = requests.extract_if(.., |pending| pending.call.is_abandoned);
+                    calls.extend(abandoned.map(|pending| pending.call));
+                    if requests.is_empty() {
+                        self.stage.window.cancel(permit.clone());
+                    }
+                    !requests.is_empty()
+                }
+                Payload::Admin { call, .. } if call.is_abandoned => {
+                    calls.push(*call);
+                    false
+                }
+                Payload::Admin { .. } | Payload::Session(_) => true,
+            }
+        });
+        calls
     }
 
     pub(super) fn add_payload(&mut self, payload: Payload, expires_at: Duration) {
@@ -170,6 +203,7 @@ impl Core {
             now < entry.expires_at && !entry.slots.iter().any(may_answer)
         };
         let submissions = &mut self.submissions;
+        let abandoned_calls = submissions.remove_abandoned_calls(needs_copy);
         submissions.requeue_excess(needs_copy);
         for (&sequence, entry) in
             submissions.in_flight.iter_mut().filter(|(_, entry)| needs_copy(entry))
@@ -218,12 +252,16 @@ impl Core {
                 context.send(home, SignerMessage::Submit { sequence, timeout_ms, submission });
                 continue;
             };
-            let shortcut = Shortcut { leader, follower, nonce: (context.generate_random)() as u64 };
+            let nonce = context.generate_id(&(session_id, sequence, mark)) as u64;
+            let shortcut = Shortcut { leader, follower, nonce };
             let message =
                 SignerMessage::SubmitByShortcut { sequence, timeout_ms, submission, shortcut };
             entry.slots.insert(follower);
             context.send(follower, message.clone());
             context.send(leader, message);
+        }
+        for call in abandoned_calls {
+            self.refuse_abandoned_call(call, context);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, BATCH_TIME_PER_REQUEST};
+use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::signer::SignRequest;
 
 use super::{Payload, PendingRequest};
@@ -43,13 +44,18 @@ impl Core {
         call_id: CallId,
         token_hash: TokenHash,
         request: AdminRequest,
+        identity: Option<CallIdentity>,
         context: &mut Context<'_>,
     ) {
         let client = self.identify_client(connection_id, &token_hash);
         let Some(call) = self.admit_call(client, call_id, context) else { return };
         let is_slow = matches!(request, AdminRequest::CreateKey(_));
         let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
-        let operation_id = (context.generate_random)();
+        let identity = identity.unwrap_or_else(|| CallIdentity {
+            started_at_ms: self.estimate_ledger_time_ms(context.time),
+            nonce: context.generate_id(&(self.session.id, self.evidence.saved.mark)).to_string(),
+        });
+        let operation_id = identity.derive_operation_id(&(token_hash, &request));
         let payload = Payload::Admin { call, operation_id, token_hash, request: request.into() };
         self.submissions.queue_admin_call(payload, context.time.monotonic + timeout);
     }
@@ -67,7 +73,7 @@ impl Core {
     ) -> Option<Call> {
         let problem = match self.check_accepting() {
             Ok(()) if self.admission.try_admit(client) => {
-                return Some(Call { id: call_id, client });
+                return Some(Call { id: call_id, client, is_abandoned: false });
             }
             Ok(()) => create_unavailable_problem(format!(
                 "this client's requests fill its share of the signer's queue_capacity of {}",

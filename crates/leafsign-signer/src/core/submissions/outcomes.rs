@@ -57,6 +57,10 @@ impl Core {
                 requests.into_iter().for_each(|pending| self.submissions.queue_request(pending));
             }
             (
+                payload @ Payload::Admin { .. },
+                Outcome::Admin { result: Err(Refusal::TreeNotReady), .. },
+            ) => self.submissions.add_entry(InFlight { payload, ..entry }),
+            (
                 Payload::Admin { call, operation_id, token_hash, .. },
                 Outcome::Admin { operation_id: answered_id, result },
             ) if answered_id == operation_id => {
@@ -172,8 +176,8 @@ impl Core {
     ) {
         match refusal {
             Some(Refusal::Unauthenticated) => self.admission.forget_token(&token_hash),
-            // The ledger may reject a malformed request before it looks at the token.
-            Some(Refusal::InvalidRequest(_)) => {}
+            // The ledger may reject these before it looks at the token.
+            Some(Refusal::InvalidRequest(_) | Refusal::OperationExpired) => {}
             _ => self.admission.remember_token(context.time.monotonic, token_hash, None),
         }
     }

@@ -14,6 +14,7 @@ use crate::simulator::report::{Property, Violation, ensure};
 
 impl Checker {
     pub fn record_call(&mut self, call: &Call) {
+        self.record_update(call);
         if let Request::Sign(request, _) = &call.request {
             let request_ids = self.request_ids.entry(request.key_name.to_string()).or_default();
             request_ids.insert(request.request_id.to_string());
@@ -26,6 +27,7 @@ impl Checker {
         call: &Call,
         answer: &Answer,
     ) -> Result<(), Violation> {
+        self.check_update_answer(now_ms, call, answer)?;
         let observe = |mark: &Mark| Observation { mark: *mark, started_at_ms: call.started_at_ms };
         match (&call.request, answer) {
             (Request::Sign(request, _), Answer::Signature(signature, mark)) => {

@@ -138,6 +138,7 @@ impl Checker {
                         }
                     }
                 }
+                Decision::Change(change) => self.check_committed_change(mark, &change.event)?,
                 Decision::CloseSession { .. } => self.count_event("closed_sessions"),
                 Decision::RaiseVersion { .. } if mark.position.index > 0 => {
                     self.count_event("raised_versions")

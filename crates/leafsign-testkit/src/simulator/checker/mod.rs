@@ -3,10 +3,12 @@
 //! | module | checks |
 //! |---|---|
 //! | `answers` | signatures, retries, revocations and counters (P1 to P5) |
+//! | `changes` | that changes are linearizable (I11) |
 //! | `log` | entries, commits, cold starts and seals |
 //! | `stores` | every write of a head or a record |
 
 mod answers;
+mod changes;
 mod log;
 mod stores;
 
@@ -15,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use leafsign_protocol::{Epoch, Mark, MessageDigest};
 
+use self::changes::Update;
 use self::stores::StoreContents;
 use super::history::History;
 use super::report::{Counters, Limit, increment_counter};
@@ -47,6 +50,8 @@ pub struct Checker {
     signatures: BTreeMap<String, Vec<ReturnedSignature>>,
     /// Each acknowledged revocation: the token's ID, the time of the reply, and its entry.
     revocations: Vec<(String, u64, Mark)>,
+    /// The calls that set a team's leaf quota, by that quota.
+    updates: BTreeMap<u64, Update>,
     /// The request IDs that were sent for each key name.
     request_ids: BTreeMap<String, BTreeSet<String>>,
     state_digests: BTreeMap<Mark, MessageDigest>,

@@ -9,7 +9,7 @@ use crate::GlobalOptions;
 use crate::commands::token::AdminRole;
 use crate::operator::OperatorOptions;
 use crate::output::print_result;
-use crate::secrets::{generate_secret, generate_token};
+use crate::secrets::generate_token;
 use crate::time::parse_duration_seconds;
 use crate::user::tokens::resolve_token_id;
 
@@ -72,9 +72,9 @@ pub async fn run(action: Action, options: &GlobalOptions) -> anyhow::Result<()> 
 }
 
 async fn send_change(options: &OperatorOptions, change: AdminTokenChange) -> anyhow::Result<()> {
-    let operation_id =
-        u128::from_le_bytes(*generate_secret().first_chunk().expect("it has 32 bytes"));
+    let operator = options.connect().await?;
+    let operation_id = operator.create_operation_id(&change).await?;
     let create_request =
         || OperatorRequest::ChangeAdminTokens { operation_id, change: change.clone() };
-    options.connect().await?.call_cluster(create_request).await.map(drop)
+    operator.call_cluster(create_request).await.map(drop)
 }

@@ -1,0 +1,49 @@
+//! Gives all attempts of a change one identity, so that at most one of them takes effect.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use http::HeaderValue;
+use leafsign_protocol::ErrorCode;
+use leafsign_protocol::http::{LedgerTime, OPERATION_HEADER};
+use leafsign_protocol::operation::{CallIdentity, derive_id};
+
+use crate::connection::Request;
+use crate::retry::Exchange;
+use crate::{Client, Error};
+
+impl Client {
+    /// Like [`Self::send_with_retries`]. After an `Err`, `request` was not sent.
+    pub(crate) async fn send_identified(
+        &self,
+        mut request: Request,
+        extra_time: Duration,
+    ) -> Result<Exchange, Error> {
+        let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let ledger_time_ms = match self.get_json("/v1/time".into(), Duration::ZERO).await {
+            Ok(LedgerTime { time_ms }) => Some(time_ms),
+            // A signer of release 0.3.0 lacks the route, and ignores the identity.
+            Err(Error::Refused(problem)) if problem.code == ErrorCode::NotFound => None,
+            Err(error) => return Err(error),
+        };
+        let started_at_ms = ledger_time_ms.unwrap_or(local_time.as_millis() as u64);
+        let nonce = format!("{:032x}", derive_id(&(rand::random::<u128>(), local_time)));
+        let identity = HeaderValue::try_from(CallIdentity { started_at_ms, nonce }.to_string());
+        request.headers.insert(OPERATION_HEADER, identity.expect("the identity is visible ASCII"));
+        let start = Instant::now();
+        let mut exchange = self.send_with_retries(request, extra_time).await;
+        if let (None, Err(Error::Refused(problem))) = (ledger_time_ms, &exchange.result)
+            && exchange.has_ambiguous_attempt()
+        {
+            exchange.result = Err(Error::Unavailable {
+                elapsed: start.elapsed(),
+                attempt_count: exchange.attempts.len(),
+                cause: format!(
+                    "an earlier attempt may have caused the refusal: {}",
+                    problem.detail
+                ),
+                problem: None,
+            });
+        }
+        Ok(exchange)
+    }
+}

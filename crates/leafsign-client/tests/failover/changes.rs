@@ -1,0 +1,60 @@
+//! Changes whose first reply is lost.
+
+use http::Method;
+use leafsign_client::{Client, Error};
+use leafsign_protocol::ErrorCode;
+use leafsign_protocol::admin::TeamSpec;
+use leafsign_protocol::http::CreateKeyBody;
+use serde_json::json;
+
+use crate::mock::{Action, MockSigners};
+use crate::{create_client, reply_with_json};
+
+/// The first attempt of each change is lost, and every other one is refused.
+async fn start_signer(has_time_route: bool) -> MockSigners {
+    MockSigners::start(1, move |request| match (&request.method, request.repeat_count) {
+        (&Method::GET, _) if has_time_route => reply_with_json(json!({ "time_ms": 1234 })),
+        (&Method::GET, _) => Action::Refuse(ErrorCode::NotFound),
+        (_, 0) => Action::ResetStream,
+        _ => Action::Refuse(ErrorCode::AlreadyExists),
+    })
+    .await
+}
+
+async fn send_changes(client: &Client) -> [Error; 5] {
+    let team = TeamSpec { name: "team".into(), ..TeamSpec::default() };
+    let key = CreateKeyBody { name: "key".into(), ..CreateKeyBody::default() };
+    [
+        client.create_team(&team).await.err(),
+        client.create_key(&key).await.err(),
+        client.set_key_frozen("key", false).await.err(),
+        client.create_token("team", None).await.err(),
+        client.log_in(None).await.err(),
+    ]
+    .map(Option::unwrap)
+}
+
+#[tokio::test]
+async fn sends_one_identity_per_change_and_reports_the_ledgers_refusal() {
+    let mocks = start_signer(true).await;
+    for error in send_changes(&create_client(&mocks)).await {
+        assert!(matches!(error, Error::Refused(_)), "{error:?}");
+    }
+    let identities =
+        Vec::from_iter(mocks.get_posts().into_iter().map(|post| post.operation.unwrap()));
+    assert!(identities.iter().all(|identity| identity.as_bytes().starts_with(b"1234:")));
+    let attempt_counts = Vec::from_iter(identities.chunk_by(PartialEq::eq).map(<[_]>::len));
+    assert_eq!(attempt_counts, [2; 5]);
+}
+
+#[tokio::test]
+async fn reports_an_unknown_outcome_if_an_earlier_release_refuses_a_retry() {
+    let mocks = start_signer(false).await;
+    let client = create_client(&mocks);
+    for error in send_changes(&client).await {
+        assert!(matches!(error, Error::Unavailable { .. }), "{error:?}");
+    }
+    for error in send_changes(&client).await {
+        assert!(matches!(error, Error::Refused(_)), "{error:?}");
+    }
+}

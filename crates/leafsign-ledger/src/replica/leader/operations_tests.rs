@@ -1,0 +1,138 @@
+//! Late copies of logins and of the operator's changes (I11).
+
+use std::collections::BTreeMap;
+
+use foldhash::fast::FixedState;
+use leafsign_protocol::admin::{AdminRequest, TeamSpec, TokenRole};
+use leafsign_protocol::login::{Login, LoginRule};
+use leafsign_protocol::operation::{CallIdentity, OPERATION_LIFETIME_MS};
+use leafsign_protocol::operator::AdminTokenChange;
+use leafsign_protocol::{Refusal, TokenHash};
+
+use super::admin::decide_admin_request;
+use super::entry::EntryBuilder;
+use super::refusals::RecentRefusals;
+use super::tokens::decide_admin_token_change;
+use crate::replica::io::Now;
+use crate::state::tests::fixture::{ADMIN_TOKEN, Fixture, ORIGIN};
+use crate::state::{Answer, CLUSTER_VERSION, Decision};
+
+const NEW_TOKEN: TokenHash = TokenHash([2; 32]);
+const NOW_MS: u64 = 1_800_000_000_000;
+const ENTRY_INDEX: u64 = 100;
+
+struct Harness {
+    entry: EntryBuilder,
+    refusals: RecentRefusals,
+    signer_index: u64,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let now = Now { wall_time_ms: NOW_MS, ..Now::default() };
+        let mut entry = EntryBuilder::new(now, Fixture::new("h5w8", 1).state, ENTRY_INDEX);
+        entry.decide(Decision::RaiseVersion { cluster_version: CLUSTER_VERSION });
+        let refusals = RecentRefusals::new(FixedState::default(), 0);
+        let mut harness = Self { entry, refusals, signer_index: ENTRY_INDEX - 1 };
+        let spec = TeamSpec { name: "camera".into(), ..TeamSpec::default() };
+        harness.decide_call("team", AdminRequest::CreateTeam(spec)).unwrap();
+        harness
+    }
+
+    fn decide_call(&mut self, nonce: &str, request: AdminRequest) -> Result<(), Refusal> {
+        let is_login = matches!(request, AdminRequest::LogIn(_));
+        let answer = decide_admin_request(
+            &mut self.entry,
+            &mut Default::default(),
+            &mut self.refusals,
+            Some(self.signer_index),
+            create_operation_id(NOW_MS, nonce),
+            &if is_login { TokenHash::default() } else { ADMIN_TOKEN },
+            request,
+        );
+        let Answer::Admin { result, .. } = answer else { panic!("unexpected {answer:?}") };
+        result
+    }
+
+    fn create_rule(&mut self, nonce: &str) {
+        let rule = LoginRule {
+            name: "ci".into(),
+            team: "camera".into(),
+            issuer: "https://issuer.example".into(),
+            audience: "leafsign".into(),
+            claims: [("sub".into(), "job".into())].into(),
+        };
+        self.decide_call(nonce, AdminRequest::CreateLoginRule(rule)).unwrap();
+    }
+
+    fn log_in(&mut self) -> Result<(), Refusal> {
+        let claims = [("iss", "https://issuer.example"), ("sub", "job")];
+        let claims =
+            BTreeMap::from(claims.map(|(name, value)| (name.to_owned(), value.to_owned())));
+        let audiences = vec!["leafsign".into()];
+        let login = Login { audiences, claims: claims.into(), team: None, token_hash: NEW_TOKEN };
+        self.decide_call("login", AdminRequest::LogIn(login))
+    }
+
+    fn change_admin_tokens(&mut self, operation_id: u128, change: AdminTokenChange) {
+        decide_admin_token_change(&mut self.entry, ORIGIN, operation_id, change, None);
+    }
+
+    fn is_new_token_valid(&self) -> bool {
+        self.entry.get_state().authenticate(&NEW_TOKEN).is_ok()
+    }
+}
+
+fn create_operation_id(started_at_ms: u64, nonce: &str) -> u128 {
+    CallIdentity { started_at_ms, nonce: nonce.into() }.derive_operation_id(&())
+}
+
+fn create_token_change() -> AdminTokenChange {
+    AdminTokenChange::Create {
+        token_hash: NEW_TOKEN,
+        role: TokenRole::Admin,
+        expires_in_seconds: None,
+    }
+}
+
+#[test]
+fn copy_of_a_login_does_not_revive_its_token() {
+    let mut harness = Harness::new();
+    harness.create_rule("first");
+    harness.log_in().unwrap();
+    harness.decide_call("delete", AdminRequest::DeleteLoginRule { name: "ci".into() }).unwrap();
+    harness.create_rule("second");
+    harness.log_in().unwrap();
+    assert!(!harness.is_new_token_valid());
+}
+
+#[test]
+fn refused_login_adds_no_state_and_supersedes_its_earlier_copies() {
+    let mut harness = Harness::new();
+    let state_before = harness.entry.get_state().encode();
+    assert!(matches!(harness.log_in(), Err(Refusal::Forbidden(_))));
+    assert_eq!(harness.entry.get_state().encode(), state_before);
+    harness.create_rule("first");
+    assert_eq!(harness.log_in(), Err(Refusal::TreeNotReady));
+    assert!(!harness.is_new_token_valid());
+    harness.signer_index = ENTRY_INDEX;
+    assert_eq!(harness.log_in(), Ok(()));
+}
+
+#[test]
+fn copy_of_a_refused_revocation_by_the_operator_has_no_effect() {
+    let mut harness = Harness::new();
+    let revocation = AdminTokenChange::Revoke { id: NEW_TOKEN.to_token_id() };
+    harness.change_admin_tokens(create_operation_id(NOW_MS, "revoke"), revocation.clone());
+    harness.change_admin_tokens(create_operation_id(NOW_MS, "create"), create_token_change());
+    harness.change_admin_tokens(create_operation_id(NOW_MS, "revoke"), revocation);
+    assert!(harness.is_new_token_valid());
+}
+
+#[test]
+fn expired_change_by_the_operator_has_no_effect() {
+    let mut harness = Harness::new();
+    let operation_id = create_operation_id(NOW_MS - OPERATION_LIFETIME_MS - 1, "create");
+    harness.change_admin_tokens(operation_id, create_token_change());
+    assert!(!harness.is_new_token_valid());
+}

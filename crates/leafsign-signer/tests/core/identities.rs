@@ -1,0 +1,112 @@
+//! The identities of calls and sessions, and the copies that a signer must not send (I11).
+
+use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::operation::{CallIdentity, get_start_time_ms};
+use leafsign_protocol::signer::{Outcome, ReplicaFrame, ReplicaMessage, SignerCommand};
+use leafsign_protocol::{ErrorCode, Refusal, Slot, TokenHash};
+use leafsign_signer::core::{CallId, Input};
+
+use crate::harness::*;
+
+/// Returns the sequence number and the operation ID of the submission.
+fn submit_change(
+    harness: &mut Harness,
+    is_frozen: bool,
+    identity: Option<CallIdentity>,
+) -> (u64, u128) {
+    harness.handle_input(Input::Admin {
+        connection_id: 0,
+        call_id: CallId(0),
+        token_hash: TokenHash([1; 32]),
+        request: AdminRequest::SetKeyFrozen { name: "key".into(), is_frozen },
+        identity,
+    });
+    take_change(harness)
+}
+
+fn take_change(harness: &mut Harness) -> (u64, u128) {
+    match harness.take_commands()[..] {
+        [(_, sequence, SignerCommand::Admin { operation_id, .. })] => (sequence, operation_id),
+        ref commands => panic!("expected one change, got {commands:?}"),
+    }
+}
+
+#[test]
+fn derives_one_operation_id_from_the_identity_on_every_signer() {
+    let (mut first, mut second) = (Harness::start(), Harness::start());
+    second.advance_ms(7);
+    let identity = Some(CallIdentity { started_at_ms: 5, nonce: "nonce".into() });
+    let (_, operation_id) = submit_change(&mut first, true, identity.clone());
+    assert_eq!(submit_change(&mut second, true, identity).1, operation_id);
+    assert_eq!(get_start_time_ms(operation_id), Some(5));
+}
+
+/// A clone of the harness repeats its random values.
+#[test]
+fn resumed_snapshot_repeats_no_operation_id() {
+    let snapshot = Harness::start();
+    let (_, operation_id) = submit_change(&mut snapshot.clone(), false, None);
+    assert_ne!(submit_change(&mut snapshot.clone(), true, None).1, operation_id);
+    let mut later = snapshot;
+    later.time.monotonic += std::time::Duration::from_nanos(1);
+    assert_ne!(submit_change(&mut later, false, None).1, operation_id);
+}
+
+#[test]
+fn resumed_snapshot_repeats_no_session_id() {
+    let snapshot = Harness::start();
+    let [first, second] = [20_000, 30_000].map(|age_ms| {
+        let mut resumed = snapshot.clone();
+        resumed.time.wall_ms += age_ms;
+        resumed.handle_input(Input::Timeout);
+        resumed.advance_ms(5);
+        resumed.open_session()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn starts_a_call_by_the_clock_of_the_home_if_its_own_is_behind() {
+    let mut harness = Harness::start();
+    let wall_time_ms = harness.time.wall_ms + 3_600_000;
+    let frame = ReplicaFrame { wall_time_ms, message: ReplicaMessage::Declined { sequence: 0 } };
+    harness.handle_input(Input::Frame { slot: Slot(0), frame });
+    assert_eq!(get_start_time_ms(submit_change(&mut harness, true, None).1), Some(wall_time_ms));
+}
+
+#[test]
+fn submits_a_deferred_change_again() {
+    let mut harness = Harness::start();
+    let (sequence, operation_id) = submit_change(&mut harness, true, None);
+    let result = Err(Refusal::TreeNotReady);
+    harness.answer(Slot(0), sequence, Outcome::Admin { operation_id, result });
+    assert_eq!(take_change(&mut harness).1, operation_id);
+    assert!(harness.problems.is_empty());
+}
+
+#[test]
+fn sends_no_further_copy_of_an_abandoned_call() {
+    let mut harness = Harness::start();
+    submit_change(&mut harness, false, None);
+    harness.request(1, 5..7);
+    harness.take_batch();
+    harness.handle_input(Input::Abandon([0, 5].map(CallId).into()));
+    harness.handle_input(Input::LinkReset(Slot(0)));
+    assert_eq!(harness.take_batch().requests, [create_request(1, 6)]);
+    assert_eq!(Vec::from_iter(harness.problems.into_keys()), [0, 5]);
+}
+
+#[test]
+fn sends_no_further_copy_after_a_clock_gap() {
+    let mut harness = Harness::start();
+    submit_change(&mut harness, false, None);
+    harness.request(1, 5..6);
+    harness.take_batch();
+    harness.time.wall_ms += 20_000;
+    harness.handle_input(Input::Timeout);
+    harness.advance_ms(5);
+    assert_eq!(harness.sent.len(), 1);
+    harness.open_session();
+    assert!(harness.sent.is_empty());
+    assert_eq!([0, 5].map(|id| harness.problems[&id].code), [ErrorCode::Unavailable; 2]);
+}

@@ -1,0 +1,135 @@
+//! Checks that changes are linearizable, in the order of the committed log.
+//!
+//! Each call that updates a team sets another leaf quota. So the log shows which call an entry comes
+//! from, without the operation IDs that are under test.
+
+use leafsign_ledger::state::{AdminEvent, EXTENSION_4_VERSION, TeamChange};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, TeamStatus};
+use leafsign_protocol::{Epoch, ErrorCode, Mark};
+
+use super::Checker;
+use crate::simulator::call::{Answer, Call, Request};
+use crate::simulator::history::Outline;
+use crate::simulator::report::{Property, Violation, ensure};
+
+#[derive(Default)]
+pub(super) struct Update {
+    team: String,
+    /// The latest restore at the first attempt. A later one can lose the call's outcome.
+    last_restore: Option<Epoch>,
+    /// At the first attempt. Earlier versions than 4 cannot record a refusal.
+    cluster_version: u32,
+    /// The committed entries that apply it, each in another history.
+    marks: Vec<Mark>,
+    /// The time and the entry of each reply that confirms it.
+    confirmations: Vec<(u64, Mark)>,
+    is_refused: bool,
+}
+
+impl Checker {
+    pub(super) fn record_update(&mut self, call: &Call) {
+        let Some((team, quota)) = parse_update(call) else { return };
+        let mark = self.last_commit.expect("clients start after the bootstrap");
+        let Outline { last_restore, cluster_version, .. } = *self.history.get_outline(mark);
+        let update =
+            Update { team: team.into(), last_restore, cluster_version, ..Update::default() };
+        self.updates.entry(quota).or_insert(update);
+    }
+
+    pub(super) fn check_committed_change(
+        &mut self,
+        mark: Mark,
+        event: &AdminEvent,
+    ) -> Result<(), Violation> {
+        let AdminEvent::UpdateTeam { change: TeamChange { leaf_quota: Some(quota), .. }, .. } =
+            *event
+        else {
+            return Ok(());
+        };
+        ensure(self.find_update(quota, mark).is_none(), Property::Linearizability, || {
+            format!("the update to quota {quota} was applied again at {}", mark.position)
+        })?;
+        self.get_update(quota).marks.push(mark);
+        self.check_refusal(quota)
+    }
+
+    pub(super) fn check_update_answer(
+        &mut self,
+        now_ms: u64,
+        call: &Call,
+        answer: &Answer,
+    ) -> Result<(), Violation> {
+        if let Answer::Admin(AdminReply::Team(status), mark) = answer {
+            self.check_team_status(status, *mark, call.started_at_ms)?;
+        }
+        let Some((_, quota)) = parse_update(call) else { return Ok(()) };
+        match answer {
+            Answer::Admin(_, mark) => {
+                self.count_event("confirmed_updates");
+                self.get_update(quota).confirmations.push((now_ms, *mark));
+                ensure(self.find_update(quota, *mark).is_some(), Property::Linearizability, || {
+                    format!("the update to quota {quota} was confirmed, but not applied")
+                })
+            }
+            Answer::Refusal(problem) if problem.code == ErrorCode::NotFound => {
+                self.count_event("refused_updates");
+                let update = self.get_update(quota);
+                update.is_refused = update.cluster_version >= EXTENSION_4_VERSION;
+                self.check_refusal(quota)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_refusal(&self, quota: u64) -> Result<(), Violation> {
+        let Update { last_restore, marks, is_refused, .. } = &self.updates[&quota];
+        let is_applied =
+            marks.iter().any(|mark| self.history.get_outline(*mark).last_restore == *last_restore);
+        ensure(!(*is_refused && is_applied), Property::Linearizability, || {
+            format!("the update to quota {quota} was both refused and applied")
+        })
+    }
+
+    /// A status has the latest update of its history, which has every one confirmed before the call.
+    fn check_team_status(
+        &self,
+        status: &TeamStatus,
+        mark: Mark,
+        started_at_ms: u64,
+    ) -> Result<(), Violation> {
+        let mut latest = None;
+        for (&quota, update) in self.updates.iter().filter(|(_, it)| it.team == status.name) {
+            let applied = self.find_update(quota, mark);
+            latest = latest.max(applied.map(|applied| applied.position.index));
+            let is_required = update.confirmations.iter().any(|&(time_ms, confirmation)| {
+                time_ms < started_at_ms && !self.is_separated_by_restore(confirmation, mark)
+            });
+            ensure(applied.is_some() || !is_required, Property::Linearizability, || {
+                format!("{status:?} lacks the confirmed update to quota {quota}")
+            })?;
+        }
+        let shown = status.leaf_quota.and_then(|quota| self.find_update(quota, mark));
+        ensure(shown.map(|mark| mark.position.index) == latest, Property::Linearizability, || {
+            format!("{status:?} lacks the update of entry {latest:?}")
+        })
+    }
+
+    /// Returns the entry that applied the update in the history that ends at `last`.
+    fn find_update(&self, quota: u64, last: Mark) -> Option<Mark> {
+        let mut marks = self.updates.get(&quota)?.marks.iter().copied();
+        marks.find(|mark| self.history.is_ancestor(*mark, last))
+    }
+
+    fn get_update(&mut self, quota: u64) -> &mut Update {
+        self.updates.get_mut(&quota).expect("a client has sent the update")
+    }
+}
+
+/// Returns the team and the leaf quota that `call` sets.
+fn parse_update(call: &Call) -> Option<(&str, u64)> {
+    let (Request::Admin(request) | Request::Attempt(request, _)) = &call.request else {
+        return None;
+    };
+    let AdminRequest::UpdateTeam { name, update } = request else { return None };
+    Some((name, update.leaf_quota?))
+}

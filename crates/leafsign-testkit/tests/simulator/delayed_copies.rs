@@ -1,0 +1,223 @@
+//! A copy of an answered request arrives late, and must have no effect (I11).
+
+use leafsign_protocol::ErrorCode;
+use leafsign_protocol::admin::{AdminRequest, KeyState, TeamSpec};
+use leafsign_protocol::mutants::Mutant;
+use leafsign_protocol::operation::CallIdentity;
+use leafsign_testkit::simulator::{
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, TEAM, Violation, World,
+    create_key_request, create_quota_update,
+};
+
+use crate::script::*;
+
+/// Below the signer's timeout, and long enough for the calls that overtake the delayed copy.
+const DELAY_MS: u64 = 3000;
+
+fn create_two_signer_settings() -> Settings {
+    let mut settings = Settings { signer_count: 2, ..create_settings() };
+    settings.timing.session_timeout_ms = 10 * DELAY_MS;
+    settings
+}
+
+fn create_freeze_request(is_frozen: bool) -> AdminRequest {
+    AdminRequest::SetKeyFrozen { name: MAIN_KEY.into(), is_frozen }
+}
+
+/// Returns the code of the refusal, if there is one.
+fn call_signer(world: &mut World, index: usize, request: Request) -> Outcome<Option<ErrorCode>> {
+    Ok(match world.call_signer(index, request, 10_000)?.expect("the signer answers") {
+        Answer::Refusal(problem) => Some(problem.code),
+        _ => None,
+    })
+}
+
+fn apply_change(world: &mut World, request: AdminRequest) -> Outcome {
+    assert_eq!(call_signer(world, 1, Request::Admin(request))?, None);
+    Ok(())
+}
+
+/// Applies more changes than the ledger remembers by their count.
+fn apply_other_changes(world: &mut World) -> Outcome {
+    for quota in 1000..2100 {
+        world.send_request(1, Request::Admin(create_quota_update(TEAM, quota)));
+    }
+    apply_change(world, create_quota_update(TEAM, 2100))
+}
+
+fn delay_first_signer(world: &mut World, replicas: Vec<NodeId>, duration_ms: u64) {
+    cut_links(world, vec![NodeId::Signer(0)], replicas, Cut::Hold, duration_ms);
+}
+
+/// The first signer's next submission waits in the link to its home, and a second copy is answered.
+fn delay_first_copy(world: &mut World) -> Outcome {
+    choose_home(world, 1)?;
+    delay_first_signer(world, vec![rank_replicas(world)[1]], DELAY_MS);
+    Ok(())
+}
+
+/// Checks that the refused `request` has spent no leaf, and that a new attempt gets one.
+fn check_settled_refusal(world: &mut World, request: Request, expected_spent: u64) -> Outcome {
+    apply_change(world, create_freeze_request(false))?;
+    world.run_for(DELAY_MS)?;
+    if get_key_status(world, MAIN_KEY)?.spent != expected_spent {
+        let description = format!("{request} spent a leaf after its refusal");
+        return Err(Violation { property: Property::Linearizability, description });
+    }
+    assert_eq!(call_signer(world, 0, request)?, None);
+    Ok(())
+}
+
+#[test]
+fn hedged_unfreeze_does_not_undo_a_later_freeze() {
+    assert_passes(&create_two_signer_settings(), |world| {
+        let mut attempt_count = 0;
+        // The client chooses its first signer.
+        for index in [0, 1, 0, 1] {
+            cut_links(
+                world,
+                vec![NodeId::Signer(index)],
+                list_replicas(world),
+                Cut::Hold,
+                DELAY_MS,
+            );
+            world.send_with_retries(Request::Admin(create_freeze_request(false)));
+            world.run_for(DELAY_MS / 2)?;
+            attempt_count = attempt_count.max(world.take_call_results()[0].attempt_count);
+            let freeze = Request::Admin(create_freeze_request(true));
+            assert_eq!(call_signer(world, 1 - index, freeze)?, None);
+            world.run_for(DELAY_MS)?;
+            assert_eq!(get_key_status(world, MAIN_KEY)?.state, KeyState::Frozen);
+        }
+        assert!(attempt_count > 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn refused_change_is_not_applied_later() {
+    let settings = create_two_signer_settings();
+    assert_caught(Mutant::ForgetsOperations, Property::Linearizability, settings, |world| {
+        delay_first_copy(world)?;
+        let update = Request::Admin(create_quota_update("late", 1));
+        assert_eq!(call_signer(world, 0, update)?, Some(ErrorCode::NotFound));
+        let spec = TeamSpec { name: "late".into(), ..TeamSpec::default() };
+        apply_change(world, AdminRequest::CreateTeam(spec))?;
+        world.run_for(DELAY_MS)
+    });
+}
+
+#[test]
+fn change_is_not_applied_again_after_many_others() {
+    let settings = create_two_signer_settings();
+    assert_caught(Mutant::ForgetsOperations, Property::Linearizability, settings, |world| {
+        delay_first_copy(world)?;
+        assert_eq!(call_signer(world, 0, Request::Admin(create_quota_update(TEAM, 1)))?, None);
+        apply_other_changes(world)?;
+        world.run_for(DELAY_MS)
+    });
+}
+
+#[test]
+fn resumed_signer_does_not_repeat_a_change_whose_outcome_is_removed() {
+    let settings = create_two_signer_settings();
+    assert_caught(Mutant::ForgetsOperations, Property::Linearizability, settings, |world| {
+        delay_first_signer(world, list_replicas(world), 50);
+        world.send_request(0, Request::Admin(create_quota_update(TEAM, 1)));
+        world.run_for(20)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(185_000)?;
+        apply_other_changes(world)?;
+        let nodes = vec![NodeId::Signer(0)];
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: DELAY_MS });
+        world.run_for(2 * DELAY_MS)
+    });
+}
+
+#[test]
+fn request_spends_no_leaf_after_its_retry_was_refused() {
+    let settings = create_two_signer_settings();
+    assert_caught(Mutant::AcceptsSupersededCopy, Property::Linearizability, settings, |world| {
+        sign(world, MAIN_KEY)?;
+        let spent = get_key_status(world, MAIN_KEY)?.spent;
+        apply_change(world, create_freeze_request(true))?;
+        // No copy arrives before the signer's timeout.
+        delay_first_signer(world, list_replicas(world), 2 * DELAY_MS);
+        let request = world.create_sign_request(MAIN_KEY);
+        assert_eq!(call_signer(world, 0, request.clone())?, Some(ErrorCode::Unavailable));
+        assert_eq!(call_signer(world, 1, request.clone())?, Some(ErrorCode::KeyFrozen));
+        check_settled_refusal(world, request, spent)
+    });
+}
+
+#[test]
+fn request_spends_no_leaf_after_an_earlier_leader_refused_its_retry() {
+    let settings = create_two_signer_settings();
+    assert_caught(Mutant::AcceptsSupersededCopy, Property::Linearizability, settings, |world| {
+        sign(world, MAIN_KEY)?;
+        let spent = get_key_status(world, MAIN_KEY)?.spent;
+        apply_change(world, create_freeze_request(true))?;
+        delay_first_copy(world)?;
+        let request = world.create_sign_request(MAIN_KEY);
+        assert_eq!(call_signer(world, 0, request.clone())?, Some(ErrorCode::Unavailable));
+        assert_eq!(call_signer(world, 1, request.clone())?, Some(ErrorCode::KeyFrozen));
+        kill(world, vec![rank_replicas(world)[0]], 2 * DELAY_MS);
+        check_settled_refusal(world, request, spent)
+    });
+}
+
+#[test]
+fn signs_a_refused_request_on_a_signer_that_has_not_seen_the_refusal() {
+    assert_passes(&create_two_signer_settings(), |world| {
+        sign(world, MAIN_KEY)?;
+        apply_change(world, create_freeze_request(true))?;
+        cut_links(world, list_replicas(world), vec![NodeId::Signer(0)], Cut::Hold, 300);
+        let request = world.create_sign_request(MAIN_KEY);
+        assert_eq!(call_signer(world, 1, request.clone())?, Some(ErrorCode::KeyFrozen));
+        apply_change(world, create_freeze_request(false))?;
+        assert_eq!(call_signer(world, 0, request)?, None);
+        Ok(())
+    });
+}
+
+#[test]
+fn answers_each_signer_that_has_an_attempt_of_one_key_creation() {
+    assert_passes(&create_two_signer_settings(), |world| {
+        let signers = vec![NodeId::Signer(0), NodeId::Signer(1)];
+        cut_links(world, signers, rank_replicas(world).split_off(1), Cut::Drop, 60_000);
+        world.run_for(DELAY_MS)?;
+        for index in [0, 1] {
+            let identity = CallIdentity { started_at_ms: 0, nonce: "nonce".into() };
+            let request = create_key_request(&format!("key-{index}"), "h5w2", 40);
+            let attempt = Request::Attempt(request, identity);
+            world.send_request(1 - index, attempt.clone());
+            assert_eq!(call_signer(world, index, attempt.clone())?, None);
+            assert_eq!(call_signer(world, index, attempt)?, None);
+        }
+        Ok(())
+    });
+}
+
+/// The signer cannot tell the attempt from a new one, which a caller may make after a refusal.
+#[test]
+#[should_panic(expected = "known issue: an attempt that a proxy holds open spends a leaf")]
+fn known_issue_unread_attempt_spends_a_leaf_after_its_retry_was_refused() {
+    let settings = create_two_signer_settings();
+    let mut reports = run_on_seeds(&settings, |world| {
+        sign(world, MAIN_KEY)?;
+        let spent = get_key_status(world, MAIN_KEY)?.spent;
+        apply_change(world, create_freeze_request(true))?;
+        world.inject_fault(Fault::Freeze { nodes: vec![NodeId::Signer(0)], duration_ms: 500 });
+        let request = world.create_sign_request(MAIN_KEY);
+        world.send_request(0, request.clone());
+        assert_eq!(call_signer(world, 1, request.clone())?, Some(ErrorCode::KeyFrozen));
+        check_settled_refusal(world, request, spent)
+    });
+    let violation = reports.next().unwrap().violation;
+    assert_ne!(
+        violation.as_ref().map(|violation| violation.property),
+        Some(Property::Linearizability),
+        "known issue: an attempt that a proxy holds open spends a leaf"
+    );
+    assert_eq!(violation, None);
+}
