@@ -26,6 +26,8 @@ Refusing repeats in the ledger alone was rejected: it forgets ended tokens, and 
 Requiring a VM generation ID was rejected, because nothing can check that the hypervisor changes it.
 
 **What remains.** Two secrets for the same caller, team, role and lifetime coincide if the clock repeats to the nanosecond too. The ledger then refuses the second, unless the first has ended.
+A model-made test of this fix found that a backup with only one of two keys that 0.3.0 made from one seed restores that key unfrozen. If their heights differ, it then repeats the other's leaves.
+The stores hold only a hash of the lost key, so a fix needs each key's identifier in the record. `known_issue_restore_keeps_a_key_frozen_whose_twin_it_loses` shows it.
 TLS draws its keys and nonces inside its library.
 
 **Cost.** None measured; each derivation is one hash.

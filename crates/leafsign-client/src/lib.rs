@@ -46,7 +46,7 @@ use parking_lot::Mutex;
 pub use audit::{AuditPages, EncodedAuditPage};
 pub use config::{ClientConfig, TOKEN_VARIABLE};
 pub use error::Error;
-pub use message::{Message, MessageFile};
+pub use message::{FileVersion, Message, MessageFile};
 pub use retry::{Attempt, AttemptOutcome};
 pub use signing::{BatchRequest, Signature, UnverifiedReply};
 pub use tls::create_tls_config;

@@ -40,6 +40,23 @@ pub struct MessageFile {
     max_read_offset: AtomicU64,
 }
 
+/// Changes when a file is modified or replaced.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct FileVersion {
+    device_and_inode: (u64, u64),
+    len: u64,
+    /// A writer can restore the modification time, but not the change time.
+    times: [i64; 4],
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        let times =
+            [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
+        Self { device_and_inode: (metadata.dev(), metadata.ino()), len: metadata.len(), times }
+    }
+}
+
 pub(crate) type RequestBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, Error>>;
 
 impl MessageFile {
@@ -110,16 +127,10 @@ impl MessageFile {
     }
 
     fn check_unmodified(&self) -> std::io::Result<()> {
-        // A writer can restore the modification time, but not the change time.
-        let get_version = |metadata: &Metadata| {
-            let times =
-                [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-            (metadata.dev(), metadata.ino(), metadata.len(), times)
-        };
         let has_more_bytes = self.file.read_at(&mut [0], self.get_len())? > 0;
         let metadata =
             if self.is_at_path { self.path.metadata()? } else { self.file.metadata()? };
-        if has_more_bytes || get_version(&metadata) != get_version(&self.metadata) {
+        if has_more_bytes || FileVersion::from(&metadata) != FileVersion::from(&self.metadata) {
             return Err(std::io::Error::other("the file changed while it was being read"));
         }
         Ok(())

@@ -34,8 +34,12 @@ pub fn persist_file(
     persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> std::io::Result<()> {
     file.as_file().sync_all()?;
-    persist(file)?;
-    File::open(get_parent_directory(path))?.sync_all()
+    let file = persist(file)?;
+    match File::open(get_parent_directory(path)) {
+        // A directory can be writable and not readable. Journaling file systems commit a file's rename with it.
+        Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => file.sync_all(),
+        directory => directory?.sync_all(),
+    }
 }
 
 fn write_file(

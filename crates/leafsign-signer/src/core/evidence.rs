@@ -31,11 +31,15 @@ pub enum SavedStateError {
     OtherCluster,
 }
 
+fn hash_authority(authority: &str) -> [u8; 16] {
+    *Sha256::digest(authority).first_chunk().expect("a digest has 32 bytes")
+}
+
 impl SavedState {
-    /// Returns the format tag, the fields, `authority` and the SHA-256 of those. `authority` is the
+    /// Returns the format tag, the fields, a hash of `authority` and the SHA-256 of those. `authority` is the
     /// public key of the cluster's certificate authority, and identifies the cluster.
     pub fn encode(&self, authority: &str) -> Vec<u8> {
-        let fields = leafsign_protocol::encode(&(self, Some(authority)));
+        let fields = leafsign_protocol::encode(&(self, Some(hash_authority(authority))));
         let mut bytes = [FORMAT_TAG, &fields[..]].concat();
         bytes.extend_from_slice(&Sha256::digest(&bytes));
         bytes
@@ -49,9 +53,9 @@ impl SavedState {
             .filter(|(contents, checksum)| Sha256::digest(contents)[..] == checksum[..])
             .ok_or(SavedStateError::Checksum)?;
         let fields = contents.strip_prefix(FORMAT_TAG).ok_or(SavedStateError::Format)?;
-        let (state, Appended(saved_authority)): (Self, Appended<Option<String>>) =
+        let (state, Appended(saved_authority)): (Self, Appended<Option<[u8; 16]>>) =
             leafsign_protocol::decode(fields).map_err(|_| SavedStateError::Format)?;
-        match saved_authority.is_none_or(|saved| saved == authority) {
+        match saved_authority.is_none_or(|saved| saved == hash_authority(authority)) {
             true => Ok(state),
             false => Err(SavedStateError::OtherCluster),
         }

@@ -104,11 +104,11 @@ fn create_jobs(args: &Args) -> anyhow::Result<Vec<FileJob>> {
 }
 
 fn create_job(input: &Path, args: &Args) -> anyhow::Result<FileJob> {
-    let mut len = None;
+    let (mut len, mut version) = (None, None);
     if !is_stream(input) {
         let metadata = input.metadata().with_context(|| input.display().to_string())?;
         ensure!(!metadata.is_dir(), "{} is a directory: list the files in it", input.display());
-        len = Some(metadata.len());
+        (len, version) = (Some(metadata.len()), Some((&metadata).into()));
     }
     let output = match &args.output {
         Some(output) => output.clone(),
@@ -126,7 +126,7 @@ fn create_job(input: &Path, args: &Args) -> anyhow::Result<FileJob> {
         }
     };
     let annotations = create_annotations(len.map(|_| input), args)?;
-    Ok(FileJob { input: input.into(), output, len, annotations })
+    Ok(FileJob { input: input.into(), output, len, version, annotations })
 }
 
 /// `file` is `None` for a stream.

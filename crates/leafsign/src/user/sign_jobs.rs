@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use leafsign_client::{BatchRequest, Client, Error, Message, MessageFile, Signature};
+use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature};
 use leafsign_lms::{HssPublicKey, HssSignature};
 use leafsign_protocol::formats::convert_signature_to_lms;
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
@@ -30,11 +30,14 @@ const FILE_PROGRESS_LEN: u64 = 64 * 1024;
 const SHA384_LEN: u64 = 48;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct FileJob {
     pub input: PathBuf,
     pub output: PathBuf,
     /// `None` for a pipe.
     pub len: Option<u64>,
+    /// Of `input` when the command started; `None` for a pipe.
+    pub version: Option<FileVersion>,
     pub annotations: Attributes,
 }
 
@@ -148,8 +151,7 @@ impl FileSigner<'_> {
             }
             (None, _) => self.sign_small_files(jobs).await,
         };
-        let (format, outputs) =
-            (self.options.format, jobs.iter().map(|job| job.output.clone()).collect::<Vec<_>>());
+        let (format, outputs) = (self.options.format, jobs.to_vec());
         // The client has verified each signature, so it has the public key.
         let public_key = match results.iter().any(Result::is_ok) {
             true => self.client.get_public_key(&self.options.key).await.unwrap_or_default(),
@@ -159,7 +161,7 @@ impl FileSigner<'_> {
             outputs
                 .into_iter()
                 .zip(results)
-                .map(|(path, result)| write_signature(path, result?, format, &public_key))
+                .map(|(job, result)| write_signature(job, result?, format, &public_key))
                 .collect()
         };
         let results =
@@ -260,11 +262,15 @@ fn read_message(path: PathBuf, prehash: Option<Prehash>) -> Result<Bytes, Error>
 }
 
 fn write_signature(
-    path: PathBuf,
+    FileJob { input, output: path, version, .. }: FileJob,
     signature: Signature,
     format: SignatureFormat,
     public_key: &[u8],
 ) -> FileResult {
+    // A digest or a small file is read only once, before its request.
+    if version.is_some() && version != input.metadata().ok().as_ref().map(FileVersion::from) {
+        return Err(anyhow::anyhow!("the file changed while it was being signed").into());
+    }
     let bytes = match format {
         SignatureFormat::Hss => &signature.bytes,
         SignatureFormat::Lms => {
@@ -304,6 +310,7 @@ mod tests {
             input: PathBuf::new(),
             output: PathBuf::new(),
             len,
+            version: None,
             annotations: Attributes::default(),
         };
         let jobs: Vec<_> = lens.into_iter().map(create_job).collect();

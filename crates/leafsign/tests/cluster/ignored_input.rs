@@ -1,5 +1,6 @@
 //! Input that must be refused or checked, because ignoring it would report a false success.
 
+use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use reqwest::Method;
 use serde_json::json;
 
@@ -79,4 +80,31 @@ fn audit_verify_refuses_a_repeated_annotation() {
         sed -i 's/"file":/"file":"forged",&/' audit"#,
     );
     fixture.assert_failure("leafsign audit verify audit", 1, "duplicate");
+}
+
+#[test]
+fn sign_fails_for_a_file_that_is_replaced_after_it_was_hashed() {
+    let fixture = Fixture::start("h5w4");
+    fixture.write_file("image", "old");
+    let (started_sender, started) = std::sync::mpsc::channel();
+    let (path, signer_address) = (fixture.get_path("image"), fixture.cluster.get_signer(0).address);
+    // The command connects only once it has the digest.
+    let proxy = MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |mut client| {
+        std::fs::write(&path, "replaced").unwrap();
+        let _ = started_sender.send(());
+        async move {
+            let mut signer = tokio::net::TcpStream::connect(signer_address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut signer).await
+        }
+    });
+    let mut config = fixture.load_config();
+    (config.endpoints, config.regions) =
+        (vec![format!("https://{}", proxy.address)], Default::default());
+    fixture.write_file("proxy.toml", toml::to_string(&config).unwrap());
+    fixture.assert_failure(
+        "leafsign --config proxy.toml sign --key key --prehash sha256 image",
+        1,
+        "the file changed",
+    );
+    assert!(started.try_recv().is_ok() && !fixture.get_path("image.sig").exists());
 }

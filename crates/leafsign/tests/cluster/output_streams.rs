@@ -95,3 +95,16 @@ fn output_files_survive_a_power_loss() {
         "leafsign verify --public-key {directory}/key.pub --signature {directory}/a.sig a"
     ));
 }
+
+#[test]
+fn writes_to_a_directory_that_it_cannot_read() {
+    // Root reads every directory unless it drops these capabilities.
+    let prefix = match rustix::process::geteuid().is_root() {
+        true => "setpriv --bounding-set=-dac_override,-dac_read_search --inh-caps=-all",
+        false => "",
+    };
+    Fixture::start("h5w4").run_shell(&format!(
+        "echo a > a; mkdir -m 333 drop; if {prefix} ls drop; then exit 1; fi
+        {prefix} leafsign sign --key key a --output drop/a.sig; chmod 755 drop; test -s drop/a.sig"
+    ));
+}

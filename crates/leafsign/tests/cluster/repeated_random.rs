@@ -38,6 +38,39 @@ fn upgrade_freezes_the_keys_that_share_a_seed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a restored key shares its seed with a lost one")]
+fn known_issue_restore_keeps_a_key_frozen_whose_twin_it_loses() {
+    let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).start();
+    let api = Api::connect(&cluster, Version::HTTP_2);
+    restart_with_repeated_bytes(&cluster, &cluster.ledgers);
+    create_key(&api, "first");
+    cluster.run_command(["cluster", "backup", "--output", "backup"]);
+    api.create_key(json!({ "name": "second", "params": "h10w2" }));
+    let sign_message = |key, message: u8| {
+        wait_until("the ledger decides", || {
+            let reply =
+                api.sign(key, [message]).header("accept", "application/json").send().unwrap();
+            let is_decided = [200, 409].contains(&reply.status().as_u16());
+            is_decided.then(|| reply.json::<serde_json::Value>().unwrap()["leaf_index"].as_u64())
+        })
+    };
+    let spent_leaves =
+        Vec::from_iter((0..32).map(|message| sign_message("second", message).unwrap()));
+
+    cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    cluster.run_command("cluster restore --backup backup --data-dir data/ledger-0".split(' '));
+    cluster.ledgers.iter().for_each(Node::start);
+    cluster.run_command("recover --restored --yes --accept-key-loss second".split(' '));
+    cluster.wait_until_ready();
+    assert!(
+        sign_message("first", u8::MAX).is_none_or(|leaf| !spent_leaves.contains(&leaf)),
+        "known issue: a restored key shares its seed with a lost one"
+    );
+}
+
+#[test]
 fn signer_generates_distinct_tokens() {
     let (cluster, _) = start_cluster("");
     cluster.run_command(["team", "create", "boot"]);
