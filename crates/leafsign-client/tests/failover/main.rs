@@ -3,6 +3,7 @@
 mod changed_files;
 mod changes;
 mod gateways;
+mod known_issues;
 mod mock;
 mod overload;
 mod silence;

@@ -7,6 +7,7 @@ mod delayed_copies;
 mod divergence;
 mod failover;
 mod kept_entries;
+mod known_issues;
 mod limits;
 mod liveness;
 mod lost_keys;

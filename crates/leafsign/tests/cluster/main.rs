@@ -19,6 +19,7 @@ mod examples;
 mod faults;
 mod ignored_input;
 mod key_limits;
+mod known_issues;
 mod links;
 mod login;
 mod networks;

@@ -8,7 +8,7 @@ use leafsign_testkit::cluster::{Cluster, Node, copy_directory, expect_success, w
 use crate::signing_fixture::create_builder;
 
 const INIT: &str = "leafsign cluster init spec.toml --output-directory";
-const REPLACE: &str = "leafsign cluster replace spec.toml --node operator";
+pub const REPLACE: &str = "leafsign cluster replace spec.toml --node operator";
 
 #[test]
 fn authority_restored_on_a_new_machine_revokes_every_earlier_certificate() {
@@ -102,7 +102,7 @@ fn wait_for_reload(node: &Node, previous_count: usize) {
     wait_until("the node reloads", || (count_reloads(node) > previous_count).then_some(()));
 }
 
-fn run_shell(cluster: &Cluster, script: &str) -> String {
+pub fn run_shell(cluster: &Cluster, script: &str) -> String {
     let mut command = Command::new("bash");
     command.args(["-ec", &format!("leafsign() {{ \"$0\" \"$@\"; }}; {script}")]);
     cluster.set_environment(command.arg(cluster.binary()));
@@ -110,7 +110,7 @@ fn run_shell(cluster: &Cluster, script: &str) -> String {
 }
 
 /// Copies the operator's current certificate and files to the directory `name`.
-fn save_operator(cluster: &Cluster, name: &str) {
+pub fn save_operator(cluster: &Cluster, name: &str) {
     run_shell(cluster, &format!("mkdir {name} && cp -Rp operator operator.toml {name}"));
 }
 
@@ -123,7 +123,7 @@ fn list_status_errors(cluster: &Cluster, name: &str) -> Vec<String> {
     replicas.filter(|row| row["status"].is_null()).map(ToString::to_string).collect()
 }
 
-fn wait_until_refused(cluster: &Cluster, name: &str) {
+pub fn wait_until_refused(cluster: &Cluster, name: &str) {
     wait_until("every replica refuses the certificate as revoked", || {
         let errors = list_status_errors(cluster, name);
         let refusals = errors.iter().filter(|error| error.to_lowercase().contains("revoked"));

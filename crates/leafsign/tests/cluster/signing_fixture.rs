@@ -106,6 +106,12 @@ impl Fixture {
         expect_success(&mut self.create_shell(script))
     }
 
+    /// Runs `script`, and returns its standard error if it fails.
+    pub fn find_error(&self, script: &str) -> Option<String> {
+        let output = self.create_shell(script).output().unwrap();
+        (!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
     pub fn is_successful(&self, script: &str) -> bool {
         self.create_shell(script).output().unwrap().status.success()
     }

@@ -1,0 +1,190 @@
+//! The README's known issues that the simulator can show. Each test is expected to fail.
+
+use leafsign_protocol::TokenHash;
+use leafsign_protocol::admin::{AdminRequest, TeamUpdate};
+use leafsign_testkit::simulator::{
+    Answer, Cut, Fault, MAIN_KEY, NodeId, Request, Settings, Stop, StoreDegradation, TEAM, World,
+    run_scenario,
+};
+
+use crate::script::*;
+use crate::seals::create_tolerant_settings;
+
+/// Outlasts every scenario.
+const FAULT_DURATION_MS: u64 = 3_600_000;
+const MAX_FAILOVER_MS: u64 = 3000;
+const TEAM_TOKEN: TokenHash = TokenHash([77; 32]);
+
+/// Returns the result of `scenario`, which must violate none of the simulator's properties.
+fn observe_scenario<T>(scenario: fn(&mut World) -> Outcome<T>) -> T {
+    let mut result = None;
+    let settings = Settings { has_regions: true, ..create_tolerant_settings(3) };
+    let report = run_scenario(0, settings, |world| {
+        keep_signing(world, 1000)?;
+        scenario(world).map(|value| result = Some(value))
+    });
+    assert_eq!(report.violation, None);
+    result.expect("the scenario ran to its end")
+}
+
+/// Sends new requests until one is signed, and returns whether that took at most `timeout_ms`.
+fn try_sign_within(world: &mut World, timeout_ms: u64) -> Outcome<bool> {
+    let deadline_ms = world.now_ms + timeout_ms;
+    while world.now_ms < deadline_ms {
+        if try_sign(world, 0, MAIN_KEY, deadline_ms - world.now_ms)? {
+            return Ok(true);
+        }
+        world.run_for(50)?;
+    }
+    Ok(false)
+}
+
+/// Returns whether signing outlasts the leaves that are already reserved and built.
+fn try_sign_beyond_reserve(world: &mut World) -> Outcome<bool> {
+    (0..2500).try_fold(true, |is_signed, _| Ok(is_signed && try_sign_within(world, 10_000)?))
+}
+
+/// Sets the `rate_limit` of [`TEAM`], and creates [`TEAM_TOKEN`].
+fn set_up_team(
+    world: &mut World,
+    rate_limit: Option<u64>,
+    expires_in_seconds: Option<u64>,
+) -> Outcome {
+    let (team, update) = (String::from(TEAM), TeamUpdate { rate_limit, ..TeamUpdate::default() });
+    for request in [
+        AdminRequest::UpdateTeam { name: team.clone(), update },
+        AdminRequest::CreateToken { team, token_hash: TEAM_TOKEN, expires_in_seconds, role: None },
+    ] {
+        let answer = world.call_signer(0, Request::Admin(request), 5000)?;
+        assert!(matches!(answer, Some(Answer::Admin(..))), "{answer:?}");
+    }
+    Ok(())
+}
+
+fn create_team_request(world: &mut World) -> Request {
+    let mut request = world.create_sign_request(MAIN_KEY);
+    if let Request::Sign(sign_request, message) = &mut request {
+        sign_request.token_hash = TEAM_TOKEN;
+        // The simulator later sends the original ID with the admin token.
+        sign_request.request_id = format!("team-{message}").replace(" of ", "-").into();
+    }
+    request
+}
+
+fn try_sign_as_team(world: &mut World) -> Outcome<bool> {
+    let request = create_team_request(world);
+    Ok(matches!(world.call_signer(0, request, 5000)?, Some(Answer::Signature(..))))
+}
+
+fn replace_leader(world: &mut World) -> Outcome {
+    kill(world, rank_replicas(world)[..1].to_vec(), FAULT_DURATION_MS);
+    sign(world, MAIN_KEY)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leader that no signer reaches keeps leading")]
+fn known_issue_signing_continues_when_no_signer_reaches_the_leader() {
+    let is_signed = observe_scenario(|world| {
+        let (replica, signer) = (rank_replicas(world)[0], NodeId::Signer(0));
+        cut_links(world, vec![signer], vec![replica], Cut::Drop, FAULT_DURATION_MS);
+        cut_links(world, vec![replica], vec![signer], Cut::Drop, FAULT_DURATION_MS);
+        try_sign_beyond_reserve(world)
+    });
+    assert!(is_signed, "known issue: a leader that no signer reaches keeps leading");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a follower whose disk hangs is ready")]
+fn known_issue_follower_with_a_hung_disk_is_not_ready() {
+    let is_ready = observe_scenario(|world| {
+        let follower = rank_slots(world)[2];
+        world.set_disk_delay(follower, FAULT_DURATION_MS);
+        keep_signing(world, 30_000)?;
+        let is_ready = world.are_all_replicas_ready();
+        kill(world, vec![NodeId::Replica(follower)], 0);
+        Ok(is_ready)
+    });
+    assert!(!is_ready, "known issue: a follower whose disk hangs is ready");
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow stores make elections time out")]
+fn known_issue_failover_with_slow_stores_adds_only_their_latency() {
+    let is_signed = observe_scenario(|world| {
+        const DELAY_MS: u64 = 700;
+        let until_ms = world.now_ms + FAULT_DURATION_MS;
+        let degradation = StoreDegradation { delay_ms: DELAY_MS, until_ms, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+        keep_signing(world, 5000)?;
+        kill(world, vec![rank_replicas(world)[0]], FAULT_DURATION_MS);
+        // Two votes, the new leader's first entry, the record and the binding are written in turn.
+        try_sign_within(world, MAX_FAILOVER_MS + 5 * DELAY_MS)
+    });
+    assert!(is_signed, "known issue: slow stores make elections time out");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an old disk needs the retired stores")]
+fn known_issue_replica_on_a_disk_from_before_a_move_votes() {
+    let is_signed = observe_scenario(|world| {
+        let (nodes, old_stores) = (list_replicas(world), world.list_stores());
+        world.inject_fault(Fault::TakeSnapshot);
+        world.inject_fault(Fault::MoveStores(2));
+        keep_signing(world, 1000)?;
+        world.wait_for_recovery()?;
+        assert!(world.is_move_finished());
+        isolate(world, old_stores, FAULT_DURATION_MS);
+        kill(world, vec![nodes[1]], FAULT_DURATION_MS);
+        world.inject_fault(Fault::RestoreDisks { nodes: vec![nodes[0]], snapshot: 0 });
+        try_sign_within(world, 30_000)
+    });
+    assert!(is_signed, "known issue: an old disk needs the retired stores");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new leader refills the rate limit")]
+fn known_issue_rate_limit_holds_across_a_leader_change() {
+    const RATE_LIMIT: u64 = 10;
+    let (spent_count, max_count) = observe_scenario(|world| {
+        set_up_team(world, Some(RATE_LIMIT), None)?;
+        world.run_for(2000)?;
+        let (first_spent, start_ms) = (get_key_status(world, MAIN_KEY)?.spent, world.now_ms);
+        let nodes = vec![rank_replicas(world)[0]];
+        let (how, downtime_ms) = (Stop::Terminate, FAULT_DURATION_MS);
+        world.inject_fault_after(1000, Fault::Stop { nodes, how, downtime_ms });
+        while world.now_ms < start_ms + 4000 {
+            let request = create_team_request(world);
+            world.send_request(0, request);
+            world.run_for(10)?;
+        }
+        let spent_count = get_key_status(world, MAIN_KEY)?.spent - first_spent;
+        // The limit allows a burst of one second.
+        Ok((spent_count, RATE_LIMIT * (1000 + world.now_ms - start_ms) / 1000))
+    });
+    assert!(
+        spent_count <= max_count,
+        "known issue: a new leader refills the rate limit: {spent_count} leaves exceed {max_count}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an expired token signs under the next leader")]
+fn known_issue_token_stays_expired_across_a_leader_change() {
+    let is_signed = observe_scenario(|world| {
+        set_up_team(world, None, Some(10))?;
+        assert!(try_sign_as_team(world)?, "the new token is refused");
+        let nodes = vec![rank_replicas(world)[0]];
+        world.inject_fault(Fault::SetClocks {
+            nodes,
+            offset_ms: 7000,
+            duration_ms: FAULT_DURATION_MS,
+        });
+        let deadline_ms = world.now_ms + 15_000;
+        while try_sign_as_team(world)? {
+            assert!(world.now_ms < deadline_ms, "the token does not expire");
+        }
+        replace_leader(world)?;
+        try_sign_as_team(world)
+    });
+    assert!(!is_signed, "known issue: an expired token signs under the next leader");
+}

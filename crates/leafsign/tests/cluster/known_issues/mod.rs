@@ -1,0 +1,8 @@
+//! The README's known issues. Each test asserts the right behaviour, and is expected to fail.
+
+mod certificates;
+mod commands;
+mod postgres;
+mod requests;
+mod restores;
+mod stores;

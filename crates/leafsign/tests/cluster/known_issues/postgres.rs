@@ -1,0 +1,64 @@
+//! The certificates of PostgreSQL stores.
+
+use std::process::Command;
+use std::time::Duration;
+
+use leafsign_testkit::cluster::{Node, expect_success, wait_until};
+use leafsign_testkit::postgres::PostgresServer;
+
+use crate::operations::read_metric;
+use crate::signing_fixture::create_builder;
+
+const ALTERNATIVE_NAMES: &str = "-addext subjectAltName=DNS:localhost,IP:127.0.0.1";
+
+/// Gives `server` a new self-signed certificate, with the `options` of `openssl req`.
+fn renew_certificate(server: &PostgresServer, options: &str) {
+    let mut command = Command::new("openssl");
+    command.args(["req", "-x509", "-subj", "/CN=localhost"]).args(options.split_whitespace());
+    command.arg("-key").arg(server.get_path("server.key"));
+    expect_success(command.arg("-out").arg(server.get_path("server.crt")));
+    server.run_sql("postgres", &["SELECT pg_reload_conf()"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a certificate with only a common name is refused")]
+fn known_issue_store_certificate_needs_only_a_common_name() {
+    let server = PostgresServer::start();
+    let url = server
+        .create_store("store")
+        .replace("127.0.0.1", "localhost")
+        .replace("verify-ca", "verify-full");
+    renew_certificate(&server, "");
+    server.restart();
+    let cluster = create_builder().reservation_stores(vec![url]).create_files();
+    cluster.ledgers.iter().for_each(Node::start);
+    let is_accepted = wait_until("the bootstrap succeeds or names the certificate", || {
+        let output =
+            cluster.create_command(["cluster", "bootstrap", "--timeout", "3"]).output().unwrap();
+        let is_refused = String::from_utf8_lossy(&output.stderr).contains("not valid for name");
+        (output.status.success() || is_refused).then_some(output.status.success())
+    });
+    assert!(is_accepted, "known issue: a certificate with only a common name is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the expiry metric keeps the old certificate's date")]
+fn known_issue_store_certificate_metric_follows_a_renewal() {
+    const SERIES: &str = r#"leafsign_store_certificate_expiry_timestamp_seconds{host="127.0.0.1"}"#;
+    let server = PostgresServer::start();
+    let cluster = create_builder()
+        .signer_count(1)
+        .reservation_stores(vec![server.create_store("store")])
+        .start();
+    let read_expiry = || wait_until(SERIES, || read_metric(cluster.get_ledger(0), SERIES));
+    // A reconnection after a timeout also updates the metric, so one renewal could pass by chance.
+    for validity_days in 10..15 {
+        let old_expiry = read_expiry();
+        renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days {validity_days}"));
+        std::thread::sleep(Duration::from_secs(10));
+        assert!(
+            read_expiry() != old_expiry,
+            "known issue: the expiry metric keeps the old certificate's date"
+        );
+    }
+}
