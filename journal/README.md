@@ -94,3 +94,28 @@ Each entry records one design decision: the problem, the options with their numb
 - [Figures of release 0.2.0](release-0.2.0.md). **Replaced** by those of [0.3.0](release-0.3.0.md).
 - [Figures of release 0.1.0](release-0.1.0.md). **Replaced** by those of [0.2.0](release-0.2.0.md).
 - [The baseline](baseline.md), and what changed until 0.1.0.
+
+## Bugs
+
+- [A backup reported success, and did not hold the data](bug-backups-without-data.md).
+- [`dev` printed a store that it did not use](bug-dev-ignored-store.md).
+- [A signer with a snapshot's clock accepted expired ID tokens](bug-expired-id-token.md).
+- [`cluster init` shipped another cluster's key-encryption key](bug-foreign-key-encryption-key.md).
+- [A gateway's success counted as a signer's](bug-gateway-success.md).
+- [Routes ignored parameters that they did not know](bug-ignored-parameters.md).
+- [A restore dropped or exhausted keys without need](bug-keys-lost-without-need.md).
+- [A late copy of an answered request took effect](bug-late-copy-undoes-change.md).
+- [An older build discarded every replica's data](bug-older-build-discards-data.md).
+- [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
+- [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
+- [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
+- [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
+- [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).
+- [A restore dropped confirmed entries that a disk held](bug-restore-drops-confirmed-entries.md).
+- [Revoked logins counted against the limit for ever](bug-revoked-logins-counted.md).
+- [`sign` succeeded with a signature that did not match the file](bug-signature-of-another-file.md).
+- [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).
+- [One request put every replica in a crash loop](bug-size-limit-after-proposal.md).
+- [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).
+- [Three verifiers accepted what they must refuse](bug-verifiers-accepted-too-much.md).
+- [Fixes that are written and not in the product](unfinished-fixes.md).
