@@ -66,6 +66,8 @@ pub enum Mutant {
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.
     SkipsRetirement,
+    /// A write counts on a response that names other bytes (H1, S1).
+    AcceptsAnyWriteResponse,
     /// The sync of a removed entry counts for the entry that replaced it.
     AcceptsStaleSync,
     /// The acknowledgement of a slot's other ID counts for its voter.

@@ -15,7 +15,7 @@ mod store_url;
 
 pub use object_store;
 
-pub use self::bucket::{is_object_absent, open_bucket};
+pub use self::bucket::{compute_content_etag, is_object_absent, open_bucket};
 pub use self::certificates::list_certificate_expiry_times;
 pub use self::error::{StoreError, describe_error};
 pub use self::object::{ObjectName, Versioned, WriteOutcome};

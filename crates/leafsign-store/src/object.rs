@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -28,7 +29,8 @@ pub struct Versioned {
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum WriteOutcome {
-    /// The write is durable.
+    /// The write is durable, by a response that names its bytes. A process that resumes from a memory
+    /// snapshot can receive the response to another write, on the same TLS connection.
     Written { version: String },
     /// The condition failed, possibly because an earlier attempt of this write was applied.
     Conflict,
@@ -68,11 +70,12 @@ fn derive_version(nonce: &str, bytes: &[u8]) -> String {
     hex::encode(&Sha256::new_with_prefix(nonce).chain_update(bytes).finalize()[..ID_BYTES])
 }
 
-/// Returns hexadecimal digits from the kernel's generator; a memory snapshot repeats a process's.
+/// Returns unique hexadecimal digits. A resumed virtual machine can repeat the kernel's random bytes,
+/// so they depend on the clock too.
 pub(crate) fn generate_id() -> String {
     let mut bytes = [0; ID_BYTES];
     getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
-    hex::encode(bytes)
+    derive_version(&format!("{:?}", SystemTime::now()), &bytes)
 }
 
 #[cfg(test)]

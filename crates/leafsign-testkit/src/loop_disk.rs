@@ -20,19 +20,54 @@ pub struct LoopDisk {
     pub mount_point: PathBuf,
     mount_options: String,
     directory: TempDir,
+    /// Whether `directory` is a mounted pool.
+    is_thin: bool,
 }
 
 impl LoopDisk {
     /// `mount_options` is a list for `mount -o`, such as `defaults`.
     pub fn create(mount_options: &str) -> Self {
+        Self::create_disk(mount_options, false)
+    }
+
+    /// Creates a thin-provisioned disk, for [`Self::set_pool_full`].
+    pub fn create_thin() -> Self {
+        Self::create_disk("defaults", true)
+    }
+
+    /// While the pool is full, the sync of a new data block fails, and the journal still works.
+    pub fn set_pool_full(&self, is_full: bool) {
+        assert!(self.is_thin, "only a thin-provisioned disk has a pool");
+        let mut filler = File::create(self.directory.path().join("filler")).unwrap();
+        if is_full {
+            std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+        }
+    }
+
+    fn create_disk(mount_options: &str, is_thin: bool) -> Self {
         let directory = tempfile::Builder::new().prefix("leafsign-disk-").tempdir().unwrap();
+        if is_thin {
+            let arguments = ["-t", "tmpfs", "-o", "size=64m,huge=never", "tmpfs"];
+            expect_success(Command::new("mount").args(arguments).arg(directory.path()));
+        }
         fs::set_permissions(directory.path(), Permissions::from_mode(0o755)).unwrap();
         let image_path = directory.path().join("image");
         File::create(&image_path).unwrap().set_len(IMAGE_BYTES).unwrap();
-        expect_success(Command::new("mkfs.ext4").arg("-q").arg(image_path));
+        expect_success(
+            Command::new("mkfs.ext4")
+                .args(["-q", "-b", "4096", "-J", "size=16,location=512M"])
+                .arg(&image_path),
+        );
+        if is_thin {
+            // The journal is in this range.
+            expect_success(
+                Command::new("fallocate").args(["-o", "512M", "-l", "20M"]).arg(image_path),
+            );
+        }
         // No periodic commit of the journal may stand in for a missing sync.
         let mount_options = format!("loop,commit=600,{mount_options}");
-        let disk = Self { mount_point: directory.path().join("mount"), mount_options, directory };
+        let disk =
+            Self { mount_point: directory.path().join("mount"), mount_options, directory, is_thin };
         fs::create_dir(&disk.mount_point).unwrap();
         disk.mount();
         disk
@@ -70,6 +105,7 @@ impl LoopDisk {
 
 impl Drop for LoopDisk {
     fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(&self.mount_point).status();
+        let path = if self.is_thin { self.directory.path() } else { &self.mount_point };
+        let _ = Command::new("umount").arg("--lazy").arg(path).status();
     }
 }

@@ -113,6 +113,8 @@ impl Service {
             .https_only(!is_enabled(&self.options, ClientConfigKey::AllowHttp))
             .user_agent(get_option(ClientConfigKey::UserAgent).unwrap_or("leafsign".into()))
             .connect_timeout(STALL_TIMEOUT)
+            // After status 303, a PUT would continue as a GET, whose success says nothing.
+            .redirect(reqwest::redirect::Policy::none())
             .http1_only()
             .no_gzip()
             .no_brotli()

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use md5::{Digest, Md5};
 use object_store::path::Path;
 use object_store::{
     Error, GetOptions, ObjectStore, PutMode, PutResult, Result, RetryError, UpdateVersion,
@@ -98,6 +99,45 @@ impl BucketClient {
 impl Object for BucketObject {
     async fn read(self: Arc<Self>) -> BackendResult<Option<Versioned>> {
         let cached = self.cache.lock().clone();
+        self.fetch_object(cached).await
+    }
+
+    async fn write(
+        self: Arc<Self>,
+        bytes: Bytes,
+        expected_version: Option<&str>,
+    ) -> BackendResult<WriteOutcome> {
+        let client = &self.client;
+        // The additional reads would hide from the probe that the server ignores a condition.
+        let is_probe = self.path.filename() == Some(PROBE_NAME);
+        // This leaves only a deletion between the read and the write; see journal/store-backends.md.
+        if let Some(expected_version) = expected_version
+            && !*client.checks_existence.get_or_try_init(|| client.probe_existence_check()).await?
+            && !is_probe
+            && self.clone().read().await?.is_none_or(|object| object.version != expected_version)
+        {
+            return Ok(WriteOutcome::Conflict);
+        }
+        let Some(response) = client.put_object(&self.path, bytes.clone(), expected_version).await?
+        else {
+            // On GCS, a rewrite of the same bytes changes the generation but not the ETag.
+            *self.cache.lock() = None;
+            return Ok(WriteOutcome::Conflict);
+        };
+        let object = if is_probe || response.e_tag == Some(compute_content_etag(&bytes)) {
+            self.cache_copy(bytes, response.e_tag, response.version)?
+        } else {
+            // Only a response with a body names the bytes, so this read has no condition.
+            let stored = self.fetch_object(None).await?.filter(|object| object.bytes == bytes);
+            stored.ok_or("the write was acknowledged, but the object does not hold its bytes")?
+        };
+        Ok(WriteOutcome::Written { version: object.version })
+    }
+}
+
+impl BucketObject {
+    /// Transfers the bytes unless the object has the ETag of `cached`.
+    async fn fetch_object(&self, cached: Option<CachedCopy>) -> BackendResult<Option<Versioned>> {
         let if_none_match = cached.as_ref().map(|copy| copy.etag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         match (self.client.store.get_opts(&self.path, options).await, cached) {
@@ -112,33 +152,6 @@ impl Object for BucketObject {
         }
     }
 
-    async fn write(
-        self: Arc<Self>,
-        bytes: Bytes,
-        expected_version: Option<&str>,
-    ) -> BackendResult<WriteOutcome> {
-        let client = &self.client;
-        // This leaves only a deletion between the read and the write; see journal/store-backends.md.
-        if let Some(expected_version) = expected_version
-            && !*client.checks_existence.get_or_try_init(|| client.probe_existence_check()).await?
-            // The read would hide from the probe that the server ignores `If-Match`.
-            && self.path.filename() != Some(PROBE_NAME)
-            && self.clone().read().await?.is_none_or(|object| object.version != expected_version)
-        {
-            return Ok(WriteOutcome::Conflict);
-        }
-        let Some(response) = client.put_object(&self.path, bytes.clone(), expected_version).await?
-        else {
-            // On GCS, a rewrite of the same bytes changes the generation but not the ETag.
-            *self.cache.lock() = None;
-            return Ok(WriteOutcome::Conflict);
-        };
-        let object = self.cache_copy(bytes, response.e_tag, response.version)?;
-        Ok(WriteOutcome::Written { version: object.version })
-    }
-}
-
-impl BucketObject {
     fn cache_copy(
         &self,
         bytes: Bytes,
@@ -152,6 +165,12 @@ impl BucketObject {
         *self.cache.lock() = Some(CachedCopy { etag, object: object.clone() });
         Ok(object)
     }
+}
+
+/// Returns the ETag that names `bytes`: their MD5 digest. Azure, S3 Express and buckets with SSE-KMS
+/// have opaque ETags instead.
+pub fn compute_content_etag(bytes: &[u8]) -> String {
+    format!("\"{}\"", hex::encode(Md5::digest(bytes)))
 }
 
 /// Returns whether the store itself reports that the object is absent. A 404 from a gateway, or for

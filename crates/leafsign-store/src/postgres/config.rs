@@ -1,4 +1,6 @@
 //! The settings of a connection, from the URL, the environment and files, as libpq finds them.
+//!
+//! Unlike libpq, every `sslmode` but `disable` authenticates a server on another machine.
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -60,12 +62,18 @@ fn load_tls_config(database: &Database) -> Result<(SslMode, rustls::ClientConfig
     let optional_verification =
         if root.is_some() { Verification::Chain } else { Verification::None };
     let (ssl_mode, verification) = match &*mode {
-        _ if database.is_unix_socket() => (SslMode::Disable, Verification::None),
+        _ if database.is_unix_socket() && database.is_local() => {
+            (SslMode::Disable, Verification::None)
+        }
         "disable" => (SslMode::Disable, Verification::None),
         "verify-full" => (SslMode::Require, Verification::Full),
         // Anyone can obtain a certificate for some name from a public CA.
         _ if uses_system_roots => return Err("sslrootcert=system needs sslmode=verify-full".into()),
         "verify-ca" if root.is_none() => return Err("sslmode=verify-ca needs sslrootcert".into()),
+        "allow" | "prefer" | "require" if !database.is_local() => (
+            SslMode::Require,
+            if root.is_some() { Verification::Chain } else { Verification::Full },
+        ),
         "verify-ca" | "require" => (SslMode::Require, optional_verification),
         "allow" | "prefer" => (SslMode::Prefer, optional_verification),
         _ => return Err(format!("PGSSLMODE is {mode:?}, not one of {}", SSL_MODES.join(", "))),

@@ -14,6 +14,7 @@ use crate::store_url::Database;
 
 /// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
 const CONNECT_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(2);
+const FOREIGN_RESPONSE: &str = "the response belongs to another request";
 const TABLE: &str = "public.leafsign_objects";
 /// Only `name` is indexed and each page keeps free space, so updates are heap-only and are pruned
 /// without a vacuum. A vacuum that truncates the table would lock it.
@@ -49,6 +50,9 @@ impl Connection {
             config.postgres.connect(config.tls).await.map_err(|error| {
                 match (describe_error(&error), config.missing_password_cause) {
                     (text, Some(cause)) if text.contains("password") => format!("{text} ({cause})"),
+                    (text, _) if text.contains("UnknownIssuer") => {
+                        format!("{text} (sslrootcert must have the server's certificate or its CA)")
+                    }
                     (text, _) => text,
                 }
             })?;
@@ -88,9 +92,10 @@ impl Connection {
         let cached_version = cached.as_ref().map(|object| &*object.version);
         let row = self.client.query_opt(&self.statements.select, &[&name, &cached_version]).await?;
         let Some(row) = row else { return Ok(None) };
+        let version = row.try_get(0)?;
         Ok(Some(match row.try_get::<_, Option<Vec<u8>>>(1)? {
-            Some(bytes) => Versioned { bytes: bytes.into(), version: row.try_get(0)? },
-            None => cached.ok_or_else(|| format!("the row {name} of {TABLE} has no bytes"))?,
+            Some(bytes) => Versioned { bytes: bytes.into(), version },
+            None => cached.filter(|object| object.version == version).ok_or(FOREIGN_RESPONSE)?,
         }))
     }
 
@@ -102,15 +107,19 @@ impl Connection {
     ) -> BackendResult<WriteOutcome> {
         let (version, Statements { insert, update, .. }) =
             (generate_version(bytes), &self.statements);
-        let row_count = match expected_version {
+        let row = match expected_version {
             Some(expected) => {
-                self.client.execute(update, &[&name, &version, &bytes, &expected]).await?
+                self.client.query_opt(update, &[&name, &version, &bytes, &expected]).await?
             }
-            None => self.client.execute(insert, &[&name, &version, &bytes]).await?,
+            None => self.client.query_opt(insert, &[&name, &version, &bytes]).await?,
         };
-        if row_count == 0 {
+        let Some(row) = row else {
             check_durability(&self.client).await?;
             return Ok(WriteOutcome::Conflict);
+        };
+        // `version` is a hash of `bytes` and a nonce.
+        if row.try_get::<_, &str>(0)? != version {
+            return Err(FOREIGN_RESPONSE.into());
         }
         Ok(WriteOutcome::Written { version })
     }
@@ -126,11 +135,11 @@ impl Statements {
         );
         let insert = format!(
             "INSERT INTO {TABLE} (name, version, bytes) SELECT $1, $2, $3 WHERE {is_durable} \
-             ON CONFLICT DO NOTHING"
+             ON CONFLICT DO NOTHING RETURNING version"
         );
         let update = format!(
             "UPDATE {TABLE} SET version = $2, bytes = $3 \
-             WHERE name = $1 AND version = $4 AND {is_durable}"
+             WHERE name = $1 AND version = $4 AND {is_durable} RETURNING version"
         );
         let (select, insert, update) =
             tokio::join!(client.prepare(&select), client.prepare(&insert), client.prepare(&update));

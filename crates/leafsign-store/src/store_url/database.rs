@@ -96,19 +96,21 @@ impl Database {
         self.host.starts_with('/')
     }
 
-    /// Returns whether the connection leaves the machine, and the URL does not verify the server.
+    /// Returns whether the connection stays on this machine.
+    pub fn is_local(&self) -> bool {
+        match self.config.get_hostaddrs() {
+            [] => {
+                self.is_unix_socket()
+                    || self.host == "localhost"
+                    || self.host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+            }
+            addresses => addresses.iter().all(IpAddr::is_loopback),
+        }
+    }
+
+    /// Returns whether the connection leaves the machine, and the URL turns TLS off.
     pub fn is_unverified(&self) -> bool {
-        let is_local = self.is_unix_socket()
-            || self.host == "localhost"
-            || self.host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
-        let get_parameter = |name| self.parameters.get(name).map(String::as_str);
-        !is_local
-            && !matches!(
-                (get_parameter("sslmode"), get_parameter("sslrootcert")),
-                (Some("verify-ca" | "verify-full"), _)
-                    | (Some("require"), Some(_))
-                    | (None, Some("system"))
-            )
+        !self.is_local() && self.parameters.get("sslmode").is_some_and(|mode| mode == "disable")
     }
 }
 

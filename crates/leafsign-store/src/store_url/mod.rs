@@ -241,14 +241,11 @@ mod tests {
     #[test]
     fn reports_a_remote_database_without_a_verified_certificate() {
         for (location, is_unverified) in [
-            ("host/db", true),
-            ("host/db?sslmode=require", true),
-            ("host/db?sslrootcert=/ca.pem", true),
-            ("host/db?sslmode=require&sslrootcert=/ca.pem", false),
-            ("host/db?sslmode=verify-full", false),
-            ("host/db?sslrootcert=system", false),
-            ("127.0.0.1/db", false),
-            ("%2Frun%2Fpostgresql/db", false),
+            ("host/db", false),
+            ("host/db?sslmode=disable", true),
+            ("localhost/db?sslmode=disable&hostaddr=192.0.2.1", true),
+            ("127.0.0.1/db?sslmode=disable", false),
+            ("%2Frun%2Fpostgresql/db?sslmode=disable", false),
         ] {
             let url = StoreUrl::parse(&format!("postgres://user@{location}")).unwrap();
             assert_eq!(url.is_unverified_database(), is_unverified, "{url}");

@@ -3,7 +3,6 @@
 //! It has conditional `GET` and `PUT`, accepts any bucket and any signature, and lists nothing.
 
 use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{ETAG, IF_MATCH, IF_NONE_MATCH, LAST_MODIFIED};
 use http::{Method, Request, Response, StatusCode};
+use leafsign_store::compute_content_etag;
 use parking_lot::Mutex;
 use rand_distr::{Distribution, LogNormal};
 
@@ -86,7 +86,7 @@ impl State {
         std::thread::sleep(service_time / 2);
         let response = match *request.method() {
             Method::GET => self.read_object(request),
-            Method::PUT => self.write_object(request),
+            Method::PUT => self.write_object(request, class),
             _ => Ok(create_error_response(StatusCode::NOT_IMPLEMENTED, "NotImplemented")),
         };
         std::thread::sleep(service_time / 2);
@@ -107,7 +107,7 @@ impl State {
         Ok(response.body(bytes)?)
     }
 
-    fn write_object(&self, request: &Request<Bytes>) -> HttpResult {
+    fn write_object(&self, request: &Request<Bytes>, class: ServiceClass) -> HttpResult {
         self.write_count.fetch_add(1, Ordering::Relaxed);
         let (path, headers) = (request.uri().path(), request.headers());
         let mut objects = self.objects.lock();
@@ -124,9 +124,10 @@ impl State {
                 "PreconditionFailed",
             ));
         }
-        let mut hasher = DefaultHasher::new();
-        request.body().hash(&mut hasher);
-        let etag = format!("\"{:016x}\"", hasher.finish());
+        let etag = match class {
+            ServiceClass::Express => format!("\"{:032x}\"", rand::random::<u128>()),
+            ServiceClass::Instant | ServiceClass::Standard => compute_content_etag(request.body()),
+        };
         objects.insert(path.to_owned(), (etag.clone(), request.body().clone()));
         Ok(Response::builder().header(ETAG, etag).body(Bytes::new())?)
     }

@@ -91,6 +91,13 @@ pub enum Fault {
         snapshot: SnapshotIndex,
         lag_duration_ms: u64,
     },
+    /// Resumes the replicas from a snapshot. The first request for each object is lost, and gets the
+    /// response to the first one after that snapshot, as if the store's kernel retransmitted it.
+    ReplayStoreResponses {
+        slots: Vec<Slot>,
+        snapshot: SnapshotIndex,
+        lag_duration_ms: u64,
+    },
     /// Runs copies of replicas beside them: live clones, or a restore drill.
     RunCopies(Copies),
     /// Runs a copy of a signer beside it.

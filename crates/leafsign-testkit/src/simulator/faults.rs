@@ -88,6 +88,14 @@ impl World {
                     .into_iter()
                     .for_each(|node| self.revert_memory(node, snapshot, lag_duration_ms));
             }
+            Fault::ReplayStoreResponses { slots, snapshot, lag_duration_ms } => {
+                for node in slots.into_iter().map(NodeId::Replica) {
+                    self.revert_memory(node, snapshot, lag_duration_ms);
+                    self.stores
+                        .iter_mut()
+                        .for_each(|store| store.responses.start_replay(node, snapshot));
+                }
+            }
             Fault::RunCopies(copies) => {
                 self.checker.causes.has_copied_replica = true;
                 self.start_split(copies)

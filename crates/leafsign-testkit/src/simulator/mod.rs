@@ -39,6 +39,7 @@ mod snapshot;
 mod step;
 mod store;
 mod store_operator;
+mod store_responses;
 mod trace;
 mod workers;
 mod workload;

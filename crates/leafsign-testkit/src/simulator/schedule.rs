@@ -120,6 +120,11 @@ const COPY_KINDS: &[Kind] = &[
     (15, |schedule, world| schedule.generate_revert(world, world.list_nodes())),
     (20, Schedule::generate_drill),
     (25, Schedule::generate_clones),
+    (20, |schedule, world| {
+        let (snapshot, slots) = (schedule.choose_snapshot(world)?, schedule.choose_slots(world));
+        let lag_duration_ms = choose(&mut schedule.rng, &[0, 4000]);
+        Some(Fault::ReplayStoreResponses { slots, snapshot, lag_duration_ms })
+    }),
 ];
 
 /// Faults that only true assertions make safe.

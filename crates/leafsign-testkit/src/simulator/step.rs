@@ -18,6 +18,7 @@ use super::report::{Property, Violation, ensure};
 use super::settings::choose;
 use super::signer::SignerEvent;
 use super::store::parse_store_index;
+use super::store_responses::StoreConnection;
 use super::trace;
 use super::world::World;
 
@@ -145,9 +146,15 @@ impl World {
         let StoreRequest { address, sequence, operation, .. } = request;
         let store_index = parse_store_index(&address.url);
         let (store, now_ms) = (&mut self.stores[store_index], self.now_ms);
-        let (mut result, degradation) =
-            (store.run_operation(now_ms, address.name, operation), store.get_degradation(now_ms));
-        if let Ok(StoreResult::Written { .. }) = result {
+        let connection = StoreConnection { caller, name: address.name };
+        let replayed = store.responses.replay_response(connection, &operation);
+        let (is_replayed, degradation) = (replayed.is_some(), store.get_degradation(now_ms));
+        let mut result =
+            replayed.unwrap_or_else(|| store.run_operation(now_ms, address.name, operation));
+        store.responses.record_response(connection, self.snapshots.len(), &result);
+        if is_replayed {
+            self.checker.count_event("replayed_store_responses");
+        } else if let Ok(StoreResult::Written { .. }) = result {
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
             tracing::debug!(?caller, "write {}", address.name);
             self.checker.check_store_write(now_ms, store_index, store.read_object(address.name))?;

@@ -1,4 +1,6 @@
 //! A reservation store: named objects with compare-and-swap.
+//!
+//! As in S3, the version is a hash of the content, so an earlier content has its earlier version.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,7 +9,9 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use leafsign_ledger::KeyEncryptionKey;
 use leafsign_ledger::reservations::{Content, ObjectName, Record, StoreOperation, StoreResult};
-use leafsign_protocol::MessageDigest;
+use leafsign_store::compute_content_etag;
+
+use super::store_responses::ResponseLog;
 
 pub const STORE_COUNT: usize = 6;
 /// The stores that a configuration can name. A move goes from any of these sets to any other.
@@ -22,6 +26,7 @@ pub type StoredObjects = BTreeMap<ObjectName, Bytes>;
 pub struct Store {
     pub objects: StoredObjects,
     pub degradation: StoreDegradation,
+    pub responses: ResponseLog,
 }
 
 /// How a store that is reachable misbehaves. Its content stays intact.
@@ -50,14 +55,14 @@ impl Store {
         operation: StoreOperation,
     ) -> Result<StoreResult, String> {
         let object = self.objects.get(&name).cloned();
-        let version = object.as_deref().map(compute_version);
+        let version = object.as_deref().map(compute_content_etag);
         Ok(match operation {
             StoreOperation::Read => StoreResult::Read(object.zip(version)),
             StoreOperation::Write { .. } if self.get_degradation(now_ms).refuses_writes => {
                 return Err("the store refuses writes".into());
             }
             StoreOperation::Write { bytes, expected_version } if expected_version == version => {
-                let version = compute_version(&bytes);
+                let version = compute_content_etag(&bytes);
                 self.objects.insert(name, bytes);
                 StoreResult::Written { version }
             }
@@ -108,9 +113,4 @@ pub fn list_store_urls(store_set: usize) -> Vec<String> {
 
 pub fn parse_store_index(url: &str) -> usize {
     url.strip_prefix("s3://store-").and_then(|index| index.parse().ok()).expect("a simulated URL")
-}
-
-/// As in S3, the version is a hash of the content, so an earlier content has its earlier version.
-fn compute_version(bytes: &[u8]) -> String {
-    hex::encode(&MessageDigest::from_message(bytes).0[..8])
 }

@@ -21,6 +21,7 @@ mod seals;
 mod slow_disks;
 mod slow_links;
 mod slowest_request;
+mod store_responses;
 mod time_skips;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
@@ -47,6 +48,7 @@ fn keeps_the_promises_under_random_faults() {
         "raised_versions",
         "refills",
         "refused_updates",
+        "replayed_store_responses",
         "replica_stopped_by_disk_fault",
         "replica_stopped_by_divergence",
         "revocations",

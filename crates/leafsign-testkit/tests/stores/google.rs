@@ -1,14 +1,13 @@
 //! The bucket store on a mock of Google Cloud Storage, whose conditions use generations.
 
 use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http::header::{ETAG, IF_NONE_MATCH, LAST_MODIFIED};
 use http::{Method, Request, Response, StatusCode};
-use leafsign_store::ObjectName;
+use leafsign_store::{ObjectName, compute_content_etag};
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, HttpResult, MockServer};
 use leafsign_testkit::s3::create_error_response;
 use parking_lot::Mutex;
@@ -69,9 +68,7 @@ async fn handle_request(objects: Objects, request: Request<Bytes>) -> HttpResult
     } else if *generation == 0 {
         return Ok(create_error_response(StatusCode::NOT_FOUND, "NoSuchKey"));
     }
-    let mut hasher = DefaultHasher::new();
-    bytes.hash(&mut hasher);
-    let etag = format!("\"{}\"", hasher.finish());
+    let etag = compute_content_etag(bytes);
     let response = Response::builder()
         .header(ETAG, &etag)
         .header("x-goog-generation", *generation)

@@ -7,6 +7,7 @@ mod directory;
 mod google;
 mod postgres;
 mod power_loss;
+mod unsaved_writes;
 
 use bytes::Bytes;
 use leafsign_store::{ObjectName, ReservationStore, Versioned, WriteOutcome};

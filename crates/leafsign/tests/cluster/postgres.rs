@@ -54,7 +54,9 @@ fn replicas_take_the_password_and_the_tls_mode_from_the_environment() {
 #[test]
 fn init_warns_of_a_remote_server_whose_certificate_is_not_verified() {
     let mut cluster = create_builder().create_files();
-    for (query, is_warning_expected) in [("", true), ("?sslmode=verify-full", false)] {
+    for (query, is_warning_expected) in
+        [("?sslmode=disable", true), ("?sslmode=verify-full", false)]
+    {
         cluster.reservation_stores = vec![format!("postgres://user@store.invalid/db{query}")];
         cluster.write_spec();
         let mut command =
