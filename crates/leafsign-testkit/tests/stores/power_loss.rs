@@ -129,17 +129,27 @@ async fn postgres_keeps_its_writes_and_loses_one_without_fsync() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs root, for a loop device"]
-async fn minio_keeps_its_writes_only_with_dirsync() {
+async fn minio_keeps_its_writes_with_dirsync() {
     assert!(MANUAL.contains(&format!("ext4 {MINIO_MOUNT_OPTIONS} ")));
-    for (mount_options, is_durable) in [(MINIO_MOUNT_OPTIONS, true), ("defaults", false)] {
-        let disk = LoopDisk::create(mount_options);
-        let server = S3Server::start_in(Some(&disk.mount_point));
-        let restart = || {
-            server.kill();
-            disk.restore_power();
-            server.restart();
-        };
-        let lost_count = count_lost_writes(&server.get_store_url("store"), &disk, restart).await;
-        assert_eq!(lost_count == 0, is_durable, "{lost_count} writes lost with {mount_options}");
-    }
+    assert_eq!(count_lost_minio_writes(MINIO_MOUNT_OPTIONS).await, 0);
+}
+
+/// Also the control of the test above.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root, for a loop device"]
+#[should_panic(expected = "known issue: MinIO without dirsync loses confirmed writes")]
+async fn known_issue_minio_without_dirsync_confirms_only_durable_writes() {
+    let lost_count = count_lost_minio_writes("defaults").await;
+    assert_eq!(lost_count, 0, "known issue: MinIO without dirsync loses confirmed writes");
+}
+
+async fn count_lost_minio_writes(mount_options: &str) -> u64 {
+    let disk = LoopDisk::create(mount_options);
+    let server = S3Server::start_in(Some(&disk.mount_point));
+    let restart = || {
+        server.kill();
+        disk.restore_power();
+        server.restart();
+    };
+    count_lost_writes(&server.get_store_url("store"), &disk, restart).await
 }
