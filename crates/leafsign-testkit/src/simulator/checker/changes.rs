@@ -73,7 +73,14 @@ impl Checker {
             }
             Answer::Refusal(problem) if problem.code == ErrorCode::NotFound => {
                 self.count_event("refused_updates");
+                let mark = self.last_commit.expect("clients start after the bootstrap");
+                let last_restore = self.history.get_outline(mark).last_restore;
+                let is_in_history = self.find_update(quota, mark).is_some();
                 let update = self.get_update(quota);
+                if update.last_restore != last_restore && !is_in_history {
+                    // A restore has dropped any entry that applied it, so the refusal is true.
+                    return Ok(());
+                }
                 update.is_refused = update.cluster_version >= EXTENSION_4_VERSION;
                 self.check_refusal(quota)
             }
