@@ -6,7 +6,6 @@ use leafsign_ledger::reservations::{ObjectName, StoreOperation, StoreResult};
 use leafsign_protocol::is_mutant;
 use leafsign_store::compute_content_etag;
 
-use super::fault_kinds::SnapshotIndex;
 use super::network::NodeId;
 
 type Response = Result<StoreResult, String>;
@@ -36,10 +35,10 @@ impl ResponseLog {
         responses.resize_with(snapshot_count, || response.clone());
     }
 
-    pub fn start_replay(&mut self, caller: NodeId, snapshot: SnapshotIndex) {
+    pub fn start_replay(&mut self, caller: NodeId, snapshot_index: usize) {
         for (connection, responses) in &self.first_responses {
             if connection.caller == caller
-                && let Some(response) = responses.get(snapshot)
+                && let Some(response) = responses.get(snapshot_index)
             {
                 self.retransmissions.insert(*connection, response.clone());
             }
