@@ -66,6 +66,10 @@ pub enum Mutant {
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.
     SkipsRetirement,
+    /// The copy of an answered move or refill takes effect (S9).
+    RepeatsStoreCommand,
+    /// A restore trusts a majority of records, although another one has a later generation (S9).
+    IgnoresLaterGeneration,
     /// A write counts on a response that names other bytes (H1, S1).
     AcceptsAnyWriteResponse,
     /// The sync of a removed entry counts for the entry that replaced it.

@@ -114,6 +114,14 @@ pub enum Request {
         /// The index of the mark that the signer sent with this copy.
         signer_index: u64,
     },
+    /// Replaces `RefillStores` and `MoveLayout` from cluster version 4 on.
+    ChangeStores {
+        /// `None` for a refill.
+        destination: Option<StoreLayout>,
+        are_stores_lost: bool,
+        /// How many such commands were answered when this one arrived.
+        answered_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

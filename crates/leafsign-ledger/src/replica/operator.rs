@@ -86,7 +86,7 @@ impl Replica {
                 return self.answer_caller(caller, Err(error), actions);
             }
             OperatorRequest::RefillStores { are_stores_lost } => {
-                self.propose_for(caller, Request::RefillStores { are_stores_lost })
+                self.propose_for(caller, self.create_store_request(None, are_stores_lost))
             }
             OperatorRequest::MoveStores { urls, options: Appended(options) } => {
                 match self.create_move_request(&urls, &options) {
@@ -232,7 +232,22 @@ impl Replica {
         let MoveOptions { head_stores, are_stores_lost } = options;
         StoreLayout::check_stores(urls, head_stores, self.config.replica_count)?;
         let destination = StoreLayout::new(urls, head_stores, self.config.replica_count);
-        Ok(Request::MoveLayout { destination, are_stores_lost: *are_stores_lost })
+        Ok(self.create_store_request(Some(destination), *are_stores_lost))
+    }
+
+    fn create_store_request(
+        &self,
+        destination: Option<StoreLayout>,
+        are_stores_lost: bool,
+    ) -> Request {
+        let answered_count = self.summary.store_commands.answered_count;
+        match destination {
+            _ if self.summary.header.has_version_4() => {
+                Request::ChangeStores { destination, are_stores_lost, answered_count }
+            }
+            Some(destination) => Request::MoveLayout { destination, are_stores_lost },
+            None => Request::RefillStores { are_stores_lost },
+        }
     }
 
     /// Needs a leader, but not that this replica is ready, so that an operator can repair the stores.

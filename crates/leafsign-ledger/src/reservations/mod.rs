@@ -9,6 +9,7 @@
 //! | [`HeadWriter`] | writes this slot's head, and constructs [`StoredHead`] |
 //! | [`HeadSearch`], [`HeadMover`] | finds a head through its [`HeadRedirect`]s; transfers it to another store |
 //! | [`RecordSet`], [`RecordWrite`] | classifies the stores' records; brings them up to one value |
+//! | [`Retirement`] | retires the records that a forced move has left behind |
 //! | [`StorePlacement`] | which stores a ledger uses, and its move to others |
 
 mod ceiling_id;
@@ -23,6 +24,7 @@ mod placement;
 mod record;
 mod record_set;
 mod record_write;
+mod retirement;
 mod store_id;
 #[cfg(test)]
 mod tests;
@@ -39,8 +41,11 @@ pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,
 };
-pub use self::placement::{MoveStep, StoreLayout, StoreMove, StorePlacement, resolve_url};
+pub use self::placement::{
+    MoveStep, StoreCommandState, StoreLayout, StoreMove, StorePlacement, resolve_url,
+};
 pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
+pub use self::retirement::Retirement;
 pub use self::store_id::{compute_store_id, compute_store_ids};

@@ -116,6 +116,7 @@ struct Operation {
 
 #[derive(Clone, Debug)]
 struct Failure {
+    sequence: u64,
     cause: String,
     first_failed_at: Duration,
     failed_at: Duration,
@@ -243,8 +244,14 @@ impl Objects {
                     tracing::warn!(object = %address.name, cause, "a reservation store failed");
                 }
                 let first_failed_at = object.failure.as_ref().map_or(now, |it| it.first_failed_at);
-                object.failure =
-                    Some(Failure { cause, first_failed_at, failed_at: now, is_write, is_repeated });
+                object.failure = Some(Failure {
+                    sequence,
+                    cause,
+                    first_failed_at,
+                    failed_at: now,
+                    is_write,
+                    is_repeated,
+                });
                 return;
             }
             (Ok(StoreResult::Written { version }), Some((content, bytes))) => {
@@ -346,6 +353,11 @@ impl Object {
             (Some(Failure { cause, .. }), _) | (_, Some(Content::Foreign(cause))) => Some(cause),
             _ => None,
         }
+    }
+
+    /// Returns whether it fails, by an operation from `min_sequence` on.
+    pub fn has_failed_since(&self, min_sequence: u64) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.sequence >= min_sequence)
     }
 
     /// Returns the time from the first to the last of the failures since the object last worked.

@@ -40,6 +40,15 @@ pub enum MoveStep {
     MovingHeads,
 }
 
+/// What the operator's refills and moves have left in the log.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct StoreCommandState {
+    /// A command names this count, so a copy of an answered one is refused.
+    pub answered_count: u64,
+    /// The stores that a move with `--stores-lost` has left, and whose record does not say so yet.
+    pub unretired_urls: Vec<String>,
+}
+
 impl StorePlacement {
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.
     pub fn find_head_layout(&self) -> Option<&StoreLayout> {

@@ -236,6 +236,10 @@ impl LedgerState {
                 ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
                 self.extension.placement = Some(placement.into());
             }
+            Decision::SetStoreCommands(store_commands) => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                self.extension_4.store_commands = store_commands.into();
+            }
             Decision::ArchiveTrees { key_index, tree_count } => {
                 self.archive_trees(key_index, tree_count as usize, records)?
             }

@@ -146,6 +146,8 @@ pub enum Decision {
         key: OperationKey,
         result: Result<(), Refusal>,
     },
+    /// Since cluster version 4.
+    SetStoreCommands(Box<crate::reservations::StoreCommandState>),
 }
 
 /// What the copies of one change have in common.

@@ -133,6 +133,7 @@ pub struct Extension4 {
     pub operations: Operations,
     /// The latest entry that refused a caller's request. A new leader knows no more of the refusals.
     pub last_refusal_index: u64,
+    pub store_commands: Arc<crate::reservations::StoreCommandState>,
 }
 
 /// The part of the state that is small enough to copy after every entry.

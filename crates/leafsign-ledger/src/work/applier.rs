@@ -150,6 +150,7 @@ impl Applier {
             members: self.state.members.clone(),
             sessions: self.state.sessions.clone(),
             placement: self.state.extension.placement.clone(),
+            store_commands: self.state.extension_4.store_commands.clone(),
             timeline: self.state.extension_4.timeline.clone(),
             rates: self.rates.clone(),
         }

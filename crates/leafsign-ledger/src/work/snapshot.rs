@@ -25,6 +25,7 @@ pub struct AppliedSummary {
     pub members: Arc<Members>,
     pub sessions: Arc<Sessions>,
     pub placement: Option<Arc<StorePlacement>>,
+    pub store_commands: Arc<crate::reservations::StoreCommandState>,
     pub timeline: Timeline,
     pub rates: KeyRates,
 }

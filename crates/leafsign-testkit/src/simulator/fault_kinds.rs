@@ -73,6 +73,8 @@ pub enum Fault {
     /// Gives every machine a configuration with this set of stores, and runs `move-stores` until it
     /// has finished.
     MoveStores(usize),
+    /// Like `MoveStores`, with `--stores-lost` on the first command, whether or not they are.
+    ForceMove(usize),
     /// Copies the disk and the memory of every node, and every store.
     TakeSnapshot,
     /// Restarts the nodes on their disks of a snapshot, and rolls the stores among them back.

@@ -75,7 +75,8 @@ impl World {
             Fault::DegradeStores { store_indexes, degradation } => store_indexes
                 .into_iter()
                 .for_each(|index| self.stores[index].degradation = degradation),
-            Fault::MoveStores(store_set) => self.start_move(store_set),
+            Fault::MoveStores(store_set) => self.start_move(store_set, false),
+            Fault::ForceMove(store_set) => self.start_move(store_set, true),
             Fault::TakeSnapshot => self.take_snapshot(),
             Fault::RestoreDisks { nodes, snapshot } => {
                 nodes.into_iter().for_each(|node| self.restore_disk(node, snapshot))

@@ -66,6 +66,7 @@ const BENIGN_KINDS: &[Kind] = &[
     (25, Schedule::generate_disk_failure),
     (30, Schedule::generate_upgrade),
     (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..STORE_SETS.len())))),
+    (15, |schedule, _| Some(Fault::ForceMove(schedule.rng.usize(..STORE_SETS.len())))),
     (25, |schedule, world| {
         let nodes = schedule.choose_signers(world);
         schedule.generate_revert(world, nodes)

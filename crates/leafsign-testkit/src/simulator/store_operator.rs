@@ -52,14 +52,14 @@ impl World {
     }
 
     /// The switch to heads places the stores by the leader's configuration, so it must come first.
-    pub(super) fn start_move(&mut self, store_set: usize) {
+    pub(super) fn start_move(&mut self, store_set: usize, are_stores_lost: bool) {
         if self.settings.first_version >= leafsign_ledger::state::HEADS_VERSION {
             self.configure_stores(store_set);
             let slot = self.choose_running_slot();
             self.operator.head_store_offset =
                 self.get_replica(NodeId::Replica(slot)).build.head_store_offset;
             if self.find_operated_replica(slot).is_some() {
-                self.notify_replica(slot, self.create_move_request());
+                self.notify_replica(slot, self.create_move_request(are_stores_lost));
             }
         }
     }
@@ -87,7 +87,7 @@ impl World {
             }
             self.operator.is_asserting = false;
         } else if !self.is_move_finished() {
-            let reply = self.call_replica(leader, self.create_move_request())?;
+            let reply = self.call_replica(leader, self.create_move_request(false))?;
             // Once the faults have ended, no other history runs.
             if let Err(OperatorError::Refused(cause)) = reply
                 && self.schedule.is_none()
@@ -172,12 +172,12 @@ impl World {
         })
     }
 
-    fn create_move_request(&self) -> OperatorRequest {
+    fn create_move_request(&self, are_stores_lost: bool) -> OperatorRequest {
         let build =
             Build { head_store_offset: self.operator.head_store_offset, ..Build::default() };
         let config =
             self.settings.create_replica_config(Slot(0), build, self.get_configured_store_set());
-        let options = MoveOptions { head_stores: config.head_stores, are_stores_lost: false };
+        let options = MoveOptions { head_stores: config.head_stores, are_stores_lost };
         OperatorRequest::MoveStores { urls: config.reservation_stores, options: Appended(options) }
     }
 

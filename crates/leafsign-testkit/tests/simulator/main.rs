@@ -6,6 +6,7 @@ mod damage;
 mod delayed_copies;
 mod divergence;
 mod failover;
+mod forced_moves;
 mod kept_entries;
 mod known_issues;
 mod limits;
@@ -43,6 +44,7 @@ fn keeps_the_promises_under_random_faults() {
         "created_heads",
         "durability_checks",
         "exemption.RetryChanged.LostInRestore",
+        "fault.ForceMove",
         "fault.MoveStores",
         "identical_retries",
         "raised_versions",

@@ -75,7 +75,9 @@ impl Leader {
             return;
         }
         let (entry, refill_rule) = (&mut self.entry, self.store_commands.get_refill_rule());
-        if self.reserving.advance_write(entry, &mut self.certification, context, refill_rule) {
+        if self.store_commands.retire_records(entry, context)
+            && self.reserving.advance_write(entry, &mut self.certification, context, refill_rule)
+        {
             store_commands::finish_record_step(entry, summary);
         }
         self.store_commands.advance_command(entry, &mut self.reserving, context);
@@ -213,17 +215,27 @@ impl Leader {
                     Some(certificate),
                 )
             }
-            Request::RefillStores { are_stores_lost } => self.store_commands.request_refill(
-                entry,
-                &mut self.reserving,
-                context,
-                origin,
-                are_stores_lost,
-            ),
+            Request::RefillStores { .. } | Request::MoveLayout { .. }
+                if entry.get_state().header.has_version_4() =>
+            {
+                store_commands::refuse_outdated_command(entry, origin)
+            }
+            Request::ChangeStores { answered_count, .. }
+                if answered_count
+                    != entry.get_state().extension_4.store_commands.answered_count
+                    && !leafsign_protocol::is_mutant!(RepeatsStoreCommand) =>
+            {
+                store_commands::refuse_outdated_command(entry, origin)
+            }
+            Request::RefillStores { are_stores_lost }
+            | Request::ChangeStores { destination: None, are_stores_lost, .. } => self
+                .store_commands
+                .request_refill(entry, &mut self.reserving, context, origin, are_stores_lost),
             Request::MoveStores { .. } => {
                 store_commands::refuse_command(entry, origin, UNFINISHED_UPGRADE)
             }
-            Request::MoveLayout { destination, are_stores_lost } => self
+            Request::MoveLayout { destination, are_stores_lost }
+            | Request::ChangeStores { destination: Some(destination), are_stores_lost, .. } => self
                 .store_commands
                 .request_move(entry, context, origin, destination, are_stores_lost),
         }

@@ -10,9 +10,10 @@ use super::Context;
 use super::entry::EntryBuilder;
 use super::reserving::Reserving;
 use crate::reservations::{
-    Content, CreationRule, MoveStep, RecordSet, StoreLayout, StoreMove, StorePlacement,
+    Content, CreationRule, MoveStep, RecordSet, Retirement, StoreCommandState, StoreLayout,
+    StoreMove, StorePlacement, compute_store_id, compute_store_ids, resolve_url,
 };
-use crate::state::{Answer, LedgerState, Origin};
+use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::AppliedSummary;
 
@@ -23,6 +24,7 @@ pub const UNFINISHED_UPGRADE: &str =
 #[derive(Clone, Debug, Default)]
 pub(super) struct StoreCommands {
     running: Option<StoreCommand>,
+    retirement: Retirement,
 }
 
 #[derive(Clone, Debug)]
@@ -77,7 +79,10 @@ impl StoreCommands {
         let pending_move = placement.pending_move.as_ref();
         let goal = pending_move.map_or(&placement.layout, |pending| &pending.destination);
         if goal.is_equivalent(&destination) {
-            return entry.answer(origin, Answer::Operator(Ok(())));
+            return answer_command(entry, origin, Ok(()));
+        }
+        if are_stores_lost && !entry.get_state().header.has_version_4() {
+            return refuse_command(entry, origin, UNFINISHED_UPGRADE);
         }
         let is_between_sets =
             pending_move.is_some_and(|pending| pending.step != MoveStep::MovingHeads);
@@ -121,9 +126,27 @@ impl StoreCommands {
             }
         };
         match result {
-            Some(result) => entry.answer(command.origin, Answer::Operator(result)),
+            Some(result) => answer_command(entry, command.origin, result),
             None => self.running = Some(command),
         }
+    }
+
+    /// Advances the [`Retirement`], and returns whether the record may be written: a destination is
+    /// filled only once each store that a forced move has left is retired or has failed.
+    pub fn retire_records(&mut self, entry: &mut EntryBuilder, context: &mut Context<'_>) -> bool {
+        let AppliedSummary { header, placement, store_commands, .. } = context.summary;
+        let Some((placement, origin)) = placement.as_ref().zip(header.origin) else { return true };
+        let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
+        let mut is_settled = true;
+        for logged_url in &store_commands.unretired_urls {
+            let url = resolve_url(logged_url, &context.config.reservation_stores);
+            if self.retirement.retire_record(now, objects, url, placement, origin, header.epoch) {
+                update_state(entry, |state| state.unretired_urls.retain(|url| url != logged_url));
+            } else {
+                is_settled &= self.retirement.has_failed(url);
+            }
+        }
+        is_settled || placement.pending_move.as_ref().is_none_or(|it| it.step != MoveStep::Filling)
     }
 
     fn start_command(
@@ -175,7 +198,30 @@ pub fn finish_record_step(entry: &mut EntryBuilder, summary: &AppliedSummary) {
 }
 
 pub fn refuse_command(entry: &mut EntryBuilder, origin: Origin, cause: &str) {
+    answer_command(entry, origin, Err(cause.into()));
+}
+
+/// Refuses a command that may be the copy of an answered one, from a memory snapshot.
+pub fn refuse_outdated_command(entry: &mut EntryBuilder, origin: Origin) {
+    let cause =
+        "an upgrade or another command on the stores has finished meanwhile; run this one again";
     entry.answer(origin, Answer::Operator(Err(cause.into())));
+}
+
+fn answer_command(entry: &mut EntryBuilder, origin: Origin, result: Result<(), String>) {
+    if entry.get_state().header.has_version_4() {
+        update_state(entry, |state| state.answered_count += 1);
+    }
+    entry.answer(origin, Answer::Operator(result));
+}
+
+fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandState)) {
+    let current = &*entry.get_state().extension_4.store_commands;
+    let mut state = current.clone();
+    update(&mut state);
+    if state != *current {
+        entry.decide(Decision::SetStoreCommands(Box::new(state)));
+    }
 }
 
 /// Returns `None` until every store has answered. Nothing is retired for a destination that
@@ -212,6 +258,12 @@ fn check_destination(
 
 fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout, are_stores_lost: bool) {
     let placement = entry.get_state().extension.placement.as_deref().cloned().unwrap_or_default();
+    if are_stores_lost && !is_mutant!(SkipsRetirement) {
+        update_state(entry, |state| {
+            let StoreLayout { record_urls, head_urls } = &placement.layout;
+            state.unretired_urls.extend(record_urls.iter().chain(head_urls).cloned());
+        });
+    }
     if are_stores_lost || is_mutant!(SkipsRetirement) {
         return start_filling(entry, placement, destination.clone());
     }
@@ -224,6 +276,11 @@ fn start_filling(
     mut placement: StorePlacement,
     destination: StoreLayout,
 ) {
+    // This removes duplicates, and the stores whose record the fill replaces.
+    let mut store_ids = compute_store_ids(&destination.record_urls);
+    update_state(entry, |state| {
+        state.unretired_urls.retain(|url| store_ids.insert(compute_store_id(url)))
+    });
     placement.layout.record_urls.clone_from(&destination.record_urls);
     placement.generation += 1;
     placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });

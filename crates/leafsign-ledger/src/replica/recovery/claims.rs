@@ -13,7 +13,7 @@ use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
     Content, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
-    resolve_url,
+    compute_store_id, resolve_url,
 };
 
 /// The configured stores, as a cold start reads and writes them.
@@ -84,12 +84,14 @@ impl ClaimedStores {
         max_age: Duration,
     ) -> bool {
         let mut is_read = true;
-        for (_, address) in self.records.list_stores() {
+        let slot_heads = self.locate_heads(objects, None, min_sequence);
+        let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
+        for address in self.records.list_stores().map(|(_, address)| address).chain(head_records) {
             let object = objects.refresh_object(now, address, min_sequence, max_age);
             is_read &=
                 object.find_content_since(min_sequence).is_some() || object.get_error().is_some();
         }
-        for heads in self.locate_heads(objects, None, min_sequence) {
+        for heads in slot_heads {
             is_read &= heads.read_objects(now, objects, max_age);
         }
         is_read
@@ -115,13 +117,29 @@ impl ClaimedStores {
                 None => Some((store_id, content)),
             }
         });
-        let heads = self.locate_heads(objects, origin, min_sequence).into_iter();
+        let slot_heads = self.locate_heads(objects, origin, min_sequence);
+        let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
+        let addresses = self.records.list_stores().map(|(_, address)| address).chain(head_records);
+        let own_records = addresses.filter_map(|address| match find_content(address)? {
+            Content::Record(record)
+                if Some(record.origin) == origin
+                    && record.store_id == compute_store_id(&address.url) =>
+            {
+                Some(record)
+            }
+            _ => None,
+        });
+        let latest_record = own_records.max_by_key(|record| record.generation).cloned();
+        // A head outside the configured stores counts only with the record beside it.
+        let heads = slot_heads.iter().filter(|heads| {
+            self.list_head_records(heads).all(|address| find_content(address).is_some())
+        });
         let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
             claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
         let report = StoresReport::new(&self.records, origin, records);
         let generation = claim.map(|claim| claim.record.generation).or(report.generation);
-        StoresReport { heads: heads.collect(), generation, ..report }
+        StoresReport { heads: heads.collect(), generation, latest_record, ..report }
     }
 
     /// Returns the ballot under which `slot` leads `epoch`, or `None` if its head cannot be read.
@@ -238,7 +256,18 @@ impl ClaimedStores {
         let slot_heads = self.locate_heads(objects, None, 0);
         let heads = slot_heads.iter().flat_map(SlotHeads::list_addresses);
         let records = self.records.list_stores().map(|(_, address)| address);
-        heads.chain(records).filter_map(find_error).collect()
+        let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
+        heads.chain(records).chain(head_records).filter_map(find_error).collect()
+    }
+
+    /// Returns the records outside the configured stores that a restore must read to rely on `heads`.
+    fn list_head_records<'a>(
+        &'a self,
+        heads: &'a SlotHeads<'_>,
+    ) -> impl Iterator<Item = &'a ObjectAddress> {
+        heads.record_addresses.iter().filter(|address| {
+            self.needs_previous_stores && self.urls.iter().all(|url| **url != *address.url)
+        })
     }
 
     /// Searches each slot's head from where the latest record has it.

@@ -8,12 +8,14 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Epoch, ReplicaId};
 
 use crate::reservations::{
-    Content, Head, HeadLocation, HeadSearch, LocationState, ObjectAddress, Objects,
+    Content, Head, HeadLocation, HeadSearch, LocationState, ObjectAddress, ObjectName, Objects,
     advance_transfer, compute_store_id,
 };
 
 pub struct SlotHeads<'a> {
     configured: &'a ObjectAddress,
+    /// The records in the stores where the search starts and ends. They show a forced move (S9).
+    pub record_addresses: [ObjectAddress; 2],
     /// What `configured` holds. A redirect counts as vacant, unless a head was released to it.
     state: LocationState,
     /// Where the records and the redirects lead, unless that is `configured` or no head.
@@ -31,9 +33,11 @@ impl<'a> SlotHeads<'a> {
         needs_source: bool,
     ) -> Self {
         let (location, min_sequence) = (search.locate_head(objects, start), search.min_sequence);
+        let record_addresses = [start, &location.address]
+            .map(|head| ObjectAddress { name: ObjectName::Record, url: head.url.clone() });
         if location.address == *configured {
             let (state, min_sequence) = (location.state, location.min_sequence);
-            return Self { configured, state, source: None, min_sequence };
+            return Self { configured, record_addresses, state, source: None, min_sequence };
         }
         let object = objects.find_object(configured);
         let state = match object.and_then(|object| object.find_content_since(min_sequence)) {
@@ -48,7 +52,13 @@ impl<'a> SlotHeads<'a> {
         // A head that is damaged, or is another cluster's, is no voter.
         let is_ignored = matches!(location.state, LocationState::Vacant | LocationState::Foreign)
             || (!needs_source && objects.find_error(&location.address).is_some());
-        Self { configured, state, source: Some(location).filter(|_| !is_ignored), min_sequence }
+        Self {
+            configured,
+            record_addresses,
+            state,
+            source: Some(location).filter(|_| !is_ignored),
+            min_sequence,
+        }
     }
 
     /// Starts the reads that are due, and returns whether each object is read or fails.

@@ -324,6 +324,15 @@ fn check_recovery(
         Recovery::Restore { request, .. } => request.stores != StoresAssertion::Lost,
     };
     check_stores(report, state, trusts_stores, !recovery.is_restore())?;
+    // A move with `--stores-lost` goes on without a majority of retired records (S9).
+    if let Some(latest) = stores.latest_record.as_ref().filter(|_| trusts_stores)
+        && stores.generation.is_some_and(|generation| generation < latest.generation)
+        && !leafsign_protocol::is_mutant!(IgnoresLaterGeneration)
+        && !leafsign_protocol::is_mutant!(SkipsRetirement)
+    {
+        let urls = latest.successor_urls.clone();
+        return Err(urls.map_or(SealCause::StoresMoved.into(), RecoveryError::StoresMovedTo));
+    }
     let loss = stores.loss.or(nodes.loss);
     let eligible_count = nodes.count_eligible_disks();
     match recovery {

@@ -57,6 +57,8 @@ pub struct StoresReport {
     pub generation: Option<u64>,
     pub empty_count: usize,
     pub moved_records: Vec<Arc<Record>>,
+    /// The record of the highest generation, in these stores and in those of the heads.
+    pub latest_record: Option<Arc<Record>>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
     /// A mark in a head or a record that the log lacks.

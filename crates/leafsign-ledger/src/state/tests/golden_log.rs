@@ -171,6 +171,10 @@ fn create_log() -> Vec<Entry> {
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceStores(Box::default()),
+        Decision::SetStoreCommands(Box::new(crate::reservations::StoreCommandState {
+            answered_count: 1,
+            unretired_urls: vec!["s3://lost".into()],
+        })),
         Decision::SetCoveredPosition(Some(fixture.get_mark().position)),
         Decision::RecordEpoch(Box::new(crate::state::EpochRecord {
             epoch: fixture.state.header.epoch,

@@ -195,7 +195,10 @@ impl Checker {
         self.count_event("record_writes");
         tracing::debug!(owner = %record.owner, record.generation, ?record.successor_urls, ?record.keys);
         let set = (record.generation, record.store_ids.clone());
-        self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
+        // A forced move retires a record under the next generation, which its set never had.
+        if record.successor_urls.is_none() || self.stores.written_records.contains_key(&set) {
+            self.stores.written_records.entry(set).or_default().insert(store_index, record.clone());
+        }
         let Some(earlier) = self.stores.records.insert(store_index, record.clone()) else {
             return Ok(());
         };

@@ -28,7 +28,7 @@ pub struct MoveArgs {
     /// The spec with the new `reservation_stores` or `head_stores`
     #[arg(value_name = "SPEC.toml", value_parser = crate::input::create_path_parser())]
     spec: PathBuf,
-    /// Most of the current stores are gone permanently, so they cannot be retired; assert that no
+    /// Most of the current stores are gone permanently, so retire only those that answer; assert that no
     /// other copy of this ledger runs
     #[arg(long)]
     stores_lost: bool,
@@ -77,9 +77,15 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
          itself; follow any advice below, and run the command again to wait for it\n{status}",
         operator.timeout
     );
-    let advice = "\nThe old stores are retired; keep their records. A restore uses the configured stores, so \
-         give each replica the config.toml of this spec, and restart one after another.";
-    print_stores(&operator, advice, options).await
+    let retirement = match args.stores_lost {
+        true => "The old stores that answer are retired, and the ledger keeps trying the others",
+        false => "The old stores are retired",
+    };
+    let advice = format!(
+        "\n{retirement}; keep their records. A restore uses the configured stores, so \
+         give each replica the config.toml of this spec, and restart one after another."
+    );
+    print_stores(&operator, &advice, options).await
 }
 
 /// Waits until every store holds the record, and lists them.

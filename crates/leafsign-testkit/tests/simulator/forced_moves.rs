@@ -1,0 +1,117 @@
+//! No restore trusts the records that a move with `--stores-lost` has left, and no move is repeated.
+
+use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, World, run_scenario};
+
+use crate::script::*;
+
+/// Asserts that `scenario` returns true, and that with `mutant` it returns false or skips too few leaves.
+fn assert_needs_rule(mutant: Mutant, scenario: fn(&mut World) -> Outcome<bool>) {
+    let mut settings = create_settings();
+    // A replica forgets its proposals after a longer pause.
+    settings.timing.max_pause_ms = 5000;
+    for mutant in [None, Some(mutant)] {
+        ACTIVE_MUTANT.set(mutant);
+        let result = std::cell::Cell::new(None);
+        let report = run_scenario(0, settings.clone(), |world| {
+            scenario(world).map(|it| result.set(Some(it)))
+        });
+        ACTIVE_MUTANT.set(None);
+        if mutant.is_none() {
+            assert_eq!((result.get(), report.violation), (Some(true), None));
+        } else if result.get() != Some(false) {
+            assert_eq!(report.violation.map(|it| it.property), Some(Property::Accounting));
+        }
+    }
+}
+
+fn force_move(world: &mut World, store_set: usize) -> Outcome {
+    world.inject_fault(Fault::ForceMove(store_set));
+    assert!(world.run_until(15_000, World::is_move_finished)?, "the move did not finish");
+    keep_signing(world, 2000)
+}
+
+/// Loses every disk, and returns whether a restore that trusts `store_set` is refused.
+fn is_restore_refused(world: &mut World, store_set: usize) -> Outcome<bool> {
+    drop_frames_in_flight(world)?;
+    world.configure_stores(store_set);
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+    world.end_faults();
+    wait_for_seal(world)?;
+    let request = RestoreRequest { stores: StoresAssertion::Intact, ..RestoreRequest::default() };
+    let reply = world.recover_restored(request)?;
+    if reply.is_ok() {
+        return Ok(false);
+    }
+    assert_refused(reply, "moved to other stores");
+    Ok(true)
+}
+
+#[test]
+fn retires_the_old_stores_that_answer() {
+    assert_needs_rule(Mutant::SkipsRetirement, |world| {
+        force_move(world, 2)?;
+        // Without the new stores, only the old records show the move.
+        world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+        is_restore_refused(world, 0)
+    });
+}
+
+#[test]
+fn later_leader_retires_the_old_stores_when_they_return() {
+    assert_needs_rule(Mutant::SkipsRetirement, |world| {
+        abandon_unreachable_destination(world)?;
+        kill(world, rank_replicas(world)[..1].to_vec(), 1000);
+        keep_signing(world, 3000)?;
+        world.end_faults();
+        keep_signing(world, 12_000)?;
+        world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
+        is_restore_refused(world, 2)
+    });
+}
+
+/// Stalls a move with two of its three records written, cuts those off, and returns to the first stores.
+fn abandon_unreachable_destination(world: &mut World) -> Outcome {
+    refuse_writes(world, vec![5], 60_000);
+    world.inject_fault(Fault::MoveStores(2));
+    world.run_for(1000)?;
+    isolate(world, (3..6).map(NodeId::Store).collect(), 60_000);
+    force_move(world, 0)
+}
+
+#[test]
+fn refuses_a_restore_on_stores_that_could_not_be_retired() {
+    assert_needs_rule(Mutant::IgnoresLaterGeneration, |world| {
+        abandon_unreachable_destination(world)?;
+        let is_refused = is_restore_refused(world, 2)?;
+        // The operator follows the refusal's advice.
+        world.configure_stores(0);
+        Ok(is_refused)
+    });
+}
+
+#[test]
+fn resumed_replica_does_not_repeat_an_answered_move() {
+    assert_needs_rule(Mutant::RepeatsStoreCommand, |world| {
+        sign(world, MAIN_KEY)?;
+        let slot = rank_slots(world)[1];
+        let urls = (3..6).map(|index| format!("s3://store-{index}")).collect();
+        world.configure_stores(2);
+        world.send_to_replica(
+            slot,
+            OperatorRequest::MoveStores { urls, options: Default::default() },
+        );
+        world.run_for(10)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        assert!(world.run_until(5000, World::is_move_finished)?);
+        world.inject_fault(Fault::MoveStores(0));
+        assert!(world.run_until(5000, World::is_move_finished)?);
+        let move_count = world.get_counters()["move.Retiring"];
+        let nodes = vec![NodeId::Replica(slot)];
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        world.run_for(5000)?;
+        Ok(world.get_counters()["move.Retiring"] == move_count)
+    });
+}
