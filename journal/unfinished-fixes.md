@@ -6,4 +6,3 @@ Their commits are in this repository's history, through a merge that takes none 
   Five tests fail, undiagnosed: the random simulator (progress, seeds 67, 73 and 226), `waits_for_the_absent_replica_after_the_rollback_of_a_region`, `elects_a_leader_once_confirmed_*`,
   `decodes_or_rejects_random_frames` and `signs_while_one_store_of_three_fails_and_refuses_without_two`. Their journal entry reads as finished, and their Python steps were never run.
 - **Quoted request IDs, a token's text in a refusal, and an expired token after a leader change:** 15b356b and its parent. They make `known_issue_token_stays_expired_across_a_leader_change` obsolete.
-- **Unsaved store writes and forced moves:** c5cc380 and the commits before it. They have not passed the whole CI.
