@@ -47,6 +47,11 @@ impl LedgerState {
             else {
                 continue;
             };
+            // Only release 0.1.0 wrote no attribution. In a later binding, quotes are part of the ID.
+            let is_other_id = request_id != item.request_id && binding.attribution.is_some();
+            if is_other_id && self.header.has_version_4() {
+                continue;
+            }
             let leaf = binding.leaf_index;
             let is_usable = !key.faulty_leaves.contains(leaf) && !key.voided_leaves.contains(leaf);
             lookup = match binding.message_digest == item.message_digest.0 {

@@ -3,6 +3,7 @@
 mod api;
 mod api_connections;
 mod api_fixture;
+mod api_identifiers;
 mod api_limits;
 mod archive;
 mod attribution;

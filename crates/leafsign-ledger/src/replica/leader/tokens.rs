@@ -1,6 +1,7 @@
 //! Validates changes to tokens, by an admin or by the operator, and turns them into events.
 
 use leafsign_protocol::admin::TokenRole;
+use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::operator::{AdminTokenChange, CertificateId};
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash, format_token_id};
 
@@ -104,6 +105,8 @@ pub fn create_token(
 
 /// The last admin token can be revoked too, since the operator can issue another.
 pub fn revoke_token(state: &LedgerState, team: &str, id: &str) -> Result<Event, Refusal> {
+    // A refusal goes to the log, and must not quote an `id` that is the token itself.
+    CredentialId::parse(id)?;
     let (&token_hash, _) = (state.tokens)
         .find_by_id(state.teams.find_team(team)?, id)
         .filter(|(_, token)| !token.is_revoked)

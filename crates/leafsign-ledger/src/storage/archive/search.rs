@@ -2,6 +2,8 @@
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
 
+use leafsign_protocol::request_id::unquote_request_id;
+
 use super::ArchiveReader;
 use super::index::Run;
 use super::index::terms::{
@@ -24,6 +26,7 @@ const MAX_PREFETCH_COUNT: usize = 64;
 pub struct SearchFilter {
     pub team_id: Option<u32>,
     pub key_id: Option<u64>,
+    /// A quoted ID matches with and without its quotes, so the index of request IDs cannot find it.
     pub request_id: Option<String>,
     pub message_digest: Option<[u8; 32]>,
     pub leaf_index: Option<u64>,
@@ -111,7 +114,9 @@ impl SearchFilter {
     /// Chooses the table that is usually the most selective.
     fn create_plan(&self, hasher: &TermHasher) -> Option<Plan> {
         let select_id = |id| compute_id_term(id)..=compute_id_term(id);
-        let (table, terms) = if let Some(request_id) = &self.request_id {
+        let (table, terms) = if let Some(request_id) = &self.request_id
+            && unquote_request_id(request_id).is_none()
+        {
             (Table::Request, hasher.compute_request_terms(self.team_id, request_id))
         } else if let Some(leaf_index) = self.leaf_index {
             (Table::Leaf, compute_leaf_terms(leaf_index, self.key_id))
@@ -138,7 +143,10 @@ impl SearchFilter {
         let credential_id = binding.attribution.as_ref().map(|by| by.credential_id);
         self.team_id.is_none_or(|team_id| team_id == binding.team_id)
             && self.key_id.is_none_or(|key_id| key_id == binding.key_id)
-            && self.request_id.as_ref().is_none_or(|request_id| *request_id == binding.request_id)
+            && self.request_id.as_ref().is_none_or(|request_id| {
+                *request_id == binding.request_id
+                    || unquote_request_id(request_id).is_some_and(|id| id == binding.request_id)
+            })
             && self.message_digest.is_none_or(|digest| digest == binding.message_digest)
             && self.leaf_index.is_none_or(|leaf_index| leaf_index == binding.leaf_index)
             && (self.credential_id.is_none() || self.credential_id == credential_id)
@@ -248,14 +256,15 @@ impl Search<'_> {
         if window.end <= self.position || self.is_finished() {
             return Ok(window.start);
         }
-        let (position, filter, has_plan) = (self.position, self.filter, self.plan.is_some());
+        let (position, filter) = (self.position, self.filter);
+        let needs_binding = self.plan.is_some() || filter.request_id.is_some();
         let starts = window.start..window.end.min(self.range.end);
         let flow = self.segments.scan_records(starts, |range, record| {
             let is_match = range.start >= position
                 && record.get_time_ms().is_some_and(|time| filter.overlaps_times(time, time))
                 && match &record {
                     Record::Binding(binding) => filter.matches_binding(binding),
-                    Record::Blob { .. } => !has_plan,
+                    Record::Blob { .. } => !needs_binding,
                 };
             if is_match { (self.visit)(record) } else { ControlFlow::Continue(()) }
         })?;
