@@ -19,6 +19,8 @@ use crate::storage::{MAX_BLOB_LEN, StorageError};
 
 /// The length of [`LedgerState::recent_operations`].
 const RECENT_OPERATION_COUNT: usize = 1024;
+/// A longer step back corrects wrong clocks, whose time must not expire every new token.
+const MAX_CLOCK_STEP_MS: u64 = 60_000;
 
 impl LedgerState {
     /// Applies the next entry, whose payload is `batch`.
@@ -54,6 +56,10 @@ impl LedgerState {
     pub fn advance_clock(&mut self, wall_time_ms: u64, elapsed_us: u64) {
         self.header.clock.wall_time_ms = wall_time_ms;
         self.header.clock.elapsed_us += elapsed_us;
+        let step_back_ms = self.extension_4.expiry_time_ms.saturating_sub(wall_time_ms);
+        if self.header.has_version_4() && !(1..=MAX_CLOCK_STEP_MS).contains(&step_back_ms) {
+            self.extension_4.expiry_time_ms = wall_time_ms;
+        }
     }
 
     pub fn apply_decision(

@@ -134,6 +134,8 @@ pub struct Extension4 {
     /// The latest entry that refused a caller's request. A new leader knows no more of the refusals.
     pub last_refusal_index: u64,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
+    /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.
+    pub expiry_time_ms: u64,
 }
 
 /// The part of the state that is small enough to copy after every entry.

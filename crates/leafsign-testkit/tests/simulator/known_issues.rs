@@ -168,8 +168,7 @@ fn known_issue_rate_limit_holds_across_a_leader_change() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an expired token signs under the next leader")]
-fn known_issue_token_stays_expired_across_a_leader_change() {
+fn token_stays_expired_across_a_leader_change() {
     let is_signed = observe_scenario(|world| {
         set_up_team(world, None, Some(10))?;
         assert!(try_sign_as_team(world)?, "the new token is refused");

@@ -136,3 +136,18 @@ fn expired_change_by_the_operator_has_no_effect() {
     harness.change_admin_tokens(operation_id, create_token_change());
     assert!(!harness.is_new_token_valid());
 }
+
+#[test]
+fn expired_token_stays_expired_under_a_leader_whose_clock_is_behind() {
+    let mut harness = Harness::new();
+    harness.create_rule("first");
+    harness.log_in().unwrap();
+    let mut state = harness.entry.get_state().clone();
+    let expiry_ms = state.tokens.get(&NEW_TOKEN).unwrap().expires_at_ms.unwrap();
+    for (wall_time_ms, is_valid) in
+        [(expiry_ms - 1, true), (expiry_ms, false), (expiry_ms - 10_000, false), (NOW_MS, true)]
+    {
+        state.advance_clock(wall_time_ms, 0);
+        assert_eq!(state.authenticate(&NEW_TOKEN).is_ok(), is_valid, "at {wall_time_ms}");
+    }
+}
