@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A backup reported success, and did not hold the data](bug-backups-without-data.md).
 - [`dev` printed a store that it did not use](bug-dev-ignored-store.md).
 - [A signer with a snapshot's clock accepted expired ID tokens](bug-expired-id-token.md).
+- [An expired token signed again after a leader change](bug-expired-token-revives.md).
 - [A forced move left valid records behind](bug-forced-move-leaves-records.md).
 - [`cluster init` shipped another cluster's key-encryption key](bug-foreign-key-encryption-key.md).
 - [A gateway's success counted as a signer's](bug-gateway-success.md).
@@ -109,6 +110,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [An older build discarded every replica's data](bug-older-build-discards-data.md).
 - [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
 - [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
+- [A quoted request ID found the wrong binding](bug-quoted-request-id.md).
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
 - [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).
@@ -118,6 +120,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).
 - [One request put every replica in a crash loop](bug-size-limit-after-proposal.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).
+- [A live token was written to every Raft log](bug-token-text-in-log.md).
 - [A store write counted although it was not saved](bug-unsaved-store-write.md).
 - [Three verifiers accepted what they must refuse](bug-verifiers-accepted-too-much.md).
-- [Fixes that are written and not in the product](unfinished-fixes.md).

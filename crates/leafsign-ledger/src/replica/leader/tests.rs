@@ -50,6 +50,7 @@ impl Harness {
             rates: Default::default(),
             placement: None,
             timeline: Default::default(),
+            store_commands: Default::default(),
         };
         let now = Now { wall_time_ms: applied.wall_time_ms, ..Now::default() };
         let leader =
