@@ -19,7 +19,7 @@ use crate::encoding::{create_json_header, create_json_request, format_path, pars
 use crate::message::run_blocking;
 use crate::reply_kind::ReplyKind;
 use crate::retry::Exchange;
-use crate::{Attempt, Client, Error, Message};
+use crate::{Attempt, AttemptOutcome, Client, Error, Message};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// An upload slower than this many bytes per second is duplicated on another signer.
@@ -67,8 +67,10 @@ impl Client {
         if !self.public_keys.lock().contains_key(key) {
             request.headers.insert(INCLUDE_PUBLIC_KEY_HEADER, HeaderValue::from_static("true"));
         }
+        let exchange = self.send_upload(key, request, Duration::ZERO).await;
+        let attempts = exchange.attempts.clone();
         let mut body: SignatureBody =
-            parse_reply(self.send_upload(key, request, Duration::ZERO).await)?;
+            parse_reply(exchange).map_err(|error| check_refusal_is_final(error, &attempts))?;
         // A signer of release 0.2.0 sends no public key, so `get_public_key` fetches it.
         if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
             self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
@@ -192,13 +194,18 @@ impl Client {
         requests: &[BatchRequest],
         annotations: &[Attributes],
     ) -> Result<Vec<Result<Signature, Error>>, Error> {
-        let mut results = self.send_batch(key, requests, annotations).await.result?;
+        let UnverifiedReply { result, mut attempts } =
+            self.send_batch(key, requests, annotations).await;
+        let mut results = result.map_err(|error| check_refusal_is_final(error, &attempts))?;
         let mut progress_at = tokio::time::Instant::now();
         loop {
             let indexes: Vec<usize> =
                 (0..results.len()).filter(|&index| is_retryable(&results[index])).collect();
             if indexes.is_empty() || progress_at.elapsed() + BATCH_RETRY_DELAY > self.timeout {
-                return Ok(results);
+                let check_result = |result: Result<_, _>| {
+                    result.map_err(|error| check_refusal_is_final(error, &attempts))
+                };
+                return Ok(results.into_iter().map(check_result).collect());
             }
             tokio::time::sleep(BATCH_RETRY_DELAY).await;
             let retries: Vec<BatchRequest> =
@@ -206,6 +213,7 @@ impl Client {
             let retry_annotations: Vec<Attributes> =
                 indexes.iter().filter_map(|&index| annotations.get(index).cloned()).collect();
             let reply = self.send_batch(key, &retries, &retry_annotations).await;
+            attempts.extend(reply.attempts);
             let retry_results =
                 reply.result.unwrap_or_else(|error| vec![Err(error); retries.len()]);
             for (index, result) in indexes.into_iter().zip(retry_results) {
@@ -309,6 +317,38 @@ fn verify_results(
         }
     }
     results
+}
+
+/// Turns a refusal that an admin can lift into an unknown outcome, if a signer has not answered all
+/// `attempts`. A proxy or a network can deliver such an attempt later, and it then spends a leaf.
+fn check_refusal_is_final(error: Error, attempts: &[Attempt]) -> Error {
+    use leafsign_protocol::ErrorCode::{
+        Forbidden, KeyFrozen, NotFound, QuotaExceeded, RateLimited, Unauthenticated,
+    };
+    let is_unanswered = |attempt: &Attempt| match attempt.outcome {
+        AttemptOutcome::Replied { status, code } => code.is_none() && status >= 500,
+        AttemptOutcome::ConnectFailed => false,
+        AttemptOutcome::ConnectionLost | AttemptOutcome::Abandoned => true,
+    };
+    match error {
+        Error::Refused(problem)
+            if matches!(
+                problem.code,
+                Forbidden | KeyFrozen | NotFound | QuotaExceeded | RateLimited | Unauthenticated
+            ) && attempts.iter().any(is_unanswered) =>
+        {
+            Error::Unavailable {
+                elapsed: attempts[0].start.elapsed(),
+                attempt_count: attempts.len(),
+                cause: format!(
+                    "{} (HTTP {}), but an unanswered attempt may spend a leaf",
+                    problem.detail, problem.status
+                ),
+                problem: Some(problem),
+            }
+        }
+        error => error,
+    }
 }
 
 fn is_retryable(result: &Result<Signature, Error>) -> bool {

@@ -7,6 +7,7 @@ mod known_issues;
 mod mock;
 mod overload;
 mod silence;
+mod unanswered_attempts;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
