@@ -9,6 +9,7 @@ pub mod admin;
 mod appended;
 mod attributes;
 pub mod audit;
+mod expected_key;
 pub mod formats;
 pub mod http;
 mod ids;
@@ -31,6 +32,7 @@ use serde::de::DeserializeOwned;
 
 pub use appended::Appended;
 pub use attributes::Attributes;
+pub use expected_key::ExpectedKey;
 pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, Refusal};

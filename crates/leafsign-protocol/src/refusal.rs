@@ -77,7 +77,29 @@ pub enum ErrorCode {
     PublicKeyMismatch,
 }
 
+/// Above the 40 digits of a commit's ID, and below what a refusal quotes of an overlong name.
+const MIN_SECRET_DIGIT_COUNT: usize = 48;
+
 impl Refusal {
+    /// Removes what may be a token or its secret, which a caller has sent in place of a name.
+    /// The log stores refusals.
+    pub fn redact_secrets(mut self) -> Self {
+        if let Self::InvalidRequest(text)
+        | Self::Forbidden(text)
+        | Self::NotFound(text)
+        | Self::AlreadyExists(text) = &mut self
+        {
+            let runs =
+                text.as_bytes().chunk_by(|a, b| a.is_ascii_hexdigit() == b.is_ascii_hexdigit());
+            let runs = runs.map(|run| match run[0].is_ascii_hexdigit() {
+                true if run.len() >= MIN_SECRET_DIGIT_COUNT => "[redacted]".into(),
+                _ => String::from_utf8_lossy(run),
+            });
+            *text = runs.collect();
+        }
+        self
+    }
+
     /// Returns the code that clients see.
     pub fn get_code(&self) -> ErrorCode {
         match self {

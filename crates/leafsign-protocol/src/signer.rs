@@ -12,8 +12,8 @@ use zeroize::Zeroizing;
 
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{
-    Appended, Attributes, Epoch, FencingToken, KeyFingerprint, Mark, MessageDigest, Priority,
-    Refusal, SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
+    Appended, Attributes, Epoch, ExpectedKey, FencingToken, Mark, MessageDigest, Priority, Refusal,
+    SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
 };
 
 /// The delay to which signers let a backlog grow. It is half of a caller's timeout.
@@ -147,7 +147,7 @@ pub struct SignRequest {
     pub message_digest: MessageDigest,
     /// If `key_name` denotes another key, the request is refused with
     /// [`Refusal::PublicKeyMismatch`], even as a retry.
-    pub expected_key: Option<KeyFingerprint>,
+    pub expected_key: ExpectedKey,
     /// Whether the caller sent `request_id` in double quotes, which the signer has removed.
     pub is_id_quoted: bool,
     /// For the audit record of a new binding. They are no part of the request's identity.
@@ -229,6 +229,8 @@ pub struct HeartbeatReply {
     pub role: Appended<ShortcutRole>,
     /// How long a submission to this replica waits behind others, on links and for threads.
     pub backlog_ms: Appended<u32>,
+    /// Whether the cluster version is 4 or later, so that every replica decodes wire version 5.
+    pub has_version_4: Appended<bool>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]

@@ -234,6 +234,10 @@ impl LedgerState {
                 self.record_action("ledger".into(), description, records)?;
             }
             Decision::RaiseVersion { cluster_version } => {
+                if !self.header.has_version_4() {
+                    // No checkpoint has held them, so they differ between the replicas.
+                    self.extension_4.team_rates = Default::default();
+                }
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
             }
             Decision::Checkpoint => effects.needs_checkpoint = true,

@@ -57,7 +57,7 @@ pub use self::key::{Key, KeyIdentity, Tree};
 pub use self::leaves::Leaves;
 pub use self::operations::Operations;
 pub use self::ranges::{RangeQueue, RangeSet};
-pub use self::rate::{MICROS_PER_SECOND, TokenBucket};
+pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
 pub use self::signing::{Lookup, create_audit_record};
 pub use self::slice::{SliceLayout, TreeSlice};
@@ -136,6 +136,8 @@ pub struct Extension4 {
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
     /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.
     pub expiry_time_ms: u64,
+    /// The one field that changes before this version too, for the leader. The raise clears it.
+    pub team_rates: TeamRates,
 }
 
 /// The part of the state that is small enough to copy after every entry.

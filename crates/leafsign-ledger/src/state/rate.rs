@@ -1,5 +1,7 @@
 //! Rate limits on the ledger's clock, in integer arithmetic.
 
+use leafsign_protocol::TeamId;
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 pub const MICROS_PER_SECOND: u64 = 1_000_000;
@@ -38,6 +40,25 @@ impl TokenBucket {
     fn get_level_micros(&self, now_us: u64) -> i128 {
         let refill = i128::from(self.rate) * i128::from(now_us - self.updated_us);
         (self.level_micros + refill).min(to_micros(self.burst))
+    }
+}
+
+/// The bucket of each team that has spent a leaf under a rate limit. Its burst is one second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TeamRates(RedBlackTreeMapSync<TeamId, TokenBucket>);
+
+impl TeamRates {
+    pub fn has_leaf(&self, team_id: TeamId, rate_limit: u64, now_us: u64) -> bool {
+        let bucket = self.0.get(&team_id).filter(|bucket| bucket.rate == rate_limit);
+        bucket.map_or(rate_limit, |bucket| bucket.get_level(now_us)) > 0
+    }
+
+    /// A new `rate_limit` starts with a full bucket.
+    pub(super) fn withdraw_leaf(&mut self, team_id: TeamId, rate_limit: u64, now_us: u64) {
+        if self.0.get(&team_id).is_none_or(|bucket| bucket.rate != rate_limit) {
+            self.0.insert_mut(team_id, TokenBucket::new(rate_limit, rate_limit, now_us));
+        }
+        self.0.get_mut(&team_id).expect("the bucket was inserted").withdraw(1, now_us);
     }
 }
 

@@ -92,6 +92,10 @@ impl LedgerState {
             }
             self.teams.count_leaf(item.team_id);
         }
+        if let Some(rate_limit) = self.teams.get(item.team_id).rate_limit {
+            let now_us = self.header.clock.elapsed_us;
+            self.extension_4.team_rates.withdraw_leaf(item.team_id, rate_limit, now_us);
+        }
         Ok(())
     }
 

@@ -42,6 +42,7 @@ pub(super) struct SentHeartbeat {
 struct Replica {
     readiness: Readiness,
     is_lagging: bool,
+    has_version_4: bool,
     reported_backlog: Duration,
     link_backlog: LinkBacklog,
     role: ShortcutRole,
@@ -104,6 +105,7 @@ impl Replicas {
         let replica = Replica {
             readiness: Readiness::NotReady,
             is_lagging: false,
+            has_version_4: false,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
             role: ShortcutRole::Unsupported,
@@ -166,6 +168,10 @@ impl Replicas {
         self.get_replica(slot).is_lagging
     }
 
+    pub fn has_version_4(&self, slot: Slot) -> bool {
+        self.get_replica(slot).has_version_4
+    }
+
     pub fn is_responsive(&self, slot: Slot) -> bool {
         self.is_ready(slot) && !self.get_replica(slot).is_suspected
     }
@@ -219,6 +225,7 @@ impl Replicas {
         replica.last_frame_at = time.monotonic;
         match &frame.message {
             ReplicaMessage::Heartbeat(reply) => {
+                replica.has_version_4 = reply.has_version_4.0;
                 replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
                 replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);
             }

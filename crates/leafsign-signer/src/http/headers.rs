@@ -10,7 +10,7 @@ use leafsign_protocol::http::{ANNOTATIONS_HEADER, OPERATION_HEADER, PUBLIC_KEY_H
 use leafsign_protocol::limits::check_request_id;
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::request_id::unquote_request_id;
-use leafsign_protocol::{Attributes, KeyFingerprint, MessageDigest, Refusal};
+use leafsign_protocol::{Attributes, ExpectedKey, MessageDigest, Refusal};
 
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 
@@ -91,15 +91,17 @@ pub(super) fn find_call_identity(headers: &HeaderMap) -> ApiResult<Option<CallId
     Ok(Some(String::from_utf8_lossy(value).parse()?))
 }
 
-pub(super) fn find_expected_key(headers: &HeaderMap) -> ApiResult<Option<KeyFingerprint>> {
-    let Some(value) = find_single_header(headers, PUBLIC_KEY_HEADER)? else { return Ok(None) };
+pub(super) fn find_expected_key(headers: &HeaderMap) -> ApiResult<ExpectedKey> {
+    let Some(value) = find_single_header(headers, PUBLIC_KEY_HEADER)? else {
+        return Ok(ExpectedKey::Any);
+    };
     let digest = hex::FromHex::from_hex(value).map_err(|_| {
         create_invalid_request_error(
             "Leafsign-Public-Key-SHA256 is invalid: use the SHA-256 of the raw HSS public key, \
              as 64 hexadecimal digits",
         )
     })?;
-    Ok(Some(KeyFingerprint::from_sha256(&digest)))
+    Ok(ExpectedKey::Sha256(digest))
 }
 
 pub(super) fn find_annotations(headers: &HeaderMap) -> ApiResult<Attributes> {

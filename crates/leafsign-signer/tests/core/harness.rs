@@ -210,6 +210,7 @@ impl Harness {
                     new_jobs: std::mem::take(&mut self.new_jobs),
                     role: Default::default(),
                     backlog_ms: Appended(self.backlog_ms),
+                    has_version_4: Appended(true),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));
             }

@@ -23,6 +23,7 @@ mod slow_disks;
 mod slow_links;
 mod slowest_request;
 mod store_responses;
+mod team_limits;
 mod time_skips;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};

@@ -29,3 +29,25 @@ fn refusal_of_a_revocation_does_not_quote_a_token() {
     let problem = expect_json(api.request(reqwest::Method::DELETE, &path), 400);
     assert!(!problem.to_string().contains(&token[..30]), "{problem}");
 }
+
+#[test]
+fn logged_refusals_do_not_quote_a_token_that_is_sent_as_a_name() {
+    let (cluster, api) = start_cluster("");
+    let token = cluster.admin_token().to_string();
+    let secret = token.strip_prefix("leafsign_").unwrap();
+    let create_team =
+        |key: &str| api.post("/v1/teams").json(&json!({ "name": "t", "keys": [key] }));
+    for request in [
+        api.sign(secret, "message"),
+        api.post(&format!("/v1/keys/{secret}/freeze")),
+        api.post(&format!("/v1/teams/{secret}/suspend")),
+        api.request(reqwest::Method::DELETE, &format!("/v1/login-rules/{secret}")),
+        create_team(secret),
+        create_team(&token),
+    ] {
+        let response = request.send().unwrap();
+        assert!(response.status().is_client_error(), "{response:?}");
+        let problem = response.text().unwrap();
+        assert!(!problem.contains(&secret[..32]), "{problem}");
+    }
+}

@@ -1,8 +1,10 @@
 //! Input that must be refused or checked, because ignoring it would report a false success.
 
+use leafsign_testkit::cluster::wait_until;
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use reqwest::Method;
 use serde_json::json;
+use sha2::{Digest, Sha256};
 
 use crate::api_fixture::{expect_json, expect_problem, expect_status, start_cluster};
 use crate::signing_fixture::Fixture;
@@ -107,4 +109,17 @@ fn sign_fails_for_a_file_that_is_replaced_after_it_was_hashed() {
         "the file changed",
     );
     assert!(started.try_recv().is_ok() && !fixture.get_path("image.sig").exists());
+}
+
+#[test]
+fn whole_public_key_hash_is_compared() {
+    let (_cluster, api) = start_cluster("");
+    let mut digest = Sha256::digest(api.get_public_key("k"));
+    digest[31] ^= 1;
+    let status = wait_until("the signer gives a definite answer", || {
+        let request =
+            api.sign("k", "image").header("leafsign-public-key-sha256", hex::encode(digest));
+        Some(request.send().unwrap().status()).filter(|status| *status != 503)
+    });
+    assert_eq!(status, 412);
 }

@@ -93,6 +93,7 @@ pub(super) fn decide_admin_request(
         request => create_event(entry.get_state(), token_hash, request)
             .map(|event| entry.decide_change(operation_id, Some(token_hash), event)),
     };
+    let result = result.map_err(Refusal::redact_secrets);
     // Anybody can cause the other refusals, so they must not grow the state.
     if result.is_ok() || is_admin {
         record_outcome(entry, key, &result);

@@ -33,12 +33,12 @@ mod tokens;
 mod trees;
 mod uploads;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use leafsign_protocol::{Ballot, TeamId, is_mutant};
+use leafsign_protocol::{Ballot, is_mutant};
 
 pub use self::admin::check_key_request;
 use self::certification::Certification;
@@ -63,7 +63,7 @@ use super::migration;
 use super::proposal_queue::ProposalQueue;
 use super::stores::Stores;
 use crate::consensus::Raft;
-use crate::state::{Decision, LedgerState, Lookup, Origin, SignBatch, TokenBucket};
+use crate::state::{Decision, LedgerState, Lookup, Origin, SignBatch};
 use crate::timing::{BATCH_INTERVAL, IDLE_ENTRY_INTERVAL};
 use crate::work::{AppliedSummary, ApplyTask, Task};
 use crate::{ReplicaConfig, ReplicaError};
@@ -107,7 +107,6 @@ pub struct Leader {
     /// The applied state's when this state was built from it.
     last_refused_index: Option<u64>,
     leases: Leases,
-    team_buckets: BTreeMap<TeamId, TokenBucket>,
     trees: TreeWork,
     uploads: Uploads,
     rule_index: rule_index::RuleIndex,
@@ -168,7 +167,6 @@ impl Leader {
             inherited_origins,
             last_refused_index,
             leases: Leases::new(context.config.policy),
-            team_buckets: BTreeMap::new(),
             trees: TreeWork::default(),
             uploads: Uploads::default(),
             rule_index: Default::default(),

@@ -6,12 +6,11 @@ use foldhash::fast::FixedState;
 use leafsign_protocol::http::ANY_HSS_KEY;
 use leafsign_protocol::limits::{check_name, check_request_id};
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
-use leafsign_protocol::{DeviceProfile, KeyFingerprint, Refusal, TeamId};
+use leafsign_protocol::{DeviceProfile, Refusal, TeamId};
 
 use super::Leader;
 use crate::state::{
-    Answer, Batch, Decision, KeyIndex, LedgerState, Lookup, Origin, SignBatch, SignItem,
-    TokenBucket, Verdict,
+    Answer, Batch, Decision, KeyIndex, LedgerState, Lookup, Origin, SignBatch, SignItem, Verdict,
 };
 use crate::work::AppliedSummary;
 
@@ -64,7 +63,7 @@ impl Leader {
                             RequestIdentity(token.team_id, &request.key_name, &request.request_id);
                         self.refusals.record_refusal(identity, state.header.clock.index);
                     }
-                    (None, Verdict::Refuse(Box::new(refusal)))
+                    (None, Verdict::Refuse(Box::new(refusal.redact_secrets())))
                 }
             };
             let (team_id, key_index, credential_id) = grant.unwrap_or_default();
@@ -153,19 +152,17 @@ impl Leader {
                 .map_err(|refusal| check_name("key", &request.key_name).err().unwrap_or(refusal))?;
         check_request_id(&request.request_id)?;
         request.annotations.check_annotations()?;
-        let is_expected = |expected| {
-            let key = self.entry.get_state().get_key(key_index);
-            expected == KeyFingerprint::from_public_key(&key.identity.public_key)
-                || expected == KeyFingerprint::from_public_key(ANY_HSS_KEY)
-                    && !key.policy.profile.is_some_and(DeviceProfile::is_bare_lms)
-        };
-        if !request.expected_key.is_none_or(is_expected) {
+        let key = self.entry.get_state().get_key(key_index);
+        let is_expected = request.expected_key.matches_key(&key.identity.public_key)
+            || request.expected_key.matches_key(ANY_HSS_KEY)
+                && !key.policy.profile.is_some_and(DeviceProfile::is_bare_lms);
+        if !is_expected {
             return Err(Refusal::PublicKeyMismatch);
         }
         Ok((token.team_id, key_index, token.credential_id))
     }
 
-    /// Returns the next leaf of the session's lease, and counts it toward the team's rate.
+    /// Returns the next leaf of the session's lease.
     fn choose_leaf(
         &mut self,
         summary: &AppliedSummary,
@@ -202,10 +199,10 @@ impl Leader {
         {
             return refuse(Refusal::QuotaExceeded { leaf_quota });
         }
-        let (now_us, rate_limit) =
-            (self.entry.get_state().header.clock.elapsed_us, team.rate_limit);
-        if let Some(rate_limit) = rate_limit
-            .filter(|rate| self.get_team_bucket(item.team_id, *rate).get_level(now_us) == 0)
+        let state = self.entry.get_state();
+        let (team_rates, now_us) = (&state.extension_4.team_rates, state.header.clock.elapsed_us);
+        if let Some(rate_limit) =
+            team.rate_limit.filter(|rate| !team_rates.has_leaf(item.team_id, *rate, now_us))
         {
             return refuse(Refusal::TeamRateExceeded { rate_limit });
         }
@@ -223,9 +220,6 @@ impl Leader {
             return Err(self.defer_request(item, id));
         };
         self.reserving.remove_waiting(item.key_index, item.team_id, id);
-        rate_limit
-            .into_iter()
-            .for_each(|rate| self.get_team_bucket(item.team_id, rate).withdraw(1, now_us));
         Ok(leaf)
     }
 
@@ -242,16 +236,5 @@ impl Leader {
             })),
             _ => Verdict::Defer { awaits_tree: key.leaves.frontier >= key.get_built_end() },
         }
-    }
-
-    /// A new leader starts each team's bucket full, so a team can gain one second's leaves.
-    fn get_team_bucket(&mut self, team_id: TeamId, rate: u64) -> &mut TokenBucket {
-        let create_bucket =
-            || TokenBucket::new(rate, rate, self.entry.get_state().header.clock.elapsed_us);
-        let bucket = self.team_buckets.entry(team_id).or_insert_with(create_bucket);
-        if bucket.rate != rate {
-            *bucket = create_bucket();
-        }
-        bucket
     }
 }

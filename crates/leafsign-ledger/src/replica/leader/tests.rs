@@ -146,7 +146,7 @@ impl Harness {
             request_id: id.to_string().into(),
             message_digest: MessageDigest::default(),
             annotations: [("file", "x".repeat(200).as_str())].into_iter().collect(),
-            expected_key: None,
+            expected_key: Default::default(),
             is_id_quoted: false,
         };
         let command = SignerCommand::Sign {

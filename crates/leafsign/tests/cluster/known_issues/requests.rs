@@ -1,4 +1,4 @@
-//! Requests that take more than their share, or are checked only in part.
+//! Requests that take more than their share.
 
 use std::io::{self, Write};
 
@@ -6,7 +6,6 @@ use leafsign_testkit::cluster::{Node, wait_until};
 use reqwest::Version;
 use reqwest::blocking::Body;
 use serde_json::json;
-use sha2::{Digest, Sha256};
 
 use crate::api_fixture::*;
 
@@ -50,19 +49,4 @@ fn known_issue_team_with_many_tokens_leaves_spool_space_for_another() {
         other.sign("k", vec![1; 7_000_000]).send().unwrap().status()
     });
     assert!(status == 200, "known issue: each new token gets a share of the spool: {status}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: half of the public key's hash is ignored")]
-fn known_issue_whole_public_key_hash_is_compared() {
-    let (_cluster, api) = start_cluster("");
-    let mut digest = Sha256::digest(api.get_public_key("k"));
-    digest[31] ^= 1;
-    let status = wait_until("the signer gives a definite answer", || {
-        let request =
-            api.sign("k", "image").header("leafsign-public-key-sha256", hex::encode(digest));
-        Some(request.send().unwrap().status()).filter(|status| *status != 503)
-    });
-    assert!(status != 200, "known issue: half of the public key's hash is ignored");
-    assert_eq!(status, 412);
 }
