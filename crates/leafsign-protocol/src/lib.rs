@@ -9,6 +9,7 @@ pub mod admin;
 mod appended;
 mod attributes;
 pub mod audit;
+mod certificates;
 mod expected_key;
 pub mod formats;
 pub mod http;

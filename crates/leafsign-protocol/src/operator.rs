@@ -1,12 +1,11 @@
 //! Messages between an operator's command and a replica. They work while the ledger is sealed.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::TokenRole;
 use crate::audit::AuditHead;
+pub use crate::certificates::{CertificateId, RevokedCertificates};
 use crate::links::LinkStatus;
 use crate::signer::Readiness;
 use crate::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
@@ -89,28 +88,6 @@ pub struct OperatorCertificate {
     pub id: CertificateId,
     /// Whether it may only send the requests of [`OperatorRequest::is_for_backup`].
     pub is_backup_only: bool,
-}
-
-/// Identifies a certificate of the cluster's authority.
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
-pub struct CertificateId {
-    pub generation: u64,
-    /// In hexadecimal.
-    pub serial_number: String,
-}
-
-/// The certificates that a node refuses.
-#[derive(Clone, Debug, Default)]
-pub struct RevokedCertificates {
-    /// Every certificate of a lower generation is revoked.
-    pub generation: u64,
-    pub serial_numbers: BTreeSet<String>,
-}
-
-impl CertificateId {
-    pub fn is_revoked(&self, min_generation: u64, serial_numbers: &BTreeSet<String>) -> bool {
-        self.generation < min_generation || serial_numbers.contains(&self.serial_number)
-    }
 }
 
 /// A change to the tokens of the team `admin`, which the operator's certificate authorizes.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use leafsign_process::SystemClock;
+use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
@@ -10,19 +12,18 @@ use rcgen::{
 use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
+use crate::identity::BACKDATING;
 use crate::revocation::GENERATION_SHIFT;
 use crate::{ROLE_DOMAIN, Role};
 
 /// Validity of the authority's own certificate: 30 years, the life of a firmware key.
 const AUTHORITY_VALIDITY: Duration = Duration::from_secs(30 * 365 * 86_400);
-/// Certificates are valid from this long before they are issued, for peers whose clocks are behind.
-const BACKDATING: Duration = Duration::from_secs(86_400);
 
 /// Issues certificates and revocation lists.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
-    /// Goes into each certificate and revocation list; see [`crate::Revocations`].
-    pub generation: u64,
+    /// Its generation goes into each certificate and revocation list.
+    pub revoked: RevokedCertificates,
 }
 
 /// A certificate and its private key, in PEM.
@@ -60,10 +61,23 @@ impl Authority {
         let is_matching = x509_parser::pem::parse_x509_pem(pem.certificate.as_bytes())
             .is_ok_and(|(_, pem)| pem.parse_x509().is_ok_and(|x| x.public_key().raw == public_key));
         if is_matching {
-            Ok(Self { issuer, generation: 0 })
+            Ok(Self { issuer, revoked: RevokedCertificates::default() })
         } else {
             Err(AuthorityError::KeyMismatch)
         }
+    }
+
+    /// Returns an ID that is not revoked, and whose revocation covers the certificates that any
+    /// copy of this authority has issued to `name` until now.
+    pub fn create_certificate_id(&self, name: &str) -> CertificateId {
+        let RevokedCertificates { generation, serial_numbers, .. } = &self.revoked;
+        let mut nonce = [0; 6];
+        leafsign_process::fill_random(&mut nonce);
+        let holder_id = CertificateId::new(*generation, name, 0, nonce);
+        let times_ms = serial_numbers.iter().filter_map(|text| holder_id.parse_issue_time_ms(text));
+        let time_ms =
+            times_ms.map(|time_ms| time_ms + 1).fold(SystemClock.get_wall_time_ms(), u64::max);
+        CertificateId::new(*generation, name, time_ms, nonce)
     }
 
     /// Issues a certificate for a new key. `hosts` are the names that HTTPS clients connect to.
@@ -78,7 +92,10 @@ impl Authority {
             return Err(AuthorityError::ReservedHost(host.clone()));
         }
         let mut params = create_params(name, &[&[role.to_dns_name()], hosts].concat(), validity)?;
-        params.distinguished_name.push(DnType::OrganizationalUnitName, self.generation.to_string());
+        let CertificateId { generation, serial_number } = self.create_certificate_id(name);
+        params.distinguished_name.push(DnType::OrganizationalUnitName, generation.to_string());
+        params.serial_number =
+            Some(hex::decode(serial_number).expect("an ID is hexadecimal").into());
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -103,8 +120,9 @@ impl Authority {
             reason_code: None,
             invalidity_date: None,
         };
-        let number =
-            (u128::from(self.generation) << GENERATION_SHIFT) + serial_numbers.len() as u128 + 1;
+        let number = (u128::from(self.revoked.generation) << GENERATION_SHIFT)
+            + serial_numbers.len() as u128
+            + 1;
         let params = CertificateRevocationListParams {
             this_update: now - BACKDATING,
             next_update: now + AUTHORITY_VALIDITY,

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use leafsign_process::config::{RELOAD_INTERVAL, read_text, resolve_path};
 use leafsign_protocol::operator::RevokedCertificates;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -21,11 +21,13 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::cipher_suite::list_cipher_suites;
-use crate::revocation::{RevocationVerifier, Revocations};
+use crate::revocation::{
+    RevocationVerifier, load_revocations, parse_revocations, save_revocations,
+};
 use crate::versions::{CONTROL_PROTOCOL_NAME, SUPPORTED_VERSIONS, list_protocol_names};
 use crate::{CertificateInfo, Role};
 
-/// In a node's data directory: every revocation that its `tls.ca_file` has ever listed. The ledger
+/// In a node's data directory: every revocation that it has ever enforced. The ledger
 /// would take a file at the top level for its own data.
 const REVOCATIONS_FILE: &str = "tls/revocations.toml";
 
@@ -52,6 +54,8 @@ pub struct CredentialsError {
 /// A revocation stays in force when a later `ca_file` lacks it.
 pub struct Credentials {
     snapshot: RwLock<Arc<Snapshot>>,
+    /// From [`Self::set_logged_revocations`].
+    logged_revocations: Mutex<Arc<[RevokedCertificates]>>,
 }
 
 /// One consistent version of the files.
@@ -61,13 +65,14 @@ pub(crate) struct Snapshot {
     verifier: Arc<dyn ClientCertVerifier>,
     certified_key: Arc<CertifiedKey>,
     info: CertificateInfo,
-    revocations: Arc<Revocations>,
+    revocations: Arc<RevokedCertificates>,
 }
 
 /// The contents of the file at `path`, which only a node has.
 struct SavedRevocations {
     path: Option<PathBuf>,
-    revocations: Revocations,
+    /// `None` while the file is damaged.
+    revocations: Option<RevokedCertificates>,
 }
 
 #[derive(PartialEq)]
@@ -114,23 +119,33 @@ impl CredentialsError {
 }
 
 impl SavedRevocations {
-    fn load(path: Option<PathBuf>) -> Result<Self, CredentialsError> {
-        let load = |path: &Path| {
-            Revocations::load(path).map_err(|error| CredentialsError::new("data_dir", path, error))
+    /// A replica replaces a damaged file, since the ledger has its contents. A signer has no copy.
+    fn load(data_dir: &Path, role: Role) -> Result<Self, CredentialsError> {
+        let path = data_dir.join(REVOCATIONS_FILE);
+        let revocations = match (load_revocations(&path), role) {
+            (Ok(revocations), _) => Some(revocations),
+            (Err(error), Role::Replica(_)) => {
+                tracing::warn!(path = %path.display(), error, "replacing the damaged file");
+                None
+            }
+            (Err(error), _) => {
+                let problem =
+                    format!("{error}; install the current `tls.ca_file`, and delete this file");
+                return Err(CredentialsError::new("data_dir", &path, problem));
+            }
         };
-        let revocations = path.as_deref().map(load).transpose()?.unwrap_or_default();
-        Ok(Self { path, revocations })
+        Ok(Self { path: Some(path), revocations })
     }
 
-    fn update(&mut self, revocations: &Revocations) -> Result<(), CredentialsError> {
+    fn update(&mut self, revocations: &RevokedCertificates) -> Result<(), CredentialsError> {
+        let is_outdated =
+            |saved: &RevokedCertificates| !revocations.is_empty() && saved != revocations;
         if let Some(path) = &self.path
-            && !revocations.is_empty()
-            && *revocations != self.revocations
+            && self.revocations.as_ref().is_none_or(is_outdated)
         {
-            revocations
-                .save(path)
+            save_revocations(revocations, path)
                 .map_err(|error| CredentialsError::new("data_dir", path, error))?;
-            self.revocations = revocations.clone();
+            self.revocations = Some(revocations.clone());
         }
         Ok(())
     }
@@ -139,19 +154,22 @@ impl SavedRevocations {
 impl Credentials {
     /// Loads `files`, and watches them until the result is dropped.
     pub fn load(files: &TlsFiles) -> Result<Arc<Self>, CredentialsError> {
-        Self::load_and_watch(files, None)
+        let revocations = Some(RevokedCertificates::default());
+        Self::load_and_watch(files, SavedRevocations { path: None, revocations })
     }
 
     fn load_and_watch(
         files: &TlsFiles,
-        saved_path: Option<PathBuf>,
+        mut saved: SavedRevocations,
     ) -> Result<Arc<Self>, CredentialsError> {
         let contents = files.read_contents()?;
-        let mut saved = SavedRevocations::load(saved_path)?;
-        let snapshot = Snapshot::parse(files, &contents, &saved.revocations)?;
+        let snapshot = Snapshot::parse(files, &contents, saved.revocations.as_slice())?;
         snapshot.verify_own_certificate(files)?;
         saved.update(&snapshot.revocations)?;
-        let credentials = Arc::new(Self { snapshot: RwLock::new(Arc::new(snapshot)) });
+        let credentials = Arc::new(Self {
+            snapshot: RwLock::new(Arc::new(snapshot)),
+            logged_revocations: Mutex::default(),
+        });
         let (watched, files) = (Arc::downgrade(&credentials), files.clone());
         std::thread::spawn(move || watch_files(&watched, &files, contents, saved));
         Ok(credentials)
@@ -169,7 +187,7 @@ impl Credentials {
         expected: Role,
         data_dir: &Path,
     ) -> Result<Arc<Self>, CredentialsError> {
-        Self::load_and_watch(files, Some(data_dir.join(REVOCATIONS_FILE)))?
+        Self::load_and_watch(files, SavedRevocations::load(data_dir, expected)?)?
             .check_role(files, expected)
     }
 
@@ -202,18 +220,34 @@ impl Credentials {
         self.get_snapshot().info.role
     }
 
-    /// Calls `on_change` with the revocations in force, now and after every reload of the files.
+    /// Adds those of `revocations` that belong to the authority of `tls.ca_file`, within a second.
+    pub fn set_logged_revocations(&self, revocations: Arc<[RevokedCertificates]>) {
+        *self.logged_revocations.lock() = revocations;
+    }
+
+    /// Calls `on_change` with the revocations in force, now and whenever they may have changed.
     pub async fn follow_revocations(
         &self,
-        on_change: impl Fn(RevokedCertificates),
+        on_change: impl Fn(Arc<RevokedCertificates>),
     ) -> std::convert::Infallible {
         loop {
             let revocations = self.get_snapshot().revocations.clone();
-            let serial_numbers = revocations.serial_numbers.clone();
-            on_change(RevokedCertificates { generation: revocations.generation, serial_numbers });
+            on_change(revocations.clone());
             while Arc::ptr_eq(&revocations, &self.get_snapshot().revocations) {
                 tokio::time::sleep(RELOAD_INTERVAL).await;
             }
+        }
+    }
+
+    /// Unlike a `tls.ca_file`, the ledger can revoke this node's own certificate.
+    fn add_logged_revocations(&self, files: &TlsFiles, loaded: &FileContents) {
+        let (earlier, logged) = (self.get_snapshot(), self.logged_revocations.lock().clone());
+        let mut revocations = (*earlier.revocations).clone();
+        logged.iter().for_each(|logged| _ = revocations.merge(logged));
+        if revocations != *earlier.revocations {
+            let snapshot = Snapshot::parse(files, loaded, &[revocations]);
+            *self.snapshot.write() = Arc::new(snapshot.expect("`loaded` has been parsed before"));
+            tracing::info!("added the ledger's certificate revocations to those of `tls.ca_file`");
         }
     }
 
@@ -255,7 +289,7 @@ impl Snapshot {
     fn parse(
         files: &TlsFiles,
         contents: &FileContents,
-        earlier: &Revocations,
+        earlier: &[RevokedCertificates],
     ) -> Result<Self, CredentialsError> {
         let provider = create_link_provider();
         let mut roots = RootCertStore::empty();
@@ -265,8 +299,8 @@ impl Snapshot {
         }
         let roots = Arc::new(roots);
         let mut revocations =
-            Revocations::parse(&contents.ca).map_err(|error| files.fail_ca(error))?;
-        revocations.merge(earlier);
+            parse_revocations(&contents.ca).map_err(|error| files.fail_ca(error))?;
+        earlier.iter().for_each(|earlier| _ = revocations.merge(earlier));
         let revocations = Arc::new(revocations);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
@@ -321,8 +355,8 @@ impl Snapshot {
     fn verify_own_certificate(&self, files: &TlsFiles) -> Result<(), CredentialsError> {
         self.verify_certificate(&self.certified_key.cert[0]).map_err(|error| {
             files.fail_certificate(format!(
-                "`tls.ca_file` rejects it ({error}); check this machine's clock, or install a \
-                 current certificate from `leafsign cluster init --renew`"
+                "`tls.ca_file`, or a revocation that this node has saved, rejects it ({error}); \
+                 check this machine's clock, or install a current certificate from `leafsign cluster init --renew`"
             ))
         })
     }
@@ -350,8 +384,8 @@ fn watch_files(
             if contents == loaded {
                 return Ok(());
             }
-            let snapshot =
-                Snapshot::parse(files, &contents, &credentials.get_snapshot().revocations)?;
+            let earlier = credentials.get_snapshot().revocations.clone();
+            let snapshot = Snapshot::parse(files, &contents, std::slice::from_ref(&earlier))?;
             snapshot.verify_own_certificate(files)?;
             if snapshot.info.role != credentials.get_role() {
                 return Err(files.fail_certificate(format!("it is for {}", snapshot.info.role)));
@@ -361,6 +395,7 @@ fn watch_files(
             tracing::info!("reloaded the TLS files");
             Ok(())
         });
+        credentials.add_logged_revocations(files, &loaded);
         // A revocation takes effect even while it cannot be saved.
         let result = result.and(saved.update(&credentials.get_snapshot().revocations));
         let error = result.err().map(|error| error.to_string()).unwrap_or_default();

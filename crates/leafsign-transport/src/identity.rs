@@ -4,13 +4,15 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use leafsign_protocol::Slot;
-use leafsign_protocol::operator::CertificateId;
+use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
 use rustls::pki_types::CertificateDer;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 /// Domain of the subject alternative name that carries a role. RFC 6761 reserves `.invalid`, so
 /// no host has such a name.
 pub const ROLE_DOMAIN: &str = "leafsign.invalid";
+/// Certificates are valid from this long before they are issued, for peers whose clocks are behind.
+pub(crate) const BACKDATING: Duration = Duration::from_secs(86_400);
 
 /// What the holder of a certificate may do.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -31,9 +33,11 @@ pub struct CertificateInfo {
     /// The DNS names and IP addresses at which clients may reach the holder.
     pub hosts: Vec<String>,
     pub serial_number: Vec<u8>,
-    /// The subject's organizational unit, or 0; see [`crate::Revocations`].
+    /// The subject's organizational unit, or 0; see [`RevokedCertificates`].
     pub generation: u64,
     pub expiry: SystemTime,
+    /// Rounded down to a second.
+    issue_time_ms: u64,
 }
 
 impl Role {
@@ -71,6 +75,14 @@ impl CertificateInfo {
         }
     }
 
+    pub fn is_revoked(&self, revoked: &RevokedCertificates) -> bool {
+        let id = self.get_id();
+        // The serial numbers of release 0.3.0 do not name their holder.
+        let holder_id = CertificateId::new(self.generation, &self.name, self.issue_time_ms, [0; 6]);
+        let has_holder = holder_id.parse_issue_time_ms(&id.serial_number).is_some();
+        revoked.contains(&id) || !has_holder && revoked.contains(&holder_id)
+    }
+
     /// Parses `certificate`, which must name exactly one role.
     pub fn parse(certificate: &CertificateDer<'_>) -> Result<Self, String> {
         let (_, parsed) = X509Certificate::from_der(certificate)
@@ -98,7 +110,9 @@ impl CertificateInfo {
         let mut units = parsed.subject().iter_organizational_unit();
         let generation = units.find_map(|unit| unit.as_str().ok()?.parse().ok()).unwrap_or(0);
         let expiry_seconds = parsed.validity().not_after.timestamp().max(0).unsigned_abs();
+        let start_seconds = parsed.validity().not_before.timestamp().max(0).unsigned_abs();
         Ok(Self {
+            issue_time_ms: (start_seconds + BACKDATING.as_secs()) * 1000,
             role,
             name: name.unwrap_or_default().to_owned(),
             hosts,
@@ -113,4 +127,29 @@ fn format_ip_address(octets: &[u8]) -> Option<String> {
     let v4 = <[u8; 4]>::try_from(octets).map(std::net::IpAddr::from);
     let address = v4.or_else(|_| <[u8; 16]>::try_from(octets).map(std::net::IpAddr::from));
     Some(address.ok()?.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holder_revocation_covers_an_earlier_certificate_with_a_random_serial_number() {
+        let mut params = rcgen::CertificateParams::new([Role::Signer.to_dns_name()]).unwrap();
+        params.distinguished_name.push(rcgen::DnType::CommonName, "signer-2");
+        params.not_before = (SystemTime::UNIX_EPOCH + Duration::from_secs(5)).into();
+        let certificate = params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+        let info = CertificateInfo::parse(certificate.der()).unwrap();
+        let issue_time_ms = BACKDATING.as_millis() as u64 + 5000;
+        for (name, time_ms, expected) in [
+            ("signer-2", issue_time_ms + 1, true),
+            ("signer-2", issue_time_ms - 1, false),
+            ("signer-1", issue_time_ms + 1, false),
+        ] {
+            let serial_numbers =
+                [CertificateId::new(0, name, time_ms, [1; 6]).serial_number].into();
+            let revoked = RevokedCertificates { serial_numbers, ..Default::default() };
+            assert_eq!(info.is_revoked(&revoked), expected, "{name} at {time_ms}");
+        }
+    }
 }

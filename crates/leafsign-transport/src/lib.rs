@@ -46,6 +46,6 @@ pub use leafsign_protocol::links::Path;
 pub use link::Link;
 pub use metrics::LinkCollector;
 pub use queue::{ConnectionStatus, MAX_CLIENT_FRAME_LEN, MAX_REPLICA_FRAME_LEN};
-pub use revocation::Revocations;
+pub use revocation::parse_revocations;
 pub use server::Server;
 pub use versions::VERSION_MISMATCH;

@@ -1,16 +1,13 @@
-//! Revocations, which only accumulate.
-//!
-//! An authority that was restored from a copy does not know which certificates were issued or
-//! revoked after the copy. It starts a new *generation*, which revokes all earlier ones at once.
+//! Reads, saves and enforces [`RevokedCertificates`].
 
-use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use leafsign_process::config::load_toml;
+use leafsign_process::config::read_text;
+use leafsign_protocol::operator::RevokedCertificates;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
@@ -24,105 +21,88 @@ use crate::CertificateInfo;
 /// A revocation list's number is its generation, shifted by this, plus one more than its length.
 pub(crate) const GENERATION_SHIFT: u32 = 32;
 const FILE_VERSION: u32 = 1;
-
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Revocations {
-    /// The public key of the authority that they belong to, in hexadecimal.
-    pub(crate) authority: String,
-    /// Every certificate of a lower generation is revoked.
-    pub generation: u64,
-    /// In hexadecimal.
-    pub serial_numbers: BTreeSet<String>,
-}
+/// Starts the first line, a comment, so that release 0.3.0 reads the file too. Its own have none.
+const CHECKSUM_PREFIX: &str = "# crc32 ";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RevocationsFile {
     version: u32,
-    revocations: Revocations,
+    revocations: RevokedCertificates,
 }
 
-impl Revocations {
-    /// Reads the contents of a `tls.ca_file`, which is trusted as it is.
-    pub fn parse(trust_pem: &str) -> Result<Self, String> {
-        let der = CertificateDer::from_pem_slice(trust_pem.as_bytes())
-            .map_err(|error| format!("no PEM certificate: {error}"))?;
-        let (_, certificate) =
-            X509Certificate::from_der(&der).map_err(|error| error.to_string())?;
-        let authority = hex::encode(&certificate.public_key().subject_public_key.data);
-        let mut revocations = Self { authority, ..Self::default() };
-        for der in CertificateRevocationListDer::pem_slice_iter(trust_pem.as_bytes()) {
-            let der = der.map_err(|error| error.to_string())?;
-            let (_, list) =
-                CertificateRevocationList::from_der(&der).map_err(|error| error.to_string())?;
-            let generation = list.crl_number().map(|number| number >> GENERATION_SHIFT);
-            let generation = u64::try_from(generation.unwrap_or_default())
-                .map_err(|_| "the revocation list's number is too large")?;
-            revocations.generation = revocations.generation.max(generation);
-            let entries = list.iter_revoked_certificates();
-            revocations.serial_numbers.extend(entries.map(|entry| hex::encode(entry.raw_serial())));
-        }
-        Ok(revocations)
+/// Reads the contents of a `tls.ca_file`, which is trusted as it is.
+pub fn parse_revocations(trust_pem: &str) -> Result<RevokedCertificates, String> {
+    let der = CertificateDer::from_pem_slice(trust_pem.as_bytes())
+        .map_err(|error| format!("no PEM certificate: {error}"))?;
+    let (_, certificate) = X509Certificate::from_der(&der).map_err(|error| error.to_string())?;
+    let authority = hex::encode(&certificate.public_key().subject_public_key.data);
+    let mut revocations = RevokedCertificates { authority, ..Default::default() };
+    for der in CertificateRevocationListDer::pem_slice_iter(trust_pem.as_bytes()) {
+        let der = der.map_err(|error| error.to_string())?;
+        let (_, list) =
+            CertificateRevocationList::from_der(&der).map_err(|error| error.to_string())?;
+        let generation = list.crl_number().map(|number| number >> GENERATION_SHIFT);
+        let generation = u64::try_from(generation.unwrap_or_default())
+            .map_err(|_| "the revocation list's number is too large")?;
+        revocations.generation = revocations.generation.max(generation);
+        let entries = list.iter_revoked_certificates();
+        revocations.serial_numbers.extend(entries.map(|entry| hex::encode(entry.raw_serial())));
     }
+    Ok(revocations)
+}
 
-    /// Adds `other` if it belongs to the same authority, and returns whether it does.
-    pub fn merge(&mut self, other: &Self) -> bool {
-        let is_same_authority = self.authority == other.authority;
-        if is_same_authority {
-            self.generation = self.generation.max(other.generation);
-            self.serial_numbers.extend(other.serial_numbers.iter().cloned());
-        }
-        is_same_authority
+/// An absent file holds no revocations.
+pub(crate) fn load_revocations(path: &Path) -> Result<RevokedCertificates, String> {
+    if !path.exists() {
+        return Ok(RevokedCertificates::default());
     }
-
-    pub fn contains(&self, certificate: &CertificateInfo) -> bool {
-        certificate.get_id().is_revoked(self.generation, &self.serial_numbers)
+    let contents = read_text(path).map_err(|error| error.message)?;
+    if contents.starts_with('#')
+        && contents.split_once('\n').is_none_or(|(_, body)| add_checksum(body) != contents)
+    {
+        return Err("its checksum does not match".into());
     }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.generation == 0 && self.serial_numbers.is_empty()
-    }
-
-    /// An absent file holds no revocations.
-    pub(crate) fn load(path: &Path) -> Result<Self, String> {
-        if !path.exists() {
-            return Ok(Self::default());
-        }
-        match load_toml(path).map_err(|error| error.message)? {
-            RevocationsFile { version: FILE_VERSION, revocations } => Ok(revocations),
-            RevocationsFile { version, .. } => {
-                Err(format!("it has version {version}; expected {FILE_VERSION}"))
-            }
+    match toml::from_str(&contents).map_err(|error| error.message().to_owned())? {
+        RevocationsFile { version: FILE_VERSION, revocations } => Ok(revocations),
+        RevocationsFile { version, .. } => {
+            Err(format!("it has version {version}; expected {FILE_VERSION}"))
         }
     }
+}
 
-    /// After a crash, `path` has the old contents or the new ones.
-    pub(crate) fn save(&self, path: &Path) -> std::io::Result<()> {
-        let document = RevocationsFile { version: FILE_VERSION, revocations: self.clone() };
-        let contents = toml::to_string(&document).map_err(std::io::Error::other)?;
-        let directory = path.parent().expect("path is inside a data directory");
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        let staging_path = path.with_extension("new");
-        let mut file = File::create(&staging_path)?;
-        file.write_all(contents.as_bytes())?;
-        file.sync_all()?;
-        std::fs::rename(staging_path, path)?;
-        directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
-    }
+/// After a crash, `path` has the old contents or the new ones.
+pub(crate) fn save_revocations(
+    revocations: &RevokedCertificates,
+    path: &Path,
+) -> std::io::Result<()> {
+    let document = RevocationsFile { version: FILE_VERSION, revocations: revocations.clone() };
+    let contents = add_checksum(&toml::to_string(&document).map_err(std::io::Error::other)?);
+    let directory = path.parent().expect("path is inside a data directory");
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let staging_path = path.with_extension("new");
+    let mut file = File::create(&staging_path)?;
+    file.write_all(contents.as_bytes())?;
+    file.sync_all()?;
+    std::fs::rename(staging_path, path)?;
+    directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
+}
+
+fn add_checksum(body: &str) -> String {
+    format!("{CHECKSUM_PREFIX}{:08x}\n{body}", crc32fast::hash(body.as_bytes()))
 }
 
 /// Refuses the certificates in `revocations` that `inner` accepts.
 #[derive(Debug)]
 pub(crate) struct RevocationVerifier<V: ?Sized> {
     pub inner: Arc<V>,
-    pub revocations: Arc<Revocations>,
+    pub revocations: Arc<RevokedCertificates>,
 }
 
 impl<V: ?Sized> RevocationVerifier<V> {
     fn check_revocation(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
         match CertificateInfo::parse(certificate) {
-            Ok(info) if self.revocations.contains(&info) => Err(CertificateError::Revoked.into()),
+            Ok(info) if info.is_revoked(&self.revocations) => Err(CertificateError::Revoked.into()),
             // A certificate that does not parse has no role, so the link refuses it, with the cause.
             _ => Ok(()),
         }

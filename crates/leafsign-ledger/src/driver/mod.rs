@@ -123,8 +123,8 @@ impl Driver {
     }
 
     /// Makes this replica, whenever it leads, revoke the admin tokens of these certificates.
-    pub fn set_revocations(&self, revoked: RevokedCertificates) {
-        let _ = self.inputs.send(Input::Revocations(Arc::new(revoked)));
+    pub fn set_revocations(&self, revoked: Arc<RevokedCertificates>) {
+        let _ = self.inputs.send(Input::Revocations(revoked));
     }
 
     /// Returns `None` once the replica has stopped.

@@ -40,7 +40,7 @@ impl TestAuthority {
     }
 
     fn issue_files(&self, role: Role, validity: Duration) -> TlsFiles {
-        let pem = self.authority.issue_certificate(role, "node", &[], validity).unwrap();
+        let pem = self.authority.issue_certificate(role, &role.to_string(), &[], validity).unwrap();
         let path = self.directory.path();
         let files = TlsFiles {
             ca_file: path.join("ca.pem"),

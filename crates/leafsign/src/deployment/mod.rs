@@ -16,6 +16,7 @@ use anyhow::{Context, bail, ensure};
 use leafsign_client::ClientConfig;
 use leafsign_process::config::{load_toml, read_text};
 use leafsign_signer::SignerConfig;
+use leafsign_transport::authority::CertifiedPem;
 use leafsign_transport::{Role, TlsFiles};
 use serde::Serialize;
 use toml::{Table, Value};
@@ -71,24 +72,28 @@ pub fn write_deployment(
     let nodes = spec.list_nodes().map(|node| (node.role, &*node.name, &*node.certificate_hosts));
     let identities: Vec<_> =
         nodes.chain(OPERATORS.map(|(role, name)| (role, name, &[][..]))).collect();
-    let revoked = registry.revoke_certificates(|name| {
-        let is_known = identities.iter().any(|(_, known_name, _)| *known_name == name);
-        !is_known || changes.replaced_node == Some(name)
-    })?;
-    let trust_file = registry.format_trust_file()?;
+    let mut revoked = registry.list_holders();
+    revoked.retain(|name| identities.iter().all(|(_, known_name, _)| known_name != name));
+    revoked.extend(changes.replaced_node.map(String::from));
+    registry.revoke_certificates(&revoked)?;
+    let revoked = Vec::from_iter(revoked);
     let mut report = Report { issued: Vec::new(), revoked, is_new_generation };
 
-    for (role, name, hosts) in identities {
+    for &(role, name, hosts) in &identities {
         let files = list_tls_files(&output_directory.join(name));
-        replace_file(&files.ca_file, &trust_file, PUBLIC_MODE)?;
-        let certificate = read_text(&files.certificate_file).unwrap_or_default();
-        let is_current = files.key_file.exists() && registry.is_current(&certificate, name, hosts);
-        if changes.renews_certificates || !is_current {
+        let [certificate, key] = [&files.certificate_file, &files.key_file]
+            .map(|path| read_text(path).unwrap_or_default());
+        let pem = CertifiedPem { certificate, key: key.into() };
+        if changes.renews_certificates || !registry.is_current(&pem, name, hosts) {
             let pem = registry.issue_certificate(role, name, hosts, spec.certificate_validity)?;
             replace_file(&files.key_file, &pem.key, SECRET_MODE)?;
             replace_file(&files.certificate_file, &pem.certificate, PUBLIC_MODE)?;
             report.issued.push(name.to_owned());
         }
+    }
+    let trust_file = registry.format_trust_file()?;
+    for (_, name, _) in identities {
+        replace_file(&output_directory.join(name).join(CA_FILE), &trust_file, PUBLIC_MODE)?;
     }
     for (node, config) in spec.list_nodes().zip(configs) {
         replace_file(&get_config_path(output_directory, node), &config, PUBLIC_MODE)?;

@@ -1,5 +1,6 @@
 //! The `authority` directory: the cluster's secrets, and a record of every issued certificate.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -7,10 +8,13 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use leafsign_process::config::{load_toml, read_text};
+use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
 use leafsign_transport::authority::{Authority, CertifiedPem};
-use leafsign_transport::{CertificateInfo, Revocations, Role};
-use rustls::pki_types::CertificateDer;
+use leafsign_transport::{CertificateInfo, Role, parse_revocations};
+use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -25,6 +29,8 @@ const KEY_FILE: &str = "ca.key";
 const RECORD_FILE: &str = "issued.toml";
 /// Version 1 has no `generation`.
 const RECORD_VERSION: u32 = 2;
+/// Starts a comment in the nodes' `ca.pem`, which shows a restored authority what it has forgotten.
+const ISSUED_COUNT_PREFIX: &str = "# issued certificates: ";
 
 /// An open `authority` directory; other processes cannot open it meanwhile.
 pub struct Registry {
@@ -41,7 +47,7 @@ pub struct Registry {
 #[serde(deny_unknown_fields)]
 struct Record {
     version: u32,
-    /// See [`Revocations`]: 0, or the Unix time in milliseconds of the latest restore.
+    /// See [`RevokedCertificates`]: 0, or the Unix time in milliseconds of the latest restore.
     #[serde(default)]
     generation: u64,
     ledgers: Vec<String>,
@@ -51,9 +57,30 @@ struct Record {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct IssuedCertificate {
+    /// Empty for a revoked serial number that this copy of the authority has not issued.
     name: String,
     serial_number: String,
     is_revoked: bool,
+}
+
+impl Record {
+    fn list_revoked_certificates(&self) -> RevokedCertificates {
+        let revoked = self.certificates.iter().filter(|issued| issued.is_revoked);
+        let serial_numbers = revoked.map(|issued| issued.serial_number.clone()).collect();
+        RevokedCertificates { generation: self.generation, serial_numbers, ..Default::default() }
+    }
+
+    fn count_issued_certificates(&self) -> usize {
+        self.certificates.iter().filter(|issued| !issued.name.is_empty()).count()
+    }
+
+    fn add_revocation(&mut self, serial_number: String) {
+        self.certificates.push(IssuedCertificate {
+            name: String::new(),
+            serial_number,
+            is_revoked: true,
+        });
+    }
 }
 
 impl Registry {
@@ -99,7 +126,7 @@ impl Registry {
             record.version
         );
         let mut authority = Authority::from_pem(&pem).with_context(describe)?;
-        authority.generation = record.generation;
+        authority.revoked = record.list_revoked_certificates();
         Ok(Self {
             authority,
             ca_certificate: pem.certificate,
@@ -111,42 +138,49 @@ impl Registry {
     }
 
     /// Adds the revocations that the nodes' files in `output_directory` list, since this authority
-    /// may be an old copy. If those files are gone, or hold a certificate that is not on record,
+    /// may be an old copy. If those files are gone, or show a certificate that is not on record,
     /// it starts a new generation, which revokes every earlier certificate, and returns true.
     pub fn merge_output(&mut self, output_directory: &Path) -> anyhow::Result<bool> {
         let mut revocations =
-            Revocations::parse(&self.format_trust_file()?).map_err(anyhow::Error::msg)?;
-        let mut certificates = Vec::new();
+            parse_revocations(&self.format_trust_file()?).map_err(anyhow::Error::msg)?;
+        let (mut certificates, mut listed_count) = (Vec::new(), 0);
         for entry in output_directory.read_dir()? {
             let files = list_tls_files(&entry?.path());
             let [trust, certificate] = [&files.ca_file, &files.certificate_file]
                 .map(|path| read_text(path).unwrap_or_default());
-            if Revocations::parse(&trust).is_ok_and(|listed| revocations.merge(&listed)) {
+            if let Ok(listed) = parse_revocations(&trust)
+                && revocations.merge(&listed)
+            {
                 certificates.extend(parse_certificate(&certificate));
+                if listed.generation >= self.record.generation {
+                    listed_count = listed_count.max(parse_issued_count(&trust).unwrap_or(0));
+                }
             }
         }
+        let has_forgotten = listed_count > self.record.count_issued_certificates();
         let issued = &mut self.record.certificates;
         let is_unknown = |info: &CertificateInfo| {
             let serial_number = hex::encode(&info.serial_number);
-            !revocations.contains(info)
+            !info.is_revoked(&revocations)
                 && issued.iter().all(|entry| entry.serial_number != serial_number)
         };
-        let is_restored =
-            certificates.is_empty() && !issued.is_empty() || certificates.iter().any(is_unknown);
+        let is_restored = has_forgotten
+            || certificates.is_empty() && !issued.is_empty()
+            || certificates.iter().any(is_unknown);
         if is_restored {
             let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
             revocations.generation = now_ms.max(revocations.generation + 1);
         }
         let is_new_generation = revocations.generation > self.record.generation;
+        let mut unrecorded_numbers = revocations.serial_numbers.clone();
         for entry in issued.iter_mut() {
-            entry.is_revoked =
-                revocations.serial_numbers.remove(&entry.serial_number) || is_new_generation;
+            let serial_number = entry.serial_number.clone();
+            unrecorded_numbers.remove(&serial_number);
+            let id = CertificateId { generation: self.record.generation, serial_number };
+            entry.is_revoked = revocations.contains(&id);
         }
-        issued.extend(revocations.serial_numbers.into_iter().map(|serial_number| {
-            IssuedCertificate { name: String::new(), serial_number, is_revoked: true }
-        }));
+        unrecorded_numbers.into_iter().for_each(|number| self.record.add_revocation(number));
         self.record.generation = revocations.generation;
-        self.authority.generation = revocations.generation;
         self.save_record()?;
         Ok(is_new_generation)
     }
@@ -161,14 +195,17 @@ impl Registry {
         self.save_record()
     }
 
-    /// Returns whether `certificate_pem` was issued to `name` for `hosts`, and is not revoked.
-    pub fn is_current(&self, certificate_pem: &str, name: &str, hosts: &[String]) -> bool {
-        parse_certificate(certificate_pem).is_ok_and(|info| {
+    /// Returns whether `pem` was issued to `name` for `hosts`, and is not revoked. An interrupted run
+    /// can leave a key beside another key's certificate.
+    pub fn is_current(&self, pem: &CertifiedPem, name: &str, hosts: &[String]) -> bool {
+        check_key_pair(pem).and(parse_certificate(&pem.certificate)).is_ok_and(|info| {
             let serial_number = hex::encode(&info.serial_number);
             let is_match = |issued: &IssuedCertificate| {
-                issued.name == name && issued.serial_number == serial_number && !issued.is_revoked
+                issued.name == name && issued.serial_number == serial_number
             };
-            info.hosts == hosts && self.record.certificates.iter().any(is_match)
+            info.hosts == hosts
+                && !info.is_revoked(&self.authority.revoked)
+                && self.record.certificates.iter().any(is_match)
         })
     }
 
@@ -188,32 +225,37 @@ impl Registry {
         Ok(pem)
     }
 
-    /// Revokes every certificate of the names that `is_selected`, and returns those names.
-    pub fn revoke_certificates(
-        &mut self,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> anyhow::Result<Vec<String>> {
-        let mut names = std::collections::BTreeSet::new();
+    /// Returns the names that have a certificate that is not revoked.
+    pub fn list_holders(&self) -> BTreeSet<String> {
+        let valid = self.record.certificates.iter().filter(|issued| !issued.is_revoked);
+        valid.map(|issued| issued.name.clone()).collect()
+    }
+
+    /// Revokes every certificate of `names`, even one that this copy of the authority does not know.
+    pub fn revoke_certificates(&mut self, names: &BTreeSet<String>) -> anyhow::Result<()> {
         for issued in &mut self.record.certificates {
-            if !issued.is_revoked && is_selected(&issued.name) {
-                issued.is_revoked = true;
-                names.insert(issued.name.clone());
-            }
+            issued.is_revoked |= names.contains(&issued.name);
         }
-        self.save_record()?;
-        Ok(Vec::from_iter(names))
+        for name in names {
+            self.record.add_revocation(self.authority.create_certificate_id(name).serial_number);
+        }
+        self.save_record()
     }
 
     /// Returns the nodes' `ca.pem`: the authority's certificate and its revocation list.
     pub fn format_trust_file(&self) -> anyhow::Result<String> {
-        let revoked = self.record.certificates.iter().filter(|issued| issued.is_revoked);
-        let serial_numbers: Vec<_> =
-            revoked.map(|issued| hex::decode(&issued.serial_number)).collect::<Result<_, _>>()?;
+        let revoked = self.authority.revoked.serial_numbers.iter();
+        let serial_numbers: Vec<_> = revoked.map(hex::decode).collect::<Result<_, _>>()?;
+        let issued_count = self.record.count_issued_certificates();
         let revocation_list = self.authority.issue_revocation_list(&serial_numbers)?;
-        Ok(format!("{}\n{revocation_list}", self.ca_certificate.trim_end()))
+        Ok(format!(
+            "{}\n{ISSUED_COUNT_PREFIX}{issued_count}\n{revocation_list}",
+            self.ca_certificate.trim_end()
+        ))
     }
 
-    fn save_record(&self) -> anyhow::Result<()> {
+    fn save_record(&mut self) -> anyhow::Result<()> {
+        self.authority.revoked = self.record.list_revoked_certificates();
         let contents = toml::to_string(&self.record)?;
         replace_file(&self.directory.join(RECORD_FILE), &contents, SECRET_MODE)
     }
@@ -222,4 +264,14 @@ impl Registry {
 fn parse_certificate(pem: &str) -> anyhow::Result<CertificateInfo> {
     let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
     CertificateInfo::parse(&certificate).map_err(anyhow::Error::msg)
+}
+
+fn parse_issued_count(trust_pem: &str) -> Option<usize> {
+    trust_pem.lines().find_map(|line| line.strip_prefix(ISSUED_COUNT_PREFIX))?.parse().ok()
+}
+
+fn check_key_pair(pem: &CertifiedPem) -> anyhow::Result<()> {
+    let certificate = CertificateDer::from_pem_slice(pem.certificate.as_bytes())?;
+    let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())?;
+    Ok(CertifiedKey::from_der(vec![certificate], key, &default_provider()).map(drop)?)
 }

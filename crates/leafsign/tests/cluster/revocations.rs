@@ -74,6 +74,50 @@ fn authority_restored_in_its_output_directory_keeps_the_revocations() {
 }
 
 #[test]
+fn restored_authority_notices_a_certificate_whose_directory_is_gone() {
+    let mut cluster = create_builder().create_files();
+    let signer = cluster.signers.pop().unwrap();
+    cluster.write_spec();
+    run_shell(&cluster, &format!("{INIT} output && cp -Rp output/authority copy"));
+    cluster.signers.push(signer);
+    cluster.write_spec();
+    run_shell(&cluster, &format!("{INIT} output && rm -r output/signer-1 output/authority"));
+
+    cluster.signers.pop();
+    cluster.write_spec();
+    let output = run_shell(&cluster, &format!("mv copy output/authority && {INIT} output"));
+    assert!(output.contains("every earlier certificate is revoked"), "{output}");
+}
+
+#[test]
+fn old_output_directory_revokes_the_certificates_that_it_does_not_know() {
+    let cluster = create_builder().signer_count(1).start();
+    run_shell(&cluster, "mkdir old && cp -Rp authority operator operator.toml old");
+    run_shell(&cluster, &format!("{INIT} . --renew"));
+    save_operator(&cluster, "renewed");
+    let token = run_shell(&cluster, "leafsign cluster admin-token create");
+
+    run_shell(&cluster, &format!("{REPLACE} --operator-config old/operator.toml"));
+    run_shell(&cluster, "cd old && cp --parents ledger-*/ca.pem ..");
+    wait_until_refused(&cluster, "renewed");
+    assert!(list_status_errors(&cluster, "old").is_empty());
+    wait_until("the certificate's token is revoked", || {
+        let mut command = cluster.create_command(["key", "list"]);
+        let output = command.env("LEAFSIGN_TOKEN", token.trim()).output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("revoked").then_some(())
+    });
+}
+
+#[test]
+fn rerun_repairs_a_renewal_that_stopped_between_a_key_and_its_certificate() {
+    let cluster = create_builder().create_files();
+    run_shell(&cluster, &format!("cp ledger-1/certificate.pem old.pem && {INIT} . --renew"));
+    let output = run_shell(&cluster, &format!("cp old.pem ledger-1/certificate.pem && {INIT} ."));
+    let renewed: Vec<_> = output.lines().filter(|line| line.contains("new certificate")).collect();
+    assert!(matches!(renewed[..], [line] if line.contains("ledger-1")), "{output}");
+}
+
+#[test]
 fn nodes_keep_a_revocation_that_their_ca_file_loses() {
     let cluster = create_builder().start();
     save_operator(&cluster, "revoked");

@@ -64,16 +64,14 @@ impl Revocations {
 
     pub fn run_step(&mut self, entry: &mut EntryBuilder, revoked: &Arc<RevokedCertificates>) {
         self.advance_first_request(entry);
-        let RevokedCertificates { generation, serial_numbers } = &**revoked;
         self.certificates.take_if(|(scanned, _)| !Arc::ptr_eq(scanned, revoked));
         let (_, unfinished_scan) = self.certificates.get_or_insert_with(|| {
-            let has_revocations = *generation > 0 || !serial_numbers.is_empty();
-            (revoked.clone(), has_revocations.then(TokenScan::default))
+            (revoked.clone(), (!revoked.is_empty()).then(TokenScan::default))
         });
         let Some(scan) = unfinished_scan else { return };
         let token_hashes = scan.select_next_tokens(entry.get_state(), |token| {
             let certificate = token.login.as_deref().and_then(parse_operator_login);
-            certificate.is_some_and(|id| id.is_revoked(*generation, serial_numbers))
+            certificate.is_some_and(|id| revoked.contains(&id))
         });
         unfinished_scan.take_if(|scan| scan.is_finished);
         decide_step(entry, token_hashes, "whose operator certificate is revoked");

@@ -1,6 +1,6 @@
 //! Revocations, which each node keeps in files of its own.
 
-use leafsign_testkit::cluster::{Cluster, wait_until};
+use leafsign_testkit::cluster::Cluster;
 
 use crate::revocations::{REPLACE, run_shell, save_operator, wait_until_refused};
 use crate::signing_fixture::create_builder;
@@ -32,22 +32,4 @@ fn known_issue_replica_on_an_old_disk_refuses_a_revoked_operator() {
         !output.status.success(),
         "known issue: a replica on an old disk accepts a revoked operator"
     );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a damaged revocations.toml stops the replica")]
-fn known_issue_replica_starts_with_a_damaged_revocations_file() {
-    let cluster = create_builder().signer_count(1).start();
-    revoke_operator(&cluster);
-    let replica = cluster.get_ledger(2);
-    let path = replica.data_dir.join("tls/revocations.toml");
-    let mut bytes = wait_until("the revocation is saved", || std::fs::read(&path).ok());
-    replica.kill();
-    bytes[0] ^= 0x80;
-    std::fs::write(path, bytes).unwrap();
-    replica.start();
-    wait_until("the replica exits or answers", || {
-        (!replica.is_running() || cluster.get_statuses()[2].is_some()).then_some(())
-    });
-    assert!(replica.is_running(), "known issue: a damaged revocations.toml stops the replica");
 }

@@ -1,0 +1,108 @@
+//! The identifiers of the cluster's certificates, and their revocations, which only accumulate.
+//!
+//! An authority that was restored from a copy does not know which certificates were issued or
+//! revoked after the copy, so no revocation depends on that knowledge:
+//!
+//! - A serial number starts with a hash of its holder's name, followed by its time of issue.
+//!   Revoking it revokes all lower serial numbers of that holder.
+//! - A new *generation* revokes all certificates of the earlier ones.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// In hexadecimal digits.
+const HOLDER_PREFIX_LEN: usize = 16;
+const ISSUE_TIME_LEN: usize = 12;
+
+/// Identifies a certificate of the cluster's authority.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct CertificateId {
+    pub generation: u64,
+    /// In hexadecimal. Release 0.3.0 issued random ones.
+    pub serial_number: String,
+}
+
+/// The certificates of one authority that a node refuses.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevokedCertificates {
+    /// The authority's public key, in hexadecimal.
+    pub authority: String,
+    /// Every certificate of a lower generation is revoked.
+    pub generation: u64,
+    /// In hexadecimal.
+    pub serial_numbers: BTreeSet<String>,
+}
+
+impl CertificateId {
+    /// Returns the ID of a certificate that is issued to `name` at `issue_time_ms`.
+    pub fn new(generation: u64, name: &str, issue_time_ms: u64, nonce: [u8; 6]) -> Self {
+        let mut hash = Sha256::digest(crate::encode(&(generation, name)));
+        // A positive integer without leading zeros keeps its length in DER.
+        hash[0] = hash[0] & 0x3f | 0x40;
+        let (prefix, nonce) = (hex::encode(&hash[..HOLDER_PREFIX_LEN / 2]), hex::encode(nonce));
+        Self {
+            generation,
+            serial_number: format!("{prefix}{issue_time_ms:0ISSUE_TIME_LEN$x}{nonce}"),
+        }
+    }
+
+    /// Returns the time of issue in `serial_number`, if that belongs to this certificate's holder.
+    pub fn parse_issue_time_ms(&self, serial_number: &str) -> Option<u64> {
+        let suffix = serial_number.strip_prefix(self.serial_number.get(..HOLDER_PREFIX_LEN)?)?;
+        u64::from_str_radix(suffix.get(..ISSUE_TIME_LEN)?, 16).ok()
+    }
+}
+
+impl RevokedCertificates {
+    pub fn contains(&self, id: &CertificateId) -> bool {
+        let range = (Bound::Included(id.serial_number.as_str()), Bound::Unbounded);
+        let next = self.serial_numbers.range::<str, _>(range).next();
+        id.generation < self.generation
+            || next.is_some_and(|next| {
+                *next == id.serial_number || id.parse_issue_time_ms(next).is_some()
+            })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.generation == 0 && self.serial_numbers.is_empty()
+    }
+
+    /// Adds `other` if it belongs to the same authority, and returns whether it does.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let is_same_authority = self.authority == other.authority;
+        if is_same_authority {
+            self.generation = self.generation.max(other.generation);
+            self.serial_numbers.extend(other.serial_numbers.iter().cloned());
+        }
+        is_same_authority
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serial_number_revokes_only_the_earlier_certificates_of_its_holder() {
+        let create_id =
+            |generation, name, time_ms| CertificateId::new(generation, name, time_ms, [7; 6]);
+        let serial_numbers = [create_id(1, "operator", 0x100).serial_number, "01".into()].into();
+        let revoked = RevokedCertificates { generation: 1, serial_numbers, ..Default::default() };
+        for (id, expected) in [
+            (create_id(1, "operator", 0xff), true),
+            (create_id(1, "operator", 0x100), true),
+            (create_id(1, "operator", 0x101), false),
+            (create_id(2, "operator", 0xff), false),
+            (create_id(1, "signer-0", 0xff), false),
+            (create_id(0, "signer-0", 0x101), true),
+            (CertificateId { generation: 1, serial_number: "01".into() }, true),
+            (CertificateId { generation: 1, serial_number: "00".into() }, false),
+        ] {
+            assert_eq!(revoked.contains(&id), expected, "{id:?}");
+        }
+    }
+}
