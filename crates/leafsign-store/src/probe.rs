@@ -1,20 +1,24 @@
 //! The check that a store's writes are conditional and its reads are current.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::object::{BackendResult, Object, WriteOutcome, generate_id};
 
 pub(crate) const PROBE_NAME: &str = "probe";
+/// Bounds each request with its connection attempt. The sequence has no timeout of its own, or a
+/// store that is slow but usable would never pass.
+const PROBE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the first violation that operations on `probe` show. Other processes may write `probe`
 /// meanwhile; its contents are random, so no version recurs.
 pub(crate) async fn find_violation(probe: Arc<dyn Object>) -> BackendResult<Option<&'static str>> {
-    let read_version =
-        async || BackendResult::Ok(probe.clone().read().await?.map(|copy| copy.version));
+    let read_version = async || {
+        BackendResult::Ok(run_request(probe.clone().read()).await?.map(|copy| copy.version))
+    };
     let try_write = async |expected_version: Option<String>| {
-        let outcome =
-            probe.clone().write(generate_id().into(), expected_version.as_deref()).await?;
-        BackendResult::Ok(outcome != WriteOutcome::Conflict)
+        let write = probe.clone().write(generate_id().into(), expected_version.as_deref());
+        BackendResult::Ok(run_request(write).await? != WriteOutcome::Conflict)
     };
     // A conflict also shows that the probe exists.
     try_write(None).await?;
@@ -36,4 +40,9 @@ pub(crate) async fn find_violation(probe: Arc<dyn Object>) -> BackendResult<Opti
         return Ok(Some("a write with If-Match and a replaced version was applied"));
     }
     Ok(None)
+}
+
+async fn run_request<T>(request: impl Future<Output = BackendResult<T>>) -> BackendResult<T> {
+    let result = tokio::time::timeout(PROBE_REQUEST_TIMEOUT, request).await;
+    result.map_err(|_| format!("no answer within {PROBE_REQUEST_TIMEOUT:.1?}"))?
 }

@@ -12,7 +12,6 @@ use tokio::task::JoinSet;
 
 use crate::replica::Input;
 use crate::reservations::{StoreOperation, StoreRequest, StoreResponse, StoreResult};
-use crate::timing::STORE_TIMEOUT;
 use crate::{ReplicaConfig, ReplicaError};
 
 pub struct StoreClients {
@@ -86,8 +85,8 @@ impl StoreClients {
 impl Client {
     async fn run_request(&self, request: StoreRequest) -> Result<StoreResult, String> {
         let StoreRequest { address, timeout, operation, .. } = request;
-        let check = || run_with_timeout(STORE_TIMEOUT, self.store.check_conditions());
-        self.conditions_check.get_or_try_init(check).await?;
+        let check = self.conditions_check.get_or_try_init(|| self.store.check_conditions());
+        check.await.map_err(|error| error.to_string())?;
         Ok(match operation {
             StoreOperation::Read => {
                 let object = run_with_timeout(timeout, self.store.read(address.name)).await?;

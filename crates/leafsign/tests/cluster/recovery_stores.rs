@@ -154,3 +154,14 @@ fn store_that_ignores_conditions_is_not_used() {
     recorded.fixture.cluster.wait_until_ready();
     recorded.assert_nothing_lost();
 }
+
+/// The six requests of a new process's probe then take longer than any one request may.
+#[test]
+fn restarted_replica_rejoins_through_a_slow_store() {
+    let stores = Stores::start(3);
+    let recorded = stores.start_cluster();
+    let cluster = &recorded.fixture.cluster;
+    stores.proxies[2].set_fault(StoreFault::Slow(Duration::from_millis(900)));
+    cluster.get_ledger(2).restart();
+    cluster.wait_for_replicas();
+}
