@@ -62,6 +62,14 @@ pub enum Mutant {
     RecreatesLostKey,
     /// H8: a released head is written to its destination although the reservation is gone.
     AcceptsHeadWithoutReservation,
+    /// H10: any majority of votes elects.
+    CountsUnconfirmedVote,
+    /// H10: any majority of acknowledgements commits.
+    CountsUnconfirmedAcknowledgement,
+    /// H9: every incarnation is confirmed from its start.
+    TrustsAdoptedHead,
+    /// H11: a proxy write counts although the log does not pass the head's mark.
+    ProxyIgnoresMark,
     /// S7: the ledger waits for an operator although a process has survived.
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.

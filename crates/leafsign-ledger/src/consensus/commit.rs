@@ -6,9 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use leafsign_protocol::{Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, is_mutant};
+use leafsign_protocol::{
+    Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, is_mutant,
+};
 
-use super::{Message, Raft};
+use super::{Confirmation, Message, Raft};
 
 /// Acknowledgements per slot that may wait for their entries.
 const MAX_EARLY_COUNT: usize = 256;
@@ -16,16 +18,23 @@ const MAX_EARLY_COUNT: usize = 256;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acknowledgements {
     /// The latest acknowledgement of each slot whose hash matches this log.
-    matched: BTreeMap<Slot, (ReplicaId, LogPosition)>,
+    matched: BTreeMap<Slot, Acknowledgement>,
     /// Acknowledgements that overtook their entries, oldest first.
-    early: BTreeMap<Slot, Vec<(ReplicaId, Mark)>>,
+    early: BTreeMap<Slot, Vec<Acknowledgement>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Acknowledgement {
+    from: ReplicaId,
+    mark: Mark,
+    confirmation: Confirmation,
 }
 
 impl Acknowledgements {
     /// Returns how many entries of this log `id` has acknowledged.
     pub fn find_acknowledged_count(&self, id: ReplicaId) -> Option<u64> {
-        let (matched_id, position) = self.matched.get(&id.slot)?;
-        (*matched_id == id).then_some(position.index + 1)
+        let Acknowledgement { from, mark, .. } = self.matched.get(&id.slot)?;
+        (*from == id).then_some(mark.position.index + 1)
     }
 }
 
@@ -42,13 +51,14 @@ impl Raft {
 
     /// Tells the peers of the head's new `mark`, which is of `ballot`.
     pub(super) fn announce_mark(&mut self, ballot: Ballot, mark: Option<Mark>) {
-        let message = Message::Acknowledge { ballot, durable: mark };
+        let confirmation = Appended(self.get_confirmation());
+        let message = Message::Acknowledge { ballot, durable: mark, confirmation };
         if self.config.follower_commit {
             self.broadcast(Priority::Control, &message);
         } else if ballot.leader.slot != self.id.slot {
             self.send_control(ballot.leader.slot, message);
         }
-        self.count_acknowledgement(self.id, ballot, mark);
+        self.count_acknowledgement(self.id, ballot, mark, confirmation.0);
     }
 
     /// Keeps the leader's window open if no write of the head will acknowledge the log's end.
@@ -66,12 +76,13 @@ impl Raft {
         let durable = self.replacement.last().map(|entry| entry.mark).or(self.get_durable_mark());
         let is_current =
             |mark: Option<Mark>| mark.is_some_and(|mark| mark.position.ballot() == ballot);
+        let confirmation = Appended(self.get_confirmation());
         let message = match self.head.filter(|_| self.permissions.can_write_head) {
             Some(head) if is_current(head.mark) && self.is_intact() => {
-                Message::Acknowledge { ballot, durable: head.mark }
+                Message::Acknowledge { ballot, durable: head.mark, confirmation }
             }
             Some(head) if !is_current(head.mark) && !is_current(durable) => {
-                Message::Acknowledge { ballot, durable }
+                Message::Acknowledge { ballot, durable, confirmation }
             }
             _ => {
                 let mark = self.head.and_then(|head| head.mark);
@@ -97,6 +108,7 @@ impl Raft {
         from: ReplicaId,
         ballot: Ballot,
         durable: Option<Mark>,
+        confirmation: Confirmation,
     ) {
         // An entry that a later leader replicated does not count: a third leader can still replace it.
         let is_countable = |mark: &Mark| {
@@ -105,7 +117,7 @@ impl Raft {
         if let Some(mark) = durable.filter(is_countable) {
             let early = self.acknowledgements.early.entry(from.slot).or_default();
             early.truncate(MAX_EARLY_COUNT - 1);
-            early.push((from, mark));
+            early.push(Acknowledgement { from, mark, confirmation });
             self.count_quorum();
         }
     }
@@ -119,9 +131,9 @@ impl Raft {
         };
         // One of a higher ballot may wait forever too, so it must not block those that follow it.
         for early in early.values_mut() {
-            for (id, mark) in early.extract_if(.., |(_, mark)| is_comparable(mark)) {
-                if self.log.contains(&mark) == Some(true) {
-                    matched.insert(id.slot, (id, mark.position));
+            for acknowledgement in early.extract_if(.., |it| is_comparable(&it.mark)) {
+                if self.log.contains(&acknowledgement.mark) == Some(true) {
+                    matched.insert(acknowledgement.from.slot, acknowledgement);
                 }
             }
         }
@@ -129,19 +141,50 @@ impl Raft {
         if self.replication.is_none() && !self.log.is_membership_committed(self.commit_count) {
             return;
         }
-        let has_quorum = |candidate: &&LogPosition| {
-            self.log.get_members().has_quorum(|voter| {
-                matched.get(&voter.slot).is_some_and(|(id, position)| {
-                    (*id == voter || is_mutant!(CountsLearnerAcknowledgement))
-                        && position.ballot() == candidate.ballot()
-                        && position.index >= candidate.index
-                })
-            })
+        let has_quorum = |mark: &Mark| {
+            self.has_confirmed_quorum(|voter| self.find_acknowledgement(voter, mark.position))
+                || (is_mutant!(CountsUnconfirmedAcknowledgement) && self.has_majority(mark))
         };
-        let positions = matched.values().map(|(_, position)| position);
-        let uncommitted = positions.filter(|position| position.index >= self.commit_count);
-        if let Some(position) = uncommitted.filter(has_quorum).max() {
-            self.commit_count = position.index + 1;
+        if let Some(mark) = self.list_uncommitted_marks().filter(has_quorum).max() {
+            self.commit_count = mark.position.index + 1;
         }
+    }
+
+    /// Returns this leader's last entry that a majority has acknowledged, unless it is committed.
+    pub(super) fn find_blocked_mark(&self) -> Option<Mark> {
+        let marks = self.list_uncommitted_marks();
+        marks.filter(|mark| mark.position.ballot() == self.vote && self.has_majority(mark)).max()
+    }
+
+    /// Returns how `voter` has acknowledged the entry of this log at `position`, if it has.
+    pub(super) fn find_acknowledgement(
+        &self,
+        voter: ReplicaId,
+        position: LogPosition,
+    ) -> Option<Confirmation> {
+        let covers_position = |mark: &Mark| {
+            mark.position.ballot() == position.ballot() && mark.position.index >= position.index
+        };
+        let matched = self.acknowledgements.matched.get(&voter.slot).filter(|it| {
+            (it.from == voter || is_mutant!(CountsLearnerAcknowledgement))
+                && covers_position(&it.mark)
+        });
+        matched.map(|it| it.confirmation).or_else(|| {
+            let head = self.find_proxied_head(voter)?;
+            let mark = head.mark.filter(covers_position)?;
+            (head.vote == position.ballot() && self.log.contains(&mark) == Some(true))
+                .then(|| Confirmation::from_proxied_head(head))
+        })
+    }
+
+    fn has_majority(&self, mark: &Mark) -> bool {
+        self.log.get_members().has_quorum(|voter| {
+            self.find_acknowledgement(voter, mark.position).is_some_and(Confirmation::is_own)
+        })
+    }
+
+    fn list_uncommitted_marks(&self) -> impl Iterator<Item = Mark> {
+        let marks = self.acknowledgements.matched.values().map(|it| it.mark);
+        marks.filter(|mark| mark.position.index >= self.commit_count)
     }
 }

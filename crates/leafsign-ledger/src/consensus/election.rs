@@ -13,7 +13,7 @@ use leafsign_protocol::{
     Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant,
 };
 
-use super::{Config, Message, Output, Raft};
+use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
 
 /// A follower votes unasked at most once in this many election timeouts, which bounds what one
 /// bad link or one stalling machine costs the others.
@@ -56,6 +56,7 @@ pub(super) struct ReceivedVote {
     pub last: Option<Mark>,
     /// The mark in the voter's head.
     pub mark: Option<Mark>,
+    pub incarnation: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -245,8 +246,8 @@ impl Raft {
         }
     }
 
-    /// A vote counts once this log passes its mark, which no lower ballot can move (H4).
-    pub(super) fn lead_if_elected(&mut self, now: Duration) {
+    /// Returns the highest ballot with a vote that this replica could still win.
+    pub(super) fn find_campaign_ballot(&self) -> Option<Ballot> {
         let ballots = self.election.votes.values().map(|vote| vote.ballot).chain([self.vote]);
         let is_open = |ballot: &Ballot| {
             ballot.leader == self.id
@@ -255,19 +256,34 @@ impl Raft {
         };
         // Term 0 belongs to the coordinator of a cold start.
         let ballot = ballots.filter(is_open).max().filter(|ballot| ballot.term.number > 0);
-        let Some(ballot) = ballot.filter(|ballot| self.can_campaign(*ballot)) else { return };
-        let has_voted = |voter: ReplicaId| match self.head.filter(|head| head.id == voter) {
-            Some(head) => {
-                (head.vote == ballot || is_mutant!(CountsOwnVoteBeforeWrite))
-                    && self.log.counts_vote(head.mark, None)
-            }
-            None => self.election.find_vote(voter.slot, ballot).is_some_and(|vote| {
-                let floor = vote.last.map(|last| last.position);
-                vote.from == voter && self.log.counts_vote(vote.mark, floor)
-            }),
-        };
+        ballot.filter(|ballot| self.can_campaign(*ballot))
+    }
+
+    /// A vote counts once this log passes its mark, which no lower ballot can move (H4).
+    pub(super) fn count_vote(&self, voter: ReplicaId, ballot: Ballot) -> Option<Confirmation> {
+        if let Some(head) = self.head.filter(|head| head.id == voter) {
+            let has_voted = head.vote == ballot || is_mutant!(CountsOwnVoteBeforeWrite);
+            return (has_voted && self.log.counts_vote(head.mark, None))
+                .then(|| self.get_confirmation());
+        }
+        let vote = self.election.find_vote(voter.slot, ballot).filter(|vote| {
+            let floor = vote.last.map(|last| last.position);
+            vote.from == voter && self.log.counts_vote(vote.mark, floor)
+        });
+        vote.map(|vote| self.classify_vote(voter.slot, vote.incarnation)).or_else(|| {
+            let head = self.find_proxied_head(voter)?;
+            (head.vote == ballot && self.can_use_head(head))
+                .then(|| Confirmation::from_proxied_head(head))
+        })
+    }
+
+    pub(super) fn lead_if_elected(&mut self, now: Duration) {
+        let Some(ballot) = self.find_campaign_ballot() else { return };
+        let has_voted = |voter| self.count_vote(voter, ballot).is_some();
         let members = self.log.get_members();
-        if members.has_quorum(has_voted) {
+        if self.has_confirmed_quorum(|voter| self.count_vote(voter, ballot))
+            || (is_mutant!(CountsUnconfirmedVote) && members.has_quorum(has_voted))
+        {
             self.raise_vote(ballot);
             self.start_leading(now, None, &[]);
         } else if ballot > self.vote
@@ -306,7 +322,8 @@ impl Raft {
             // A candidate offers its log, and a voter states what it requires.
             let last =
                 if ballot.leader == self.id { self.log.get_last() } else { self.get_vote_floor() };
-            let message = Message::Vote { ballot, last, mark: Appended(head.mark) };
+            let (mark, incarnation) = (Appended(head.mark), Appended(Some(self.get_incarnation())));
+            let message = Message::Vote { ballot, last, mark, incarnation };
             match recipients {
                 VoteRecipients::Peers(priority) => self.broadcast(priority, &message),
                 VoteRecipients::Candidate(_) if ballot.leader.slot == self.id.slot => {}

@@ -6,13 +6,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, DecodeError, LogPosition, Mark};
+use leafsign_protocol::{Ballot, DecodeError, LogPosition, Mark, Slot};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::members::Members;
 
 const HASH_BYTES: usize = 16;
+/// Starts the payload that logs an incarnation (H9). Any other payload starts with a cluster
+/// version, and this is the encoding of `u32::MAX`.
+const INCARNATION_TAG: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0x0f];
 
 #[derive(Clone, Debug)]
 pub struct Entry {
@@ -71,8 +74,19 @@ impl Entry {
 
     /// Returns the payload, which is empty in the entries that Raft itself appends.
     pub fn get_payload(&self) -> &[u8] {
-        &self.bytes[self.payload_offset..]
+        let payload = &self.bytes[self.payload_offset..];
+        if payload.starts_with(INCARNATION_TAG) { &[] } else { payload }
     }
+
+    /// Returns the slot and the nonce of the incarnation that this entry logs.
+    pub(super) fn find_incarnation(&self) -> Option<(Slot, u64)> {
+        let fields = self.bytes[self.payload_offset..].strip_prefix(INCARNATION_TAG)?;
+        leafsign_protocol::decode(fields).ok()
+    }
+}
+
+pub(super) fn encode_incarnation(slot: Slot, nonce: u64) -> Vec<u8> {
+    [INCARNATION_TAG, &leafsign_protocol::encode(&(slot, nonce))].concat()
 }
 
 fn compute_hash(previous: Option<Mark>, bytes: &[u8]) -> [u8; HASH_BYTES] {

@@ -1,10 +1,10 @@
 //! The end of the log, in memory. A follower that needs older entries copies a checkpoint.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leafsign_protocol::{Ballot, LogPosition, Mark, is_mutant};
+use leafsign_protocol::{Ballot, LogPosition, Mark, Slot, is_mutant};
 
 use super::entry::Entry;
 use super::members::Members;
@@ -20,13 +20,27 @@ pub struct Log {
     entries: VecDeque<Entry>,
     /// The indexes of the `entries` that have a membership.
     membership_indexes: VecDeque<u64>,
+    /// The position, the slot and the nonce of each of the `entries` that logs an incarnation.
+    incarnations: VecDeque<(LogPosition, Slot, u64)>,
+    /// By slot, the last such entry that was compacted.
+    compacted_incarnations: BTreeMap<Slot, LogPosition>,
+    /// The first `base`. The incarnations up to it are unknown.
+    first_base: Option<LogPosition>,
     byte_count: usize,
 }
 
 impl Log {
     pub fn new(base: Option<Mark>, base_members: Members) -> Self {
-        let (entries, membership_indexes) = Default::default();
-        Self { base, base_members: base_members.into(), entries, membership_indexes, byte_count: 0 }
+        Self {
+            base,
+            base_members: base_members.into(),
+            entries: VecDeque::new(),
+            membership_indexes: VecDeque::new(),
+            incarnations: VecDeque::new(),
+            compacted_incarnations: BTreeMap::new(),
+            first_base: base.map(|mark| mark.position),
+            byte_count: 0,
+        }
     }
 
     pub fn get_first_index(&self) -> u64 {
@@ -108,10 +122,36 @@ impl Log {
         self.membership_indexes.back().is_none_or(|index| *index < commit_count)
     }
 
+    /// Returns the entries in memory that log the incarnation `nonce` of `slot`.
+    pub(super) fn list_incarnation_indexes(
+        &self,
+        slot: Slot,
+        nonce: u64,
+    ) -> impl Iterator<Item = u64> {
+        let matching = self.incarnations.iter().filter(move |it| (it.1, it.2) == (slot, nonce));
+        matching.map(|(position, ..)| position.index)
+    }
+
+    /// Returns false only if `nonce` is the only incarnation of `slot` that is logged after `position`.
+    pub(super) fn may_have_other_incarnation(
+        &self,
+        slot: Slot,
+        nonce: u64,
+        position: LogPosition,
+    ) -> bool {
+        self.compacted_incarnations.get(&slot).copied().or(self.first_base) > Some(position)
+            || self.incarnations.iter().any(|(logged_position, logged_slot, logged_nonce)| {
+                *logged_position > position && *logged_slot == slot && *logged_nonce != nonce
+            })
+    }
+
     pub fn append(&mut self, entry: Entry) {
         let index = entry.mark.position.index;
         assert_eq!(index, self.get_next_index(), "entries must be appended in index order");
         self.membership_indexes.extend(entry.members.as_ref().map(|_| index));
+        let incarnation = entry.find_incarnation();
+        self.incarnations
+            .extend(incarnation.map(|(slot, nonce)| (entry.mark.position, slot, nonce)));
         self.byte_count += get_memory_bytes(&entry);
         self.entries.push_back(entry);
     }
@@ -120,6 +160,7 @@ impl Log {
         let removed = self.entries.drain((next_index - self.get_first_index()) as usize..);
         self.byte_count -= removed.map(|entry| get_memory_bytes(&entry)).sum::<usize>();
         self.membership_indexes.retain(|index| *index < next_index);
+        self.incarnations.retain(|(position, ..)| position.index < next_index);
     }
 
     pub(super) fn compact(&mut self, end_index: u64, retention_bytes: usize) {
@@ -129,6 +170,8 @@ impl Log {
         {
             self.byte_count -= get_memory_bytes(&entry);
             self.base = Some(entry.mark);
+            let logged = self.incarnations.pop_front_if(|it| it.0 == entry.mark.position);
+            self.compacted_incarnations.extend(logged.map(|(position, slot, _)| (slot, position)));
             if let Some(members) = entry.members {
                 self.membership_indexes.pop_front();
                 self.base_members = members;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use leafsign_protocol::{ReplicaId, is_mutant};
 use serde::{Deserialize, Serialize};
 
+use super::confirmation::{Confirmation, is_confirmed_quorum};
 use crate::quorum::is_majority;
 
 /// One set of voters, or two during a joint change. The default has no quorum.
@@ -29,13 +30,28 @@ impl Members {
 
     /// Returns whether the IDs that satisfy `is_counted` are a majority of every voter set.
     pub fn has_quorum(&self, is_counted: impl Fn(ReplicaId) -> bool) -> bool {
-        let has_majority = |voters: &BTreeSet<ReplicaId>| {
+        self.check_voter_sets(|voters| {
             is_majority(voters.iter().filter(|id| is_counted(**id)).count(), voters.len())
-        };
+        })
+    }
+
+    /// Returns whether the IDs that `count_voter` counts satisfy H10 in every voter set.
+    pub(super) fn has_confirmed_quorum(
+        &self,
+        requires_confirmation: bool,
+        count_voter: impl Fn(ReplicaId) -> Option<Confirmation>,
+    ) -> bool {
+        self.check_voter_sets(|voters| {
+            let counted = voters.iter().filter_map(|id| count_voter(*id));
+            is_confirmed_quorum(counted, voters.len(), requires_confirmation)
+        })
+    }
+
+    fn check_voter_sets(&self, has_quorum: impl Fn(&BTreeSet<ReplicaId>) -> bool) -> bool {
         if is_mutant!(IgnoresOldVoterSet) {
-            return self.voter_sets.last().is_some_and(has_majority);
+            return self.voter_sets.last().is_some_and(has_quorum);
         }
-        !self.voter_sets.is_empty() && self.voter_sets.iter().all(has_majority)
+        !self.voter_sets.is_empty() && self.voter_sets.iter().all(has_quorum)
     }
 
     /// Returns the joint membership in which `id` replaces its slot's voter.

@@ -1,6 +1,6 @@
 //! Raft, as a value without I/O: [`Raft`] takes messages and time, and returns [`Output`]s.
 //!
-//! It differs from the paper in four ways, which journal/consensus.md justifies.
+//! It differs from the paper in five ways. journal/consensus.md justifies the first four.
 //!
 //! - A [`Ballot`] is a term and its candidate, so ballots are totally ordered and no vote splits.
 //! - Entries are matched by [`Mark`], whose hash covers the whole history. A leader that resumed
@@ -8,17 +8,23 @@
 //! - The acceptor is the slot's head in a store, not the process or its disk. A vote or an
 //!   acknowledgement is sent, or counted, only from a [`StoredHead`].
 //! - Followers count each other's acknowledgements, and learn of a commit without the leader.
+//! - A store can be rolled back, so a quorum does not rely on a head that was just adopted. See
+//!   [`Incarnation`] and [`Confirmation`].
 
 mod commit;
+mod confirmation;
 mod election;
 mod entry;
 mod follower;
+mod incarnation;
 mod log;
 mod members;
+mod proxy;
 mod replication;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,8 +32,11 @@ use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot, is_mu
 use serde::{Deserialize, Serialize};
 
 use self::commit::Acknowledgements;
+pub use self::confirmation::Confirmation;
 use self::election::{Election, ReceivedVote};
 pub use self::entry::Entry;
+pub use self::incarnation::Incarnation;
+use self::incarnation::OwnIncarnation;
 pub use self::log::Log;
 pub use self::members::Members;
 use self::replication::Replication;
@@ -57,6 +66,9 @@ pub struct Raft {
     head: Option<StoredHead>,
     /// The head's vote when it was adopted. An earlier process may have led that ballot.
     adopted_vote: Ballot,
+    incarnation: OwnIncarnation,
+    /// The last head of each other slot that this process has written (H11).
+    proxied_heads: BTreeMap<Slot, StoredHead>,
     permissions: Permissions,
     log: Log,
     /// Counts truncations, so that the sync of a removed entry acknowledges nothing.
@@ -79,6 +91,8 @@ pub struct Permissions {
     pub can_write_head: bool,
     /// False while nothing shows that the stores were not restored with the disks (S7).
     pub may_campaign: bool,
+    /// Whether the applied cluster version logs incarnations, so that H10 applies.
+    pub requires_confirmation: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +121,7 @@ pub enum Message {
     Acknowledge {
         ballot: Ballot,
         durable: Option<Mark>,
+        confirmation: Appended<Confirmation>,
     },
     /// The sender's log does not continue with an append, or its vote `ballot` is higher.
     Reject {
@@ -131,6 +146,7 @@ pub enum Message {
         ballot: Ballot,
         last: Option<Mark>,
         mark: Appended<Option<Mark>>,
+        incarnation: Appended<Option<Incarnation>>,
     },
     /// The sender has fsynced its log up to `durable`, but cannot move its head's `mark` there.
     Progress {
@@ -196,6 +212,8 @@ impl Raft {
             vote: log.get_last_ballot(),
             head: None,
             adopted_vote: Ballot::default(),
+            incarnation: OwnIncarnation::new(id.nonce),
+            proxied_heads: BTreeMap::new(),
             permissions: Permissions::default(),
             log_generation: 0,
             durable_count: log.get_next_index(),
@@ -299,7 +317,7 @@ impl Raft {
             Message::RelayAppend { ballot, previous, entries } => {
                 self.handle_relayed_append(ballot, previous, entries)
             }
-            Message::Acknowledge { ballot, durable } => {
+            Message::Acknowledge { ballot, durable, confirmation: Appended(confirmation) } => {
                 if durable.is_some_and(|mark| {
                     mark.position.ballot() == self.vote
                         && mark.position.index >= self.log.get_next_index()
@@ -307,7 +325,7 @@ impl Raft {
                     self.record_indirect_leader_contact(now);
                 }
                 self.record_progress(now, from, ballot, durable, true);
-                self.count_acknowledgement(from, ballot, durable);
+                self.count_acknowledgement(from, ballot, durable, confirmation);
             }
             Message::Reject { ballot, stream, last, commit } => {
                 self.handle_reject(now, from, ballot, stream, [last, commit])
@@ -318,15 +336,19 @@ impl Raft {
             Message::CatchUp { .. } => {}
             Message::RequestPreVote { last } => self.handle_pre_vote_request(now, from, last),
             Message::GrantPreVote { vote } => self.handle_pre_vote(now, from, vote),
-            Message::Vote { ballot, last, mark: Appended(mark) } => {
-                self.handle_vote(now, ReceivedVote { from, ballot, last, mark })
-            }
+            Message::Vote {
+                ballot,
+                last,
+                mark: Appended(mark),
+                incarnation: Appended(incarnation),
+            } => self.handle_vote(now, ReceivedVote { from, ballot, last, mark, incarnation }),
             Message::Progress { ballot, durable, mark, has_head } => {
                 if !self.check_fork(now, ballot, mark) {
                     self.record_progress(now, from, ballot, durable, has_head);
                 }
             }
         }
+        self.confirm_logged_incarnation();
     }
 
     /// Records that the entries up to `mark` are durable.
@@ -348,9 +370,11 @@ impl Raft {
         self.permissions = permissions;
     }
 
-    /// Takes the ID and the vote of `head`, whichever process wrote it.
-    pub fn adopt_head(&mut self, now: Duration, head: StoredHead) {
+    /// Takes the ID and the vote of `head`, whichever process wrote it. `nonce` names the new
+    /// incarnation, and must differ from all earlier ones.
+    pub fn adopt_head(&mut self, now: Duration, head: StoredHead, nonce: u64) {
         self.release_head(now);
+        self.incarnation.adopt_head(*head, nonce);
         let vote = if is_mutant!(ForgetsVote) { Ballot::default() } else { head.vote };
         (self.id, self.head, self.adopted_vote) = (head.id, Some(head), vote);
         self.vote = vote.max(self.log.get_last_ballot());
@@ -377,8 +401,10 @@ impl Raft {
     pub fn handle_head_write(&mut self, now: Duration, head: StoredHead) {
         let earlier = self.head.replace(head).expect("only an adopted head is written");
         assert_eq!(head.id, self.id, "a write changed the head's ID");
+        self.incarnation.record_head(*head);
         if head.mark != earlier.mark {
             self.announce_mark(head.vote, head.mark);
+            self.confirm_logged_incarnation();
         }
         self.send_stored_vote(now);
     }
@@ -397,8 +423,11 @@ impl Raft {
         if kept_count < self.log.get_next_index() {
             self.replace_entries(kept_count, Vec::new());
         }
-        self.adopt_head(now, head);
+        let nonce = self.get_incarnation().nonce;
+        self.adopt_head(now, head, nonce);
         self.start_leading(now, Some(members), payload);
+        // The head has promised nothing in the new epoch, so it has lost nothing.
+        self.confirm_incarnation(nonce, self.log.get_last().expect("it has an entry").position);
     }
 
     /// Continues after a durable checkpoint at `mark`, whose membership is `members`. Without a

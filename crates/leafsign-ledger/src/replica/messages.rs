@@ -12,7 +12,7 @@ use leafsign_protocol::{Appended, Ballot, Epoch, LogPosition, Mark, ReplicaId, T
 use serde::{Deserialize, Serialize};
 
 use super::seal_cause::SealCause;
-use crate::consensus::{self, Members};
+use crate::consensus::{self, Incarnation, Members};
 use crate::reservations::{Head, StoreLayout};
 use crate::state::{Seal, StateDigest};
 use crate::vault::GeneratedKey;
@@ -141,6 +141,18 @@ pub struct StatusReport {
     pub status: PeerStatus,
     /// How long the receiver's data waits on its link, plus a leader's backlog in front of a commit.
     pub backlog_ms: Appended<u32>,
+    /// `None` from release 0.3.0.
+    pub incarnation: Appended<Option<IncarnationReport>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IncarnationReport {
+    pub incarnation: Incarnation,
+    /// Asks the leader to log `incarnation`, unless it has done so from this index on (H9).
+    pub min_entry_index: Option<u64>,
+    /// The nonce of the receiver's incarnation that the sender has confirmed as the coordinator of
+    /// a recovery, and the end of its log at that time.
+    pub confirmed_receiver: Option<(u64, LogPosition)>,
 }
 
 /// The highest report that the sender has received from the receiver.

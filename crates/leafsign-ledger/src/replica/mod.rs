@@ -12,10 +12,12 @@
 mod backlog;
 mod catch_up_routing;
 mod completions;
+mod confirmations;
 mod eligibility;
 mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
+mod incarnation_routing;
 mod io;
 mod job_queues;
 mod key_builds;
@@ -52,6 +54,7 @@ use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
 use self::backlog::Backlog;
+use self::confirmations::Confirmations;
 use self::eligibility::QuorumEligibility;
 pub use self::io::{Action, Input, Now};
 use self::job_queues::JobQueues;
@@ -98,6 +101,7 @@ pub struct Replica {
     /// When this process last learned of a commit, or that nothing waits for one.
     committed_at: Option<Duration>,
     gate: CampaignGate,
+    confirmations: Confirmations,
     /// `None` unless a majority answers and no group commits.
     diagnosis: Option<Diagnosis>,
     /// The counter of the first status report since the diagnosis has been a seal.
@@ -179,6 +183,7 @@ impl Replica {
             summary,
             committed_at: None,
             gate: CampaignGate::default(),
+            confirmations: Confirmations::default(),
             diagnosis: None,
             diagnosis_counter: 0,
             seal_cause: None,
@@ -314,6 +319,8 @@ impl Replica {
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
         self.replace_stranded_head();
+        self.confirm_incarnation_before_upgrade();
+        self.log_incarnations();
         self.check_group();
         self.answer_awaited_epoch(actions);
         if matches!(self.phase, Phase::Leading(_)) {
@@ -351,6 +358,8 @@ impl Replica {
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.forget_head();
             self.raft.release_head(now.monotonic);
+            let nonce = self.create_nonce();
+            self.raft.end_incarnation(nonce);
             self.decline_all(actions);
             self.process_consensus(actions);
         }

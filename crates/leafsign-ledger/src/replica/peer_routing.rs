@@ -98,7 +98,10 @@ impl Replica {
             if self.raft.is_leader() { self.get_backlog_delay() } else { Duration::ZERO };
         let backlogs_ms = (self.config.list_peer_slots())
             .map(|slot| (slot, self.backlog.create_report(slot, leader_delay)));
-        for (slot, report) in self.peers.create_reports(self.now.monotonic, backlogs_ms, &status) {
+        for (slot, mut report) in
+            self.peers.create_reports(self.now.monotonic, backlogs_ms, &status)
+        {
+            report.incarnation.0 = Some(self.create_incarnation_report(slot));
             let message = PeerMessage::Status(Box::new(report));
             self.send_to_peer(slot, Priority::Control, message, actions);
         }
@@ -140,6 +143,9 @@ impl Replica {
     fn record_report(&mut self, report: StatusReport, clock_offset_ms: Option<i64>) {
         let PeerStatus { applied, refusal_hash, .. } = report.status;
         let (slot, own_id) = (report.status.disk.id.slot, self.raft.get_id());
+        if let Some((nonce, position)) = report.incarnation.0.and_then(|it| it.confirmed_receiver) {
+            self.raft.confirm_incarnation(nonce, position);
+        }
         let outcome = self.peers.record_report(self.now.monotonic, own_id, report, clock_offset_ms);
         if outcome.has_unsent_echo {
             self.gate.end_uptime();

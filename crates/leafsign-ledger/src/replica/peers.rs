@@ -8,7 +8,7 @@ use leafsign_protocol::signer::CONGESTION_DELAY;
 use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
-use super::messages::{Echo, PeerStatus, StatusReport};
+use super::messages::{Echo, IncarnationReport, PeerStatus, StatusReport};
 use crate::timing::NODE_TIMEOUT;
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
@@ -159,7 +159,8 @@ impl Peers {
             });
             let (counter, sent_us) = (self.counter, now.as_micros() as u64);
             let (status, backlog_ms) = (status.clone(), Appended(backlog_ms));
-            (slot, StatusReport { counter, sent_us, echo, status, backlog_ms })
+            let incarnation = Appended(None);
+            (slot, StatusReport { counter, sent_us, echo, status, backlog_ms, incarnation })
         };
         backlogs_ms.map(create_report).collect()
     }
@@ -228,6 +229,10 @@ impl Peers {
 impl Peer {
     pub fn get_status(&self) -> &PeerStatus {
         &self.report.status
+    }
+
+    pub fn find_incarnation(&self) -> Option<IncarnationReport> {
+        self.report.incarnation.0
     }
 
     /// Returns whether its status is newer than this replica's report with `counter`.

@@ -34,6 +34,7 @@ impl Replica {
         self.gate.update_without_commits(&statuses, &nodes, heads);
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
+        let peer_heads = if is_lost { self.stores.read_peer_heads(now) } else { Vec::new() };
         let view = GroupView {
             has_heads: self.summary.header.has_heads(),
             log: self.raft.get_log(),
@@ -45,7 +46,15 @@ impl Replica {
             is_refill_pending: matches!(&self.phase, Phase::Recovering(cold_start)
                 if cold_start.is_refill_pending(self.summary.header.epoch)),
         };
-        let diagnosis = is_lost.then(|| view.diagnose_group());
+        let unconfirmed = self.find_unconfirmed_quorum(&view, &peer_heads).filter(|_| is_lost);
+        let diagnosis = is_lost.then(|| match (view.diagnose_group(), unconfirmed) {
+            (Diagnosis::Electable, Some(cause)) => Diagnosis::Sealed(cause),
+            // The highest log coordinates even if only the others can use their stores.
+            (Diagnosis::Unavailable, Some(cause)) if view.may_campaign => Diagnosis::Sealed(cause),
+            (diagnosis, _) => diagnosis,
+        });
+        self.confirmations.needs_operator = unconfirmed.is_some();
+        self.resign_if_blocked();
         if !matches!(std::mem::replace(&mut self.diagnosis, diagnosis), Some(Diagnosis::Sealed(_)))
         {
             self.diagnosis_counter = self.peers.get_next_counter();
@@ -72,7 +81,11 @@ impl Replica {
                 || !peer.has_echoed(self.diagnosis_counter)
                 || peer.get_status().head.0.is_some_and(|head| head.is_electable)
         });
+        // A replica or a store that is absent for less time ends the wait without an operator.
+        let is_early = matches!(cause, SealCause::Unconfirmed { .. })
+            && !self.has_waited_for(Duration::from_millis(self.config.timing.max_pause_ms));
         (self.has_waited_for_election()
+            && !is_early
             && !may_change
             && self.choose_coordinator() == self.config.slot)
             .then_some(cause)
@@ -102,7 +115,11 @@ impl Replica {
     ) {
         let error = match (self.check_coordinator(false), self.seal_cause) {
             (Err(error), _) => error,
-            (Ok(()), Some(SealCause::NoSurvivor)) => {
+            (Ok(()), Some(SealCause::NoSurvivor | SealCause::Unconfirmed { .. })) => {
+                // The heads are better evidence than the assertion, wherever they suffice.
+                if self.confirmations.needs_operator {
+                    self.confirm_running_replicas();
+                }
                 self.gate.confirm_history();
                 let epoch = self.raft.get_log().get_last_ballot().term.epoch;
                 let plan = RecoveryPlan {
@@ -226,6 +243,7 @@ impl Replica {
         let members = Members::new(voters.into_iter().collect());
         self.gate.confirm_history();
         self.raft.start_epoch(self.now.monotonic, head, kept_count, members, &batch.encode());
+        self.confirm_running_replicas();
         Some(())
     }
 
@@ -265,8 +283,13 @@ impl Replica {
 
     /// Replicas and signers that have just started get this long to show what they know.
     fn has_waited_for_election(&self) -> bool {
+        self.has_waited_for(self.config.timing.get_commit_timeout())
+    }
+
+    /// Returns whether a majority has answered for `duration`, and no group has committed.
+    fn has_waited_for(&self, duration: Duration) -> bool {
         matches!(&self.phase, Phase::Recovering(cold_start)
-            if self.now.monotonic >= cold_start.get_lost_since() + self.config.timing.get_commit_timeout())
+            if self.now.monotonic >= cold_start.get_lost_since() + duration)
     }
 
     /// Returns the participant with the highest log. In a tie, one that can use the store of its

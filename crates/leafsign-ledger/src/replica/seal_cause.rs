@@ -1,6 +1,6 @@
 //! Why the ledger is sealed, and what the operator can do about it.
 
-use leafsign_protocol::{Epoch, LogPosition};
+use leafsign_protocol::{Epoch, LogPosition, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Decision, KeyIndex, LedgerState, Seal};
@@ -12,7 +12,7 @@ const RESTORED: &str = "`leafsign recover --operator-config operator.toml --rest
 const STORES_LOST: &str = "`leafsign recover --operator-config operator.toml --restored --stores-lost \
     --receipt LATEST_RECEIPT` (before the first restore, use --no-earlier-restore instead of --receipt)";
 
-/// Release 0.2.0 decodes it too, so it must not gain a variant.
+/// Earlier releases decode it too, so a new variant needs a new cluster version.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum SealCause {
     #[error(
@@ -60,6 +60,13 @@ pub enum SealCause {
          the disks. If they were not, run {NOTHING_LOST}. Otherwise run {STORES_LOST}."
     )]
     NoSurvivor,
+    /// Since cluster version 4.
+    #[error(
+        "{restarted_slot} has restarted or paused, and without {absent_slot} nothing shows that its store was not \
+         rolled back. Start or reconnect {absent_slot} on its own disk, and repair its store; signing then resumes by \
+         itself. If that is impossible, and no store was rolled back, run {NOTHING_LOST}. If one was, run {RESTORED}."
+    )]
+    Unconfirmed { restarted_slot: Slot, absent_slot: Slot },
 }
 
 /// Evidence of committed entries that a history lacks.

@@ -234,6 +234,11 @@ impl Replica {
                  names the next step.",
                 names.join(" and ")
             ),
+            SealCause::Unconfirmed { absent_slot, .. } => format!(
+                "{cause} The head of {absent_slot} is in {}.{}",
+                self.stores.get_placed_head_address(absent_slot).url,
+                self.describe_missing_replicas()
+            ),
             _ => cause.describe_advice(&self.describe_missing_replicas()),
         }
     }
@@ -258,11 +263,12 @@ impl Replica {
         }
     }
 
-    fn is_ready(&self) -> bool {
+    pub(super) fn is_ready(&self) -> bool {
         let max_time_ms =
             self.summary.header.clock.wall_time_ms + HEAD_IDLE_TIMEOUT.as_millis() as u64;
         self.is_serving()
             && self.raft.has_head()
+            && (self.raft.is_confirmed() || !self.summary.header.has_version_4())
             && self.eligibility.is_eligible()
             && self.draining_since.is_none()
             && self

@@ -25,17 +25,28 @@ impl Replica {
         self.raft.set_permissions(Permissions {
             can_write_head,
             may_campaign: self.gate.may_campaign() && !self.is_sealed,
+            requires_confirmation: header.has_version_4(),
         });
         self.route_head_event(event);
+        if matches!(self.stores.get_head_access(), HeadAccess::Contested(_)) {
+            let nonce = self.create_nonce();
+            self.raft.end_incarnation(nonce);
+        }
+        for head in self.stores.take_written_peer_heads() {
+            if self.is_replicating() {
+                self.raft.handle_proxy_write(now, head);
+            }
+        }
     }
 
     /// Starts the operations on the stores that are due. Call it last in a poll.
     pub(super) fn advance_stores(&mut self, actions: &mut Vec<Action>) {
         let update = self.raft.get_head_update().filter(|_| self.is_replicating());
-        // A memory snapshot can repeat the operating system's random bytes.
-        let new_id = create_id(self.config.slot, self.draw_random() ^ self.now.wall_time_ms);
-        let has_spare_vote = self.has_spare_vote();
-        let deadline = self.stores.advance_stores(self.now, update, new_id, has_spare_vote);
+        let new_id = create_id(self.config.slot, self.create_nonce());
+        // H10 counts an unconfirmed head by the store in which it was adopted.
+        let may_transfer = self.has_spare_vote() && self.raft.is_confirmed();
+        let deadline = self.stores.advance_stores(self.now, update, new_id, may_transfer);
+        self.advance_proxy_writes();
         self.timers.set(Timer::HeadWrite, deadline);
         actions.extend(self.stores.get_objects().take_requests().into_iter().map(Action::Store));
     }
@@ -145,7 +156,8 @@ impl Replica {
             Some(HeadEvent::Written(head)) => self.raft.handle_head_write(now, head),
             Some(HeadEvent::Adopted(head)) => {
                 tracing::info!(id = %head.id, term = %head.vote.term, "adopting the head");
-                self.raft.adopt_head(now, head);
+                let nonce = self.create_nonce();
+                self.raft.adopt_head(now, head, nonce);
                 self.update_uptime();
             }
             Some(HeadEvent::Lost) => {

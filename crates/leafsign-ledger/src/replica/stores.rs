@@ -11,9 +11,9 @@ use super::messages::HeadAccess;
 use crate::ReplicaConfig;
 use crate::consensus::Members;
 use crate::reservations::{
-    Content, Head, HeadEvent, HeadMover, HeadState, HeadUpdate, HeadWriter, MoveContext, Object,
-    ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState, StoreLayout,
-    StorePlacement, StoredHead, compute_store_id, resolve_url,
+    Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
+    MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState,
+    StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
 
@@ -37,6 +37,7 @@ pub struct Stores {
     mover: HeadMover,
     head: HeadWriter,
     head_store_id: u64,
+    proxy: HeadProxy,
 }
 
 impl Stores {
@@ -58,6 +59,7 @@ impl Stores {
             head_store_id: compute_store_id(&address.url),
             mover: HeadMover::new(address.clone(), &objects),
             head: HeadWriter::new(address, quiet_period, &objects),
+            proxy: HeadProxy::default(),
             objects,
             configured,
         }
@@ -168,6 +170,33 @@ impl Stores {
         let deadline = self.head.advance_head(now.monotonic, now.wall_time_ms, objects, update);
         self.mover.refresh_objects(now.monotonic, objects);
         deadline
+    }
+
+    /// Returns where the applied state has the head of `slot`, or else the configuration.
+    pub fn get_placed_head_address(&self, slot: Slot) -> ObjectAddress {
+        let layout = self.placement.as_ref().map_or(&self.configured, |it| &it.layout);
+        let ObjectAddress { name, url } = layout.get_head_address(slot);
+        ObjectAddress { name, url: resolve_url(&url, &self.configured.record_urls).into() }
+    }
+
+    /// Starts the reads that are due, and returns the other slots' heads whose stores work.
+    pub fn read_peer_heads(&mut self, now: Duration) -> Vec<Head> {
+        let (slots, own_slot) = ((0..self.configured.head_urls.len() as u8).map(Slot), self.slot);
+        let peer_slots = slots.filter(|slot| *slot != own_slot);
+        peer_slots.filter_map(|slot| Some(self.read_peer_head(now, slot)?.1)).collect()
+    }
+
+    /// Starts a proxy write to one of the heads of [`Self::read_peer_heads`] (H11).
+    pub fn write_peer_head(&mut self, now: Now, head: Head, update: HeadUpdate) {
+        if let Some((address, _)) = self.read_peer_head(now.monotonic, head.id.slot) {
+            let times = (now.monotonic, now.wall_time_ms);
+            self.proxy.write_head(times, &mut self.objects, &address, head, update);
+        }
+    }
+
+    /// See [`HeadProxy::take_written_heads`].
+    pub fn take_written_peer_heads(&mut self) -> Vec<StoredHead> {
+        self.proxy.take_written_heads(&self.objects)
     }
 
     /// Returns whether the head is not in the store where the log wants it.
@@ -313,6 +342,13 @@ impl Stores {
             destination_urls: pending_move.map(|pending| pending.destination.record_urls.clone()),
             has_other_configuration: self.has_other_configuration,
         }
+    }
+
+    fn read_peer_head(&mut self, now: Duration, slot: Slot) -> Option<(ObjectAddress, Head)> {
+        let start = self.get_placed_head_address(slot);
+        let configured_urls = &self.configured.record_urls;
+        let search = HeadSearch { origin: self.origin, min_sequence: 0, configured_urls };
+        HeadProxy::read_head(now, &mut self.objects, search, &start)
     }
 
     /// See [`HeadMover::advance_move`].

@@ -15,9 +15,9 @@ use crate::timing::{BATCH_INTERVAL, HEAD_READ_INTERVAL};
 const WRITE_BURST_COUNT: u32 = 8;
 
 /// A head that its store has held. Raft sends a vote or an acknowledgement only from one of these,
-/// and only [`HeadWriter`] constructs one.
+/// and only [`HeadWriter`] and [`super::HeadProxy`] construct one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub struct StoredHead(Head);
+pub struct StoredHead(pub(super) Head);
 
 /// What Raft needs the head to hold next.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -235,7 +235,11 @@ impl HeadWriter {
     }
 }
 
-fn apply_update(known: Head, HeadUpdate { vote, mark }: HeadUpdate, wall_time_ms: u64) -> Head {
+pub(super) fn apply_update(
+    known: Head,
+    HeadUpdate { vote, mark }: HeadUpdate,
+    wall_time_ms: u64,
+) -> Head {
     assert!(vote >= known.vote, "vote {vote:?} is below the head's {:?}", known.vote);
     let is_moved = mark != known.mark;
     assert!(

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`Objects`] | the last observation of each object, and the requests for the driver |
 //! | [`HeadWriter`] | writes this slot's head, and constructs [`StoredHead`] |
+//! | [`HeadProxy`] | writes the heads of absent slots |
 //! | [`HeadSearch`], [`HeadMover`] | finds a head through its [`HeadRedirect`]s; transfers it to another store |
 //! | [`RecordSet`], [`RecordWrite`] | classifies the stores' records; brings them up to one value |
 //! | [`Retirement`] | retires the records that a forced move has left behind |
@@ -16,6 +17,7 @@ mod ceiling_id;
 mod envelope;
 mod head;
 mod head_mover;
+mod head_proxy;
 mod head_redirect;
 mod head_transfer;
 mod head_writer;
@@ -34,6 +36,7 @@ pub use leafsign_store::ObjectName;
 pub use self::ceiling_id::CeilingId;
 pub use self::head::Head;
 pub use self::head_mover::{HeadMover, MoveContext};
+pub use self::head_proxy::HeadProxy;
 pub use self::head_redirect::HeadRedirect;
 pub use self::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
 pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};

@@ -72,8 +72,12 @@ impl World {
 
     /// Checks that a seal follows only a restart of most replicas, or of some while the others may be
     /// unreachable. A partition alone never causes one.
-    pub(super) fn check_seal_has_cause(&self) -> Result<(), Violation> {
+    pub(super) fn check_seal_has_cause(&mut self) -> Result<(), Violation> {
         let causes = self.checker.causes;
+        // A restarted replica also needs a head that a failed store may hold (H10).
+        self.may_have_lost_majority |= self.is_awaiting_confirmation()
+            && causes.has_failed_store
+            && self.replicas.values().any(|replica| replica.truth.may_lack_vote);
         let is_cold = self.find_seal().is_some()
             || self
                 .checker
@@ -186,7 +190,16 @@ impl World {
             || self.signers.iter().filter_map(|signer| signer.get_lasting_session()).any(is_open);
         // Until the switch to heads, a replica that was never promoted has no vote.
         let has_heads = self.list_statuses().any(|status| status.cluster_version >= HEADS_VERSION);
-        if has_survivor && has_heads { Remedy::NoOperator } else { Remedy::NothingLost }
+        // While every slot has its head and its disk, their votes satisfy H10.
+        let lacks_vote = intact_truths.count() < self.replicas.len() || causes.has_copied_replica;
+        match has_survivor && has_heads && !(lacks_vote && self.is_awaiting_confirmation()) {
+            true => Remedy::NoOperator,
+            false => Remedy::NothingLost,
+        }
+    }
+
+    fn is_awaiting_confirmation(&self) -> bool {
+        self.find_seal().is_some_and(|advice| advice.contains("has restarted or paused"))
     }
 }
 

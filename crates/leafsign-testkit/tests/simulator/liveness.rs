@@ -7,6 +7,7 @@ use leafsign_testkit::simulator::{
 };
 use rayon::prelude::*;
 
+use crate::returning_replica::assert_waits_for;
 use crate::script::*;
 use crate::seals::create_tolerant_settings;
 
@@ -108,14 +109,17 @@ fn hands_over_when_only_the_leader_loses_the_stores() {
 }
 
 #[test]
-fn elects_a_leader_although_the_highest_log_cannot_reach_the_stores() {
+fn elects_a_leader_once_confirmed_although_the_highest_log_cannot_reach_the_stores() {
     assert_passes(&create_regional_settings(3), |world| {
         sign(world, MAIN_KEY)?;
         let nodes = rank_replicas(world);
         isolate(world, nodes[1..].to_vec(), 150);
         try_sign(world, 0, MAIN_KEY, 150)?;
-        cut_links(world, vec![nodes[0]], world.list_stores(), Cut::Drop, FAULT_DURATION_MS);
-        kill(world, nodes, 0);
+        cut_links(world, vec![nodes[0]], world.list_stores(), Cut::Drop, 60_000);
+        kill(world, nodes.clone(), 0);
+        // Its head has a mark that the other logs lack, as it would after the rollback of one of them.
+        assert_waits_for(world, nodes[0])?;
+        recover_nothing_lost(world)?;
         measure_max_latency(world, 6000).map(drop)
     });
 }

@@ -15,6 +15,7 @@ mod lost_keys;
 mod moves;
 mod mutants;
 mod regressions;
+mod returning_replica;
 mod reviews;
 mod rollbacks;
 mod script;

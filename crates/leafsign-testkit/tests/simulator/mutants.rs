@@ -128,7 +128,11 @@ fn count_commits_after_later_acknowledgements() -> u64 {
     let durable = raft.get_log().get_last();
     let ballot = Ballot { term: Term { number: 2, ..Term::default() }, leader: ids[0] };
     for id in &ids[..2] {
-        raft.handle_message(Duration::ZERO, *id, Message::Acknowledge { ballot, durable });
+        raft.handle_message(
+            Duration::ZERO,
+            *id,
+            Message::Acknowledge { ballot, durable, confirmation: Default::default() },
+        );
     }
     raft.get_commit_count()
 }

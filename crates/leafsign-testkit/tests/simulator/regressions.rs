@@ -353,7 +353,11 @@ fn commits_after_acknowledgements_of_a_longer_log_with_a_higher_ballot() {
     for (mark, expected_commit_count) in [(absent, 1), (last, 2)] {
         for id in &ids[..2] {
             let (ballot, durable) = (mark.position.ballot(), Some(mark));
-            raft.handle_message(Duration::ZERO, *id, Message::Acknowledge { ballot, durable });
+            raft.handle_message(
+                Duration::ZERO,
+                *id,
+                Message::Acknowledge { ballot, durable, confirmation: Default::default() },
+            );
         }
         assert_eq!(raft.get_commit_count(), expected_commit_count);
     }

@@ -137,10 +137,8 @@ fn roll_back_one_region(world: &mut World, erased_nodes: Vec<NodeId>) -> Outcome
 }
 
 #[test]
-fn exempts_one_region_whose_store_and_disk_go_back_while_another_is_down() {
-    assert_counted("limit.UnreportedStoreRollback", &create_settings(), |world| {
-        roll_back_one_region(world, vec![NodeId::Signer(0)])
-    });
+fn tolerates_one_region_whose_store_and_disk_go_back_while_another_is_down() {
+    assert_passes(&create_settings(), |world| roll_back_one_region(world, vec![NodeId::Signer(0)]));
 }
 
 #[test]

@@ -95,7 +95,8 @@ pub fn counts_no_entry_of_an_earlier_ballot() {
     ALL.into_iter().for_each(|index| group.flush_log(index));
     let ballot = get_next_ballot(mark.position.ballot(), group.heads[1].id);
     for from in [group.heads[0].id, group.heads[1].id] {
-        let message = Message::Acknowledge { ballot, durable: Some(mark) };
+        let message =
+            Message::Acknowledge { ballot, durable: Some(mark), confirmation: Default::default() };
         group.deliver_frame(2, Frame { from, to: Slot(2), message });
     }
     assert!(!group.is_committed(mark));

@@ -126,7 +126,8 @@ fn replica_on_an_old_disk_passes_no_vote_on() {
     group.run_until_idle(&ALL);
     group.restart_process(2, old_disk);
     let ballot = get_next_ballot(ballot, group.heads[2].id);
-    let message = Message::Vote { ballot, last: mark, mark: Appended(mark) };
+    let message =
+        Message::Vote { ballot, last: mark, mark: Appended(mark), incarnation: Appended(None) };
     group.deliver_frame(2, Frame { from, to: Slot(2), message });
     assert!(!group.write_head(2) && group.frames.is_empty());
 }
@@ -183,7 +184,12 @@ fn keeps_leading_beside_a_head_that_a_later_epoch_has_claimed() {
     let term = Term { epoch: Epoch { number: 1, nonce: 0 }, number: 0 };
     group.heads[2].vote = Ballot { term, leader: from };
     group.read_head(2);
-    let vote = Message::Vote { ballot: group.heads[2].vote, last: None, mark: Default::default() };
+    let vote = Message::Vote {
+        ballot: group.heads[2].vote,
+        last: None,
+        mark: Appended(None),
+        incarnation: Appended(None),
+    };
     group.frames.extend([0, 1].map(|slot| Frame { from, to: Slot(slot), message: vote.clone() }));
     let mark = group.propose(0, b"entry");
     group.run_until_idle(&ALL);

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::group::{Disk, Group, Process};
 use super::is_caught;
 use crate::consensus::Raft;
-use crate::reservations::Head;
+use crate::reservations::{Head, HeadUpdate, StoredHead};
 
 const DEFAULT_SEED_COUNT: u64 = 3000;
 const STEP_COUNT: usize = 6000;
@@ -55,6 +55,51 @@ fn random_schedules_catch_mutants() {
             (0..DEFAULT_SEED_COUNT).any(|seed| is_caught(mutant, move || _ = run_seed(seed)));
         assert!(is_found, "{mutant:?} is not caught");
     }
+}
+
+#[test]
+fn keeps_commits_while_one_store_is_rolled_back() {
+    let commit_count: usize = (0..DEFAULT_SEED_COUNT).into_par_iter().map(run_rollback_seed).sum();
+    assert!(commit_count as u64 > 5 * DEFAULT_SEED_COUNT, "commit_count {commit_count}");
+    let catches_mutant =
+        |seed| is_caught(Mutant::TrustsAdoptedHead, move || _ = run_rollback_seed(seed));
+    assert!((0..DEFAULT_SEED_COUNT).any(catches_mutant));
+}
+
+/// Adds incarnations, proxy writes, and rollbacks of slot 0 with its head. Returns the count of commits.
+fn run_rollback_seed(seed: u64) -> usize {
+    let mut rng = Rng::with_seed(seed);
+    let mut group = Group::new([3, 3, 5][rng.usize(..3)], rng.bool());
+    group.confirm_processes();
+    let mut snapshot = (group.heads[0], group.processes[0].disk.clone());
+    let snapshots = group.processes.clone();
+    let mut schedule =
+        Schedule { group, rng, snapshots, has_rollbacks: false, isolated_mask: 0, slow_mask: 0 };
+    for _ in 0..STEP_COUNT {
+        schedule.group.require_confirmation();
+        schedule.run_step(30, 1);
+        let Schedule { group, rng, .. } = &mut schedule;
+        let [index, other_index] = [(); 2].map(|()| rng.usize(..group.heads.len()));
+        match rng.u32(..1000) {
+            0..2 => snapshot = (group.heads[0], group.processes[0].disk.clone()),
+            2..4 => {
+                group.heads[0] = snapshot.0;
+                group.restart_process(0, snapshot.1.clone());
+            }
+            4..100 => group.report_incarnation(index, other_index),
+            100..150 if let Some(blocked) = group.get_raft(index).find_blocked_update() => {
+                let writes = group.get_raft(index).plan_proxy_writes(blocked, &group.heads);
+                if let Some((head, HeadUpdate { vote, mark })) = rng.choice(writes) {
+                    let head = Head { vote, mark, counter: head.counter + 1, ..head };
+                    group.heads[usize::from(head.id.slot.0)] = head;
+                    let head = StoredHead::assume_stored(head);
+                    group.call_raft(index, |raft, now| raft.handle_proxy_write(now, head));
+                }
+            }
+            _ => {}
+        }
+    }
+    schedule.group.committed.len()
 }
 
 /// Returns the count of entries that were committed before the faults ended.

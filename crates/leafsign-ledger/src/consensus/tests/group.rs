@@ -3,6 +3,7 @@
 //! Every step checks that an index has one committed entry, which a majority of slots has synced.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use leafsign_protocol::{Ballot, Mark, ReplicaId, Slot, Term};
@@ -12,7 +13,8 @@ use crate::consensus::{
 };
 use crate::reservations::{Head, HeadUpdate, StoredHead};
 
-pub const PERMITTED: Permissions = Permissions { can_write_head: true, may_campaign: true };
+pub const PERMITTED: Permissions =
+    Permissions { can_write_head: true, may_campaign: true, requires_confirmation: false };
 
 pub struct Group {
     pub config: Config,
@@ -70,7 +72,13 @@ impl Group {
         let vote = Ballot { term: Term::default(), leader: ids[0] };
         let first =
             Entry::new(None, vote, 0, Some(Members::new(ids.iter().copied().collect())), &[]);
-        let create_head = |id| Head { id, vote, mark: Some(first.mark), ..Head::default() };
+        let create_head = |id: ReplicaId| Head {
+            id,
+            store_id: id.slot.0.into(),
+            vote,
+            mark: Some(first.mark),
+            ..Head::default()
+        };
         let heads = Vec::from_iter(ids.into_iter().map(create_head));
         let disk = Disk { entries: vec![first.clone()], checkpoint_count: 1 };
         let start_process =
@@ -227,7 +235,7 @@ impl Group {
         let process = &mut self.processes[index];
         if process.head_write.is_none() && process.owned_head.replace(head) != Some(head) {
             self.call_raft(index, |raft, now| {
-                raft.adopt_head(now, StoredHead::assume_stored(head))
+                raft.adopt_head(now, StoredHead::assume_stored(head), create_nonce())
             });
         }
     }
@@ -321,11 +329,16 @@ impl Process {
         tail.iter().for_each(|entry| log.append(entry.clone()));
         let mut raft = Raft::new(config, ReplicaId { nonce: 0, ..head.id }, log, now);
         raft.set_permissions(PERMITTED);
-        raft.adopt_head(now, StoredHead::assume_stored(head));
+        raft.adopt_head(now, StoredHead::assume_stored(head), create_nonce());
         let (unsynced, completions, head_write, checked_count) = Default::default();
         let owned_head = Some(head);
         Self { raft, now, disk, unsynced, completions, owned_head, head_write, checked_count }
     }
+}
+
+fn create_nonce() -> u64 {
+    static NEXT_NONCE: AtomicU64 = AtomicU64::new(1);
+    NEXT_NONCE.fetch_add(1, Ordering::Relaxed)
 }
 
 fn find_members(entries: &[Entry]) -> Members {

@@ -4,13 +4,14 @@ mod commit;
 mod election;
 mod fuzz;
 mod group;
+mod incarnation;
 mod log;
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 
 #[test]
 fn scripted_tests_catch_each_mutant() {
-    let cases: [(Mutant, fn()); 13] = [
+    let cases: [(Mutant, fn()); 16] = [
         (Mutant::AcceptsStaleSync, commit::ignores_the_sync_of_a_replaced_entry),
         (
             Mutant::AcknowledgesBeforeHeadWrite,
@@ -23,6 +24,12 @@ fn scripted_tests_catch_each_mutant() {
         (Mutant::IgnoresOldVoterSet, commit::commits_a_joint_change_only_with_both_majorities),
         (Mutant::MovesMarkAcrossFork, commit::keeps_the_mark_when_an_old_disk_follows_a_fork),
         (Mutant::CountsOwnVoteBeforeWrite, election::counts_its_own_vote_after_the_head_write),
+        (
+            Mutant::CountsUnconfirmedAcknowledgement,
+            incarnation::commits_nothing_with_an_unconfirmed_majority,
+        ),
+        (Mutant::CountsUnconfirmedVote, incarnation::elects_no_leader_with_an_unconfirmed_majority),
+        (Mutant::TrustsAdoptedHead, incarnation::elects_no_leader_with_an_unconfirmed_majority),
         (Mutant::ForgetsVote, election::keeps_its_vote_across_a_restart),
         (Mutant::IgnoresVoteMark, election::votes_by_its_mark_on_an_old_disk),
         (Mutant::IgnoresVoteMark, election::elects_no_longer_fork_that_lacks_a_voter_s_mark),

@@ -68,6 +68,11 @@ impl GroupView<'_> {
         })
     }
 
+    /// Returns whether the process of `id` would vote for this log.
+    pub fn is_vote_counted(&self, id: ReplicaId) -> bool {
+        self.predict_vote(id) == VoteOutcome::Counted
+    }
+
     fn predict_vote(&self, id: ReplicaId) -> VoteOutcome {
         let Some(status) = self.statuses.iter().find(|status| status.disk.id.slot == id.slot)
         else {
@@ -167,7 +172,7 @@ impl GroupView<'_> {
 
     fn list_counted_statuses(&self) -> impl Iterator<Item = &PeerStatus> + Clone {
         let statuses = self.statuses.iter().copied();
-        statuses.filter(|status| self.predict_vote(status.disk.id) == VoteOutcome::Counted)
+        statuses.filter(|status| self.is_vote_counted(status.disk.id))
     }
 
     /// A replica takes part only in the elections of its vote's epoch.

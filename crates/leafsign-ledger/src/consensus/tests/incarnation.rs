@@ -1,0 +1,91 @@
+use leafsign_protocol::Slot;
+
+use super::group::{Group, PERMITTED};
+use crate::consensus::{Confirmation, Permissions};
+
+impl Group {
+    /// Makes H10 apply to each process.
+    pub fn require_confirmation(&mut self) {
+        let permissions = Permissions { requires_confirmation: true, ..PERMITTED };
+        self.processes.iter_mut().for_each(|process| process.raft.set_permissions(permissions));
+    }
+
+    pub fn confirm_processes(&mut self) {
+        for index in 0..self.processes.len() {
+            self.call_raft(index, |raft, _| {
+                raft.confirm_incarnation(raft.get_incarnation().nonce, Default::default())
+            });
+        }
+    }
+
+    /// Gives the process `receiver` the request of `sender` for its incarnation's entry.
+    pub fn report_incarnation(&mut self, sender: usize, receiver: usize) {
+        let raft = self.get_raft(sender);
+        let (slot, nonce) = (raft.get_id().slot, raft.get_incarnation().nonce);
+        if let Some(min_index) = raft.find_min_incarnation_index() {
+            self.call_raft(receiver, |raft, now| raft.log_incarnation(now, slot, nonce, min_index));
+        }
+    }
+}
+
+/// Returns a group that 0 leads, and in which only 1 is unconfirmed.
+fn restart_follower(mut group: Group) -> Group {
+    group.confirm_processes();
+    group.restart_process(1, group.processes[1].disk.clone());
+    group.require_confirmation();
+    group
+}
+
+#[test]
+pub fn commits_nothing_with_an_unconfirmed_majority() {
+    let mut group = restart_follower(Group::with_leader());
+    let mark = group.propose(0, b"entry");
+    group.run_until_idle(&[0, 1]);
+    assert_eq!(group.heads[1].mark, Some(mark));
+    assert!(!group.is_committed(mark));
+}
+
+#[test]
+pub fn elects_no_leader_with_an_unconfirmed_majority() {
+    let mut group = restart_follower(Group::with_leader());
+    assert!(!group.run_election(2, &[1, 2]));
+    assert!(group.get_raft(2).find_blocked_update().is_some());
+}
+
+#[test]
+fn counts_a_delayed_vote_as_unconfirmed_once_a_later_incarnation_is_logged() {
+    let mut group = Group::with_leader();
+    group.confirm_processes();
+    group.require_confirmation();
+    let earlier = Some(group.get_raft(1).get_incarnation());
+    let mut group = restart_follower(group);
+    let classify_vote = |group: &Group| group.get_raft(2).classify_vote(Slot(1), earlier);
+    assert_eq!(classify_vote(&group), Confirmation::Confirmed);
+
+    group.report_incarnation(1, 0);
+    assert!(!group.get_raft(1).is_confirmed());
+    group.run_until_idle(&[0, 1, 2]);
+    assert!(group.get_raft(1).is_confirmed());
+    assert_eq!(classify_vote(&group), Confirmation::Unconfirmed { store_id: 1 });
+    group.call_raft(2, |raft, _| raft.compact_log(raft.get_commit_count(), 0));
+    assert_eq!(classify_vote(&group), Confirmation::Unconfirmed { store_id: 1 });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the revert of the leader alone forks its followers")]
+fn known_issue_reverted_leader_leaves_no_electable_log() {
+    let mut group = Group::with_leader();
+    let snapshot = group.processes[0].clone();
+    group.propose(0, b"committed");
+    group.run_until_idle(&[0, 1]);
+    group.propose(0, b"only in the leader's head");
+    group.run_until_idle(&[0]);
+    group.processes[0] = snapshot;
+    group.propose(0, b"fork");
+    group.run_until_idle(&[0, 2]);
+    (0..3).for_each(|index| group.restart_process(index, group.processes[index].disk.clone()));
+    assert!(
+        (0..3).any(|candidate| group.run_election(candidate, &[0, 1, 2])),
+        "known issue: the revert of the leader alone forks its followers, and no log is elected"
+    );
+}

@@ -1,0 +1,130 @@
+//! Routes the confirmation of incarnations, and the proxy writes to other slots' heads (H9 to H11).
+
+use std::time::Duration;
+
+use leafsign_protocol::{ReplicaId, Slot};
+
+use super::Replica;
+use super::messages::IncarnationReport;
+use super::recovery::GroupView;
+use super::seal_cause::SealCause;
+use crate::consensus::Confirmation;
+use crate::reservations::Head;
+
+impl Replica {
+    /// Logs the incarnations that need an entry, if this replica leads.
+    pub(super) fn log_incarnations(&mut self) {
+        let now = self.now.monotonic;
+        let own = (self.config.slot, self.create_incarnation_report(self.config.slot));
+        let peers = self.peers.list_answering(now);
+        let reports = peers.filter_map(|peer| Some((peer.get_slot(), peer.find_incarnation()?)));
+        for (slot, report) in reports.chain([own]) {
+            if let Some(min_index) = report.min_entry_index {
+                self.raft.log_incarnation(now, slot, report.incarnation.nonce, min_index);
+            }
+        }
+    }
+
+    /// Before cluster version 4 no incarnation is logged. A replica that is ready by then stays ready.
+    pub(super) fn confirm_incarnation_before_upgrade(&mut self) {
+        if !self.summary.header.has_version_4()
+            && let Some(mark) = self.summary.mark.filter(|_| self.is_ready())
+        {
+            self.raft.confirm_incarnation(self.raft.get_incarnation().nonce, mark.position);
+        }
+    }
+
+    /// Confirms the replicas that answer, for a new epoch or on the operator's assertion.
+    pub(super) fn confirm_running_replicas(&mut self) {
+        let Some(last) = self.raft.get_log().get_last() else { return };
+        self.raft.confirm_incarnation(self.raft.get_incarnation().nonce, last.position);
+        let nonces = self
+            .peers
+            .list_answering(self.now.monotonic)
+            .filter_map(|peer| Some((peer.get_slot(), peer.find_incarnation()?.incarnation.nonce)));
+        self.confirmations.confirm_peers(nonces.collect(), last.position);
+    }
+
+    pub(super) fn create_incarnation_report(&self, receiver: Slot) -> IncarnationReport {
+        IncarnationReport {
+            incarnation: self.raft.get_incarnation(),
+            min_entry_index: self.raft.find_min_incarnation_index(),
+            confirmed_receiver: self.confirmations.find_confirmed_peer(receiver),
+        }
+    }
+
+    /// Votes or acknowledges for the slots that a majority lacks only by H10. A proxy write ends the
+    /// incarnation of a running replica, so one that answers gets more time to write its head itself.
+    pub(super) fn advance_proxy_writes(&mut self) {
+        let Some(blocked) = self.raft.find_blocked_update().filter(|_| self.is_replicating())
+        else {
+            return;
+        };
+        let now = self.now.monotonic;
+        let timeout = Duration::from_millis(self.config.timing.election_timeout_ms);
+        let blocked_duration =
+            self.confirmations.record_blocking(now, self.raft.get_commit_count());
+        let heads = self.stores.read_peer_heads(now);
+        for (head, update) in self.raft.plan_proxy_writes(blocked, &heads) {
+            if self.peers.get_idle_duration(now, head.id.slot) >= timeout
+                || blocked_duration >= 2 * timeout
+            {
+                self.stores.write_peer_head(self.now, head, update);
+            }
+        }
+    }
+
+    /// A leader that hears a majority keeps leading, but only a replica without one can be recovered.
+    pub(super) fn resign_if_blocked(&mut self) {
+        let (now, commit_count) = (self.now.monotonic, self.raft.get_commit_count());
+        if self.confirmations.needs_operator
+            && self.raft.is_leader()
+            && self.confirmations.record_blocking(now, commit_count)
+                >= self.config.timing.get_commit_timeout()
+        {
+            self.raft.resign(now);
+        }
+    }
+
+    /// Returns the cause if `view` predicts a majority that is no quorum, even with `peer_heads`.
+    pub(super) fn find_unconfirmed_quorum(
+        &self,
+        view: &GroupView<'_>,
+        peer_heads: &[Head],
+    ) -> Option<SealCause> {
+        let predict_own_vote = |voter: ReplicaId| {
+            view.is_vote_counted(voter).then(|| match self.peers.find_peer(voter.slot) {
+                Some(peer) => {
+                    let incarnation = peer.find_incarnation().map(|report| report.incarnation);
+                    self.raft.classify_vote(voter.slot, incarnation)
+                }
+                None => self.raft.get_confirmation(),
+            })
+        };
+        let predict_vote = |voter: ReplicaId| {
+            let head = peer_heads.iter().find(|it| it.id == voter && self.raft.can_use_head(it));
+            predict_own_vote(voter).or(head.map(Confirmation::from_proxied_head))
+        };
+        let has_majority = view.log.get_members().has_quorum(|voter| view.is_vote_counted(voter));
+        if !has_majority || self.raft.has_confirmed_quorum(predict_vote) {
+            return None;
+        }
+        let find_own_vote = |slot: &Slot| {
+            let mut ids = view.statuses.iter().map(|status| status.disk.id);
+            ids.find(|id| id.slot == *slot).and_then(predict_own_vote)
+        };
+        let is_unconfirmed =
+            |slot: &Slot| find_own_vote(slot).is_some_and(|it| it != Confirmation::Confirmed);
+        Some(SealCause::Unconfirmed {
+            restarted_slot: self.config.list_slots().find(is_unconfirmed)?,
+            absent_slot: self.config.list_slots().find(|slot| find_own_vote(slot).is_none())?,
+        })
+    }
+
+    /// Returns a value that differs from all earlier ones, although a memory snapshot repeats the
+    /// operating system's random bytes: no two resumes reach this step in the same nanosecond.
+    pub(super) fn create_nonce(&mut self) -> u64 {
+        let monotonic_ns = self.now.monotonic.as_nanos() as u64;
+        self.draw_random() ^ self.now.wall_time_ms ^ monotonic_ns.reverse_bits()
+    }
+}
