@@ -205,9 +205,19 @@ class Faults:
         late = self.cluster.find_leader()
         self.kill_majority(self.cluster.ledgers)
         self.cluster.start_nodes(node for node in self.cluster.ledgers if node is not late)
+        self.confirm_restarted_replicas(late)
         self.workload.wait_until_signing()
         self.restore_old_disk(late)
         self.cluster.start_nodes([late])
+
+    def confirm_restarted_replicas(self, absent: Node) -> None:
+        """If the head of `absent` cannot vote, the status must name it, and `--nothing-lost` must end the wait."""
+        wait_until("election or seal", lambda: self.cluster.get_state() in ("ready", "degraded", "sealed"))
+        status = self.cluster.run_operator_command(None, "cluster", "status").stdout
+        if status.startswith("sealed"):
+            if f"Start or reconnect {absent.name} on its own disk" not in status:
+                raise RuntimeError(f"the status does not ask for {absent.name}: {status}")
+            self.cluster.run_operator_command(0, "recover", "--nothing-lost")
 
     def restart_with_empty_disk(self) -> None:
         leader = self.cluster.find_leader()

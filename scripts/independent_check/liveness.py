@@ -47,8 +47,10 @@ class LivenessFaults(Faults):
             self.expect_signing(f"the leader's stores: {fault.name}")
 
     def restart_without_stores(self, fault: StoreFault) -> None:
-        with self.fail_stores(self.kill_leader_last(), fault):
+        leader = self.kill_leader_last()
+        with self.fail_stores(leader, fault):
             self.cluster.start_nodes(self.cluster.ledgers)
+            self.confirm_restarted_replicas(leader)
             self.expect_signing(f"the highest log's stores: {fault.name}")
 
     def restart_with_cut_links(self, pair_index: int) -> None:

@@ -134,9 +134,11 @@ class StoreFaults(Faults):
             self.restart_minority(lambda node: None)
 
     def kill_replicas_with_stale_store(self) -> None:
+        leader = self.cluster.find_leader()
         with self.inject_faults(StoreFault.STALE_READS):
             time.sleep(3)
             self.restart_ledgers(len(self.cluster.ledgers))
+            self.confirm_restarted_replicas(leader)
             self.workload.wait_until_signing()
 
     def kill_leader_without_majority(self) -> None:

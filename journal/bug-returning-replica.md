@@ -1,0 +1,30 @@
+# A replica that returned with an old disk and an old head voted at once
+
+**Found by** model-made tests of snapshots and stores on release 0.3.0, which listed it as a limit. Release 0.2.0 tolerated it.
+
+**How it showed.** One replica lags while the other two sign. One of those stops, and the other returns to a snapshot together with the store of its head.
+It then elected the lagging log, and 100 of 100 leaves signed a second message. Two stores were intact, and nothing was sealed.
+A retired store that was rolled back did the same, and so did a late write that recreated a head in an emptied store.
+
+**Cause.** A replica trusted the head that it read at its start. It cannot tell a restart from a rollback of its disk and its store, so it forgot acknowledgements that a commit relied on.
+
+**Fix.** H9 to H11 of [Safety](../docs/safety.md#reservation-stores). Raft itself logs each incarnation, so the applied state is unchanged.
+A log knows the incarnations since its first checkpoint, and counts a vote from before that as unconfirmed. Until cluster version 4, a replica that is ready is confirmed, so the upgrade costs no pause.
+
+| rejected | why |
+|---|---|
+| Gate only the votes, or only the acknowledgements | The model forks. |
+| Count a read of the absent replica's head | That replica can acknowledge afterwards; the model forks. |
+| Count a proxy write as confirmed | Its store may be the one that is rolled back; the model forks. |
+| Confirm by the stored head, not by the process's own write | It then repeats an older acknowledgement as a confirmed one; the model forks. |
+| Confirm any head that a cold start has claimed | A rollback can return to the claim. The coordinator names the nonces instead. |
+
+**Cost.** One entry for each restart. A restart beside a stopped replica needs a read and about three writes of that replica's head.
+Signing now waits after a restart if that head is unreachable, is in the restarted replica's store, or has a mark that no running disk holds. The status then names the replica and its store.
+
+**Tests.** The `incarnations` model, with a counterexample for each weaker rule; its largest search has 2.8 million states. `returning_replica.rs` in the simulator,
+`keeps_commits_while_one_store_is_rolled_back` and `consensus/tests/incarnation.rs` fail with the mutant `TrustsAdoptedHead`, which is the old behaviour.
+Moves, joint membership, the operator's confirmation and the upgrade are not in the model.
+
+**Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.
+A late write still recreates a head, which now counts as the rollback of that one store.
