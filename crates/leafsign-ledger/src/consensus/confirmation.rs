@@ -8,6 +8,10 @@ use crate::reservations::Head;
 /// Whether a vote or an acknowledgement can come from a head that was rolled back.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Confirmation {
+    /// The sender has not applied cluster version 4. Release 0.3.0 does not name its store.
+    NotRequired {
+        store_id: Option<u64>,
+    },
     Confirmed,
     Unconfirmed {
         store_id: u64,
@@ -15,10 +19,6 @@ pub enum Confirmation {
     /// The candidate or the leader wrote the head (H11).
     Proxied {
         store_id: u64,
-    },
-    /// The sender has not applied cluster version 4. Release 0.3.0 does not name its store.
-    NotRequired {
-        store_id: Option<u64>,
     },
 }
 
@@ -54,12 +54,13 @@ pub(super) fn is_confirmed_quorum(
     voter_count: usize,
     requires_confirmation: bool,
 ) -> bool {
-    let own_count = counted.clone().filter(|it| it.is_own()).count();
+    let mut own = counted.clone().filter(|it| it.is_own());
+    let own_count = own.clone().count();
     if !is_majority(own_count, voter_count) {
         return false;
     }
-    let is_exempt = !requires_confirmation
-        && counted.clone().all(|it| matches!(it, Confirmation::NotRequired { .. }));
+    let is_exempt =
+        !requires_confirmation && own.all(|it| matches!(it, Confirmation::NotRequired { .. }));
     let survives_rollback = |store_id: Option<u64>| {
         let remaining = counted.clone().filter(|it| {
             *it == Confirmation::Confirmed
@@ -103,6 +104,8 @@ mod tests {
     fn accepts_any_majority_only_while_no_participant_requires_confirmation() {
         let earlier = Confirmation::default();
         assert!(is_confirmed_quorum([earlier, earlier].into_iter(), 3, false));
+        let proxied = Proxied { store_id: 0 };
+        assert!(is_confirmed_quorum([earlier, earlier, proxied].into_iter(), 3, false));
         assert!(!is_confirmed_quorum([earlier, earlier].into_iter(), 3, true));
         assert!(!is_confirmed_quorum([earlier, Confirmed].into_iter(), 3, false));
     }

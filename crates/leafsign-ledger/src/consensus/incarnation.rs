@@ -49,13 +49,13 @@ impl OwnIncarnation {
         Self { nonce, ..Self::default() }
     }
 
-    /// Starts the incarnation `nonce`, unless `head` is the last one, transferred to another store.
+    /// Starts the incarnation `nonce`, unless `head` is the last one, even in another store.
     pub fn adopt_head(&mut self, head: Head, nonce: u64) {
         let is_transferred = self.last_head.is_some_and(|last| {
             last.store_id != head.store_id
                 && head == Head { store_id: head.store_id, counter: last.counter + 1, ..last }
         });
-        if !is_transferred {
+        if !is_transferred && self.last_head != Some(head) {
             let epoch = head.vote.term.epoch;
             let is_new_claim =
                 head.is_claimed() && self.last_head.is_none_or(|last| last.vote.term.epoch < epoch);
@@ -92,6 +92,11 @@ impl Raft {
     pub fn end_incarnation(&mut self, nonce: u64) {
         assert!(self.head.is_none(), "an incarnation ends although its head is adopted");
         self.incarnation = OwnIncarnation::new(nonce);
+    }
+
+    /// Returns whether `head` is the last one that this incarnation has adopted or written.
+    pub fn is_last_head(&self, head: &Head) -> bool {
+        self.incarnation.last_head.as_ref() == Some(head)
     }
 
     /// Returns the lowest index at which this process can still find the entry of its incarnation,

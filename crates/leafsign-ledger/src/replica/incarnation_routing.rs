@@ -1,12 +1,13 @@
 //! Routes the confirmation of incarnations, and the proxy writes to other slots' heads (H9 to H11).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::{ReplicaId, Slot};
 
 use super::Replica;
-use super::messages::IncarnationReport;
-use super::recovery::GroupView;
+use super::messages::{HeadAccess, IncarnationReport, PeerStatus};
+use super::recovery::{GroupView, HeadsAssessment, NodeReport};
 use super::seal_cause::SealCause;
 use crate::consensus::Confirmation;
 use crate::reservations::Head;
@@ -86,6 +87,30 @@ impl Replica {
         }
     }
 
+    /// Compares the heads in `statuses` with the highest commit (S7). H10 tolerates the rollback of
+    /// one store, and the head of a confirmed incarnation that lacks the commit has only lagged.
+    pub(super) fn assess_reported_heads(
+        &self,
+        nodes: &NodeReport,
+        statuses: &[&PeerStatus],
+    ) -> HeadsAssessment {
+        let heads = Vec::from_iter(statuses.iter().filter_map(|status| status.find_head()));
+        let (behind, current): (Vec<&Head>, Vec<_>) = heads
+            .iter()
+            .partition(|head| head.mark.map(|mark| mark.position) < nodes.highest_commit);
+        let suspects = behind
+            .into_iter()
+            .filter(|head| self.predict_confirmation(head.id.slot) != Confirmation::Confirmed);
+        let store_ids = BTreeSet::from_iter(suspects.map(|head| head.store_id));
+        let is_tolerated = self.summary.header.has_version_4()
+            && store_ids.len() == 1
+            && current.iter().any(|head| !store_ids.contains(&head.store_id));
+        match nodes.assess_heads(&heads) {
+            HeadsAssessment::Behind if is_tolerated => HeadsAssessment::Current,
+            assessment => assessment,
+        }
+    }
+
     /// Returns the cause if `view` predicts a majority that is no quorum, even with `peer_heads`.
     pub(super) fn find_unconfirmed_quorum(
         &self,
@@ -93,13 +118,7 @@ impl Replica {
         peer_heads: &[Head],
     ) -> Option<SealCause> {
         let predict_own_vote = |voter: ReplicaId| {
-            view.is_vote_counted(voter).then(|| match self.peers.find_peer(voter.slot) {
-                Some(peer) => {
-                    let incarnation = peer.find_incarnation().map(|report| report.incarnation);
-                    self.raft.classify_vote(voter.slot, incarnation)
-                }
-                None => self.raft.get_confirmation(),
-            })
+            view.is_vote_counted(voter).then(|| self.predict_confirmation(voter.slot))
         };
         let predict_vote = |voter: ReplicaId| {
             let head = peer_heads.iter().find(|it| it.id == voter && self.raft.can_use_head(it));
@@ -111,7 +130,8 @@ impl Replica {
         }
         let find_own_vote = |slot: &Slot| {
             let mut ids = view.statuses.iter().map(|status| status.disk.id);
-            ids.find(|id| id.slot == *slot).and_then(predict_own_vote)
+            let is_promoted = |id: &ReplicaId| view.log.get_members().is_promoted(*id);
+            ids.find(|id| id.slot == *slot).filter(is_promoted).and_then(predict_own_vote)
         };
         let is_unconfirmed =
             |slot: &Slot| find_own_vote(slot).is_some_and(|it| it != Confirmation::Confirmed);
@@ -119,6 +139,38 @@ impl Replica {
             restarted_slot: self.config.list_slots().find(is_unconfirmed)?,
             absent_slot: self.config.list_slots().find(|slot| find_own_vote(slot).is_none())?,
         })
+    }
+
+    /// Returns what the advice for [`SealCause::Unconfirmed`] adds about the head of `absent_slot`.
+    pub(super) fn describe_absent_head(&self, absent_slot: Slot) -> String {
+        let url = self.stores.get_placed_head_address(absent_slot).url;
+        let own = self.get_peer_status();
+        let mut statuses = self.peers.list_statuses(self.now.monotonic).chain([&own]);
+        let status = statuses.find(|status| status.disk.id.slot == absent_slot);
+        let is_lost = match status.and_then(|status| status.head.0).map(|head| head.access) {
+            Some(HeadAccess::Missing) => true,
+            Some(HeadAccess::Owned(head)) => {
+                !self.raft.get_log().get_members().is_promoted(head.id)
+            }
+            _ => false,
+        };
+        match is_lost {
+            true => format!(
+                "The head of {absent_slot} in {url} was lost, so only `recover` ends the wait."
+            ),
+            false => format!("The head of {absent_slot} is in {url}."),
+        }
+    }
+
+    /// Returns how this log would count a vote of the process that last reported for `slot`.
+    fn predict_confirmation(&self, slot: Slot) -> Confirmation {
+        match self.peers.find_peer(slot) {
+            Some(peer) => {
+                let incarnation = peer.find_incarnation().map(|report| report.incarnation);
+                self.raft.classify_vote(slot, incarnation)
+            }
+            None => self.raft.get_confirmation(),
+        }
     }
 
     /// Returns a value that differs from all earlier ones, although a memory snapshot repeats the

@@ -197,11 +197,17 @@ impl Replica {
             return;
         };
         let applied_epoch = self.summary.header.epoch;
+        // A coordinator that cannot use its own head is not ready, although the ledger serves.
+        let is_served_by_peers = self.is_committing()
+            && (self.peers.list_statuses(self.now.monotonic))
+                .any(|status| status.is_ready && status.vote.term.epoch == epoch)
+            && !(self.raft.has_head() && self.raft.is_voter());
         let refusal = match self.get_readiness() {
             _ if applied_epoch > epoch => Some(format!(
                 "a later cold start, of epoch {applied_epoch}, came before epoch {epoch} served; check `leafsign cluster status`"
             )),
             Readiness::Ready if applied_epoch == epoch => None,
+            Readiness::NotReady if applied_epoch == epoch && is_served_by_peers => None,
             Readiness::Sealed(cause)
                 if self.now.monotonic + OPERATOR_TIMEOUT > deadline + 2 * NODE_TIMEOUT =>
             {

@@ -29,8 +29,7 @@ impl Replica {
         let Some(nodes) = self.create_node_report() else { return };
         let (now, own) = (self.now.monotonic, self.get_peer_status());
         let statuses = Vec::from_iter([&own].into_iter().chain(self.peers.list_statuses(now)));
-        let heads =
-            nodes.assess_heads(&Vec::from_iter(statuses.iter().filter_map(|it| it.find_head())));
+        let heads = self.assess_reported_heads(&nodes, &statuses);
         self.gate.update_without_commits(&statuses, &nodes, heads);
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);

@@ -235,8 +235,8 @@ impl Replica {
                 names.join(" and ")
             ),
             SealCause::Unconfirmed { absent_slot, .. } => format!(
-                "{cause} The head of {absent_slot} is in {}.{}",
-                self.stores.get_placed_head_address(absent_slot).url,
+                "{cause} {}{}",
+                self.describe_absent_head(absent_slot),
                 self.describe_missing_replicas()
             ),
             _ => cause.describe_advice(&self.describe_missing_replicas()),

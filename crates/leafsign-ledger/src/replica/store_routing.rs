@@ -28,7 +28,9 @@ impl Replica {
             requires_confirmation: header.has_version_4(),
         });
         self.route_head_event(event);
-        if matches!(self.stores.get_head_access(), HeadAccess::Contested(_)) {
+        if let HeadAccess::Contested(head) = self.stores.get_head_access()
+            && !self.raft.is_last_head(&head)
+        {
             let nonce = self.create_nonce();
             self.raft.end_incarnation(nonce);
         }

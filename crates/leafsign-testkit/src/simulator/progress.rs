@@ -152,8 +152,9 @@ impl World {
             .map(|replica| replica.truth)
             .filter(|truth| !(truth.may_be_ineligible || truth.is_corrupted || truth.is_altered));
         let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
-        let log_ends =
-            processes.filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
+        let log_ends = processes
+            .clone()
+            .filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
         let is_held =
             |commit| log_ends.clone().any(|end| self.checker.history.is_ancestor(commit, end));
         // A copy of a replica has acknowledged entries that ended with it, and that may be committed.
@@ -191,7 +192,13 @@ impl World {
         // Until the switch to heads, a replica that was never promoted has no vote.
         let has_heads = self.list_statuses().any(|status| status.cluster_version >= HEADS_VERSION);
         // While every slot has its head and its disk, their votes satisfy H10.
-        let lacks_vote = intact_truths.count() < self.replicas.len() || causes.has_copied_replica;
+        let rafts = processes.map(|process| process.memory.replica.get_raft());
+        let highest_raft = rafts.clone().max_by_key(|raft| raft.get_log().get_last());
+        let has_learner = highest_raft.is_some_and(|highest| {
+            rafts.clone().any(|raft| !highest.get_log().get_members().is_promoted(raft.get_id()))
+        });
+        let lacks_vote =
+            intact_truths.count() < self.replicas.len() || causes.has_copied_replica || has_learner;
         match has_survivor && has_heads && !(lacks_vote && self.is_awaiting_confirmation()) {
             true => Remedy::NoOperator,
             false => Remedy::NothingLost,

@@ -136,6 +136,19 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
 }
 
 #[test]
+fn nothing_lost_reports_its_success_with_an_empty_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorded = RecordedCluster::start_with_directories(directory.path());
+    let cluster = &recorded.fixture.cluster;
+    cluster.list_nodes().for_each(Node::kill);
+    recorded.run_shell(&format!("rm '{}'/0/*", directory.path().display()));
+    cluster.list_nodes().for_each(Node::start);
+    recorded.run_shell("leafsign recover --nothing-lost");
+    cluster.wait_for_signers(&[cluster.get_signer(0)]);
+    recorded.fixture.sign_on(0, "unsealed").unwrap();
+}
+
+#[test]
 fn reports_no_rollback_while_the_only_current_replica_is_missing() {
     let mut recorded = RecordedCluster::start();
     let epoch = recorded.get_epoch();

@@ -21,4 +21,4 @@ pub use self::cold_start::{ColdStart, ColdStartContext, ColdStartEvent, NewEpoch
 pub use self::diagnosis::{Diagnosis, GroupView};
 pub use self::gate::CampaignGate;
 pub use self::plan::Recovery;
-pub use self::report::NodeReport;
+pub use self::report::{HeadsAssessment, NodeReport};

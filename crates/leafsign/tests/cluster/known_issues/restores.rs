@@ -27,21 +27,3 @@ fn known_issue_restore_finishes_with_any_two_stores_of_three() {
         "known issue: a restore needs the store of its coordinator's head: {error:?}"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: --nothing-lost unseals the ledger and reports a failure")]
-fn known_issue_nothing_lost_reports_its_success_with_an_empty_store() {
-    let directory = tempfile::tempdir().unwrap();
-    let recorded = RecordedCluster::start_with_directories(directory.path());
-    let cluster = &recorded.fixture.cluster;
-    cluster.list_nodes().for_each(Node::kill);
-    recorded.run_shell(&format!("rm '{}'/0/*", directory.path().display()));
-    cluster.list_nodes().for_each(Node::start);
-    let error = recorded.fixture.find_error("leafsign recover --nothing-lost");
-    cluster.wait_for_signers(&[cluster.get_signer(0)]);
-    recorded.fixture.sign_on(0, "unsealed").unwrap();
-    assert!(
-        error.is_none(),
-        "known issue: --nothing-lost unseals the ledger and reports a failure: {error:?}"
-    );
-}
