@@ -47,9 +47,10 @@ impl Replica {
         };
         let unconfirmed = self.find_unconfirmed_quorum(&view, &peer_heads).filter(|_| is_lost);
         let diagnosis = is_lost.then(|| match (view.diagnose_group(), unconfirmed) {
-            (Diagnosis::Electable, Some(cause)) => Diagnosis::Sealed(cause),
-            // The highest log coordinates even if only the others can use their stores.
-            (Diagnosis::Unavailable, Some(cause)) if view.may_campaign => Diagnosis::Sealed(cause),
+            // The highest log coordinates even if only the others have usable heads.
+            (_, Some(cause)) if view.may_campaign && own.disk.seal.is_none() => {
+                Diagnosis::Sealed(cause)
+            }
             (diagnosis, _) => diagnosis,
         });
         self.confirmations.needs_operator = unconfirmed.is_some();
