@@ -115,6 +115,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
 - [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).
 - [A restore dropped confirmed entries that a disk held](bug-restore-drops-confirmed-entries.md).
+- [A replica that returned with an old disk and an old head voted at once](bug-returning-replica.md).
 - [Revoked logins counted against the limit for ever](bug-revoked-logins-counted.md).
 - [`sign` succeeded with a signature that did not match the file](bug-signature-of-another-file.md).
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).

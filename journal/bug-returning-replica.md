@@ -10,6 +10,7 @@ A retired store that was rolled back did the same, and so did a late write that 
 
 **Fix.** H9 to H11 of [Safety](../docs/safety.md#reservation-stores). Raft itself logs each incarnation, so the applied state is unchanged.
 A log knows the incarnations since its first checkpoint, and counts a vote from before that as unconfirmed. Until cluster version 4, a replica that is ready is confirmed, so the upgrade costs no pause.
+A process that finds its own last head again, as after stale reads, keeps its incarnation. S7 took one rolled-back head beside a lagging one for the loss of most stores; it now excuses one store if the other lagging heads are confirmed.
 
 | rejected | why |
 |---|---|
@@ -20,11 +21,12 @@ A log knows the incarnations since its first checkpoint, and counts a vote from 
 | Confirm any head that a cold start has claimed | A rollback can return to the claim. The coordinator names the nonces instead. |
 
 **Cost.** One entry for each restart. A restart beside a stopped replica needs a read and about three writes of that replica's head.
-Signing now waits after a restart if that head is unreachable, is in the restarted replica's store, or has a mark that no running disk holds. The status then names the replica and its store.
+Signing now waits after a restart if that head is unreachable or lost, is in the restarted replica's store, or has a mark that no running disk holds. The status then names the replica and its store.
+`recover --nothing-lost` is then often coordinated by a replica without a head, so it now reports success once the others serve (`nothing_lost_reports_its_success_with_an_empty_store`).
 
 **Tests.** The `incarnations` model, with a counterexample for each weaker rule; its largest search has 2.8 million states. `returning_replica.rs` in the simulator,
 `keeps_commits_while_one_store_is_rolled_back` and `consensus/tests/incarnation.rs` fail with the mutant `TrustsAdoptedHead`, which is the old behaviour.
 Moves, joint membership, the operator's confirmation and the upgrade are not in the model.
 
-**Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.
+**Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed, since no running node can tell it from a short pause: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.
 A late write still recreates a head, which now counts as the rollback of that one store.
