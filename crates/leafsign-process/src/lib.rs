@@ -1,11 +1,12 @@
 //! The operating-system services that every leafsign process needs: configuration files, clocks,
-//! randomness, signals, listening sockets and a metrics port.
+//! randomness, signals, name lookups, listening sockets and a metrics port.
 
 #![forbid(unsafe_code)]
 
 pub mod config;
 pub mod listener;
 mod metrics;
+pub mod resolver;
 mod system;
 
 pub use listener::bind_listener;

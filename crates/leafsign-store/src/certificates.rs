@@ -1,6 +1,7 @@
 //! When the certificates of the stores' servers expire, as this process saw them last.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
 
 use leafsign_trust::{Certificates, Verification};
 use parking_lot::Mutex;
@@ -8,13 +9,34 @@ use rustls::client::WantsClientCert;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ConfigBuilder};
 
-/// Unix times by host. The TLS settings are built anew for each connection, so this outlives them.
-static EXPIRY_TIMES: Mutex<BTreeMap<String, i64>> = Mutex::new(BTreeMap::new());
+/// A kept connection never shows a renewed certificate, so the clients open another at this interval.
+const CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// Replaces [`CHECK_INTERVAL`] within [`RENEWAL_PERIOD`] of the expiry, when an operator awaits the result.
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const RENEWAL_PERIOD: Duration = Duration::from_secs(30 * 86_400);
+
+/// By host: the Unix time of the expiry, and the latest check. The TLS settings are built anew for each
+/// connection, so this outlives them.
+static EXPIRY_TIMES: Mutex<BTreeMap<String, (i64, Instant)>> = Mutex::new(BTreeMap::new());
 
 /// Returns each host, and the Unix time at which the certificate of its latest handshake expires.
 /// A certificate that is not verified is left out, since its expiry has no effect.
 pub fn list_certificate_expiry_times() -> BTreeMap<String, i64> {
-    EXPIRY_TIMES.lock().clone()
+    EXPIRY_TIMES.lock().iter().map(|(host, (time, _))| (host.clone(), *time)).collect()
+}
+
+/// Returns true if the caller should open a new connection to `host`, and starts the next interval.
+pub(crate) fn claim_certificate_check(host: &str) -> bool {
+    let mut times = EXPIRY_TIMES.lock();
+    let Some((expiry_time, checked_at)) = times.get_mut(host) else { return false };
+    let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_time.unsigned_abs());
+    let is_expiring = expiry < SystemTime::now() + RENEWAL_PERIOD;
+    let is_due =
+        checked_at.elapsed() >= if is_expiring { RENEWAL_CHECK_INTERVAL } else { CHECK_INTERVAL };
+    if is_due {
+        *checked_at = Instant::now();
+    }
+    is_due
 }
 
 pub(crate) fn create_config_builder(
@@ -33,6 +55,6 @@ pub(crate) fn create_config_builder(
 fn record_expiry(host: &ServerName<'_>, certificate: &CertificateDer<'_>) {
     if let Ok((_, certificate)) = x509_parser::parse_x509_certificate(certificate) {
         let expiry_time = certificate.validity().not_after.timestamp();
-        EXPIRY_TIMES.lock().insert(host.to_str().into_owned(), expiry_time);
+        EXPIRY_TIMES.lock().insert(host.to_str().into_owned(), (expiry_time, Instant::now()));
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_process::resolver::resolve_address;
 use leafsign_protocol::links::LinkStatus;
 use leafsign_protocol::{Priority, Slot};
 use parking_lot::Mutex;
@@ -27,7 +28,7 @@ use crate::socket::connect_link;
 use crate::{ConnectionStatus, Credentials, Role, versions};
 
 /// Between attempts while one is unanswered, since TCP waits 1 s to resend a SYN; after a TLS or
-/// framing error, which an immediate retry would only repeat; and between DNS queries.
+/// framing error, which an immediate retry would only repeat; and after a failed name lookup.
 const ATTEMPT_INTERVAL: Duration = ACK_TIMEOUT;
 /// Delay after a refused or closed connection; it bounds the time to reach a restarted peer.
 const RETRY_DELAY: Duration = ATTEMPT_INTERVAL.checked_div(10).unwrap();
@@ -45,7 +46,6 @@ struct Shared {
     /// The queue of the current connection.
     queue: Mutex<Option<Arc<SendQueue>>>,
     last_error: Mutex<Option<String>>,
-    dns_cache: Mutex<Option<(Instant, Vec<SocketAddr>)>>,
 }
 
 impl Link {
@@ -75,7 +75,6 @@ impl Link {
             credentials,
             queue: Mutex::default(),
             last_error: Mutex::default(),
-            dns_cache: Mutex::default(),
         });
         let task =
             tokio::spawn(shared.clone().maintain_connection(on_frame, on_reset)).abort_handle();
@@ -223,7 +222,9 @@ impl Shared {
 
     /// Each attempt starts at the next address of the host name, since one may be silent or stale.
     async fn dial(&self, attempt_index: usize) -> io::Result<Connection> {
-        let mut addresses = self.resolve_address().await?;
+        let address = self.address.lock().clone();
+        let mut addresses = (resolve_address(&address).await)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let first_index = attempt_index % addresses.len().max(1);
         addresses.rotate_left(first_index);
         let config = self.credentials.get_snapshot().client_config.clone();
@@ -298,20 +299,6 @@ impl Shared {
             offered = *offered.start()..=version - 1;
         }
         Ok(accepted)
-    }
-
-    async fn resolve_address(&self) -> io::Result<Vec<SocketAddr>> {
-        let cached = self.dns_cache.lock().clone();
-        if let Some((_, addresses)) = cached.filter(|(time, _)| time.elapsed() < ATTEMPT_INTERVAL) {
-            return Ok(addresses);
-        }
-        let address = self.address.lock().clone();
-        let addresses: Vec<_> = tokio::net::lookup_host(address)
-            .await
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?
-            .collect();
-        *self.dns_cache.lock() = Some((Instant::now(), addresses.clone()));
-        Ok(addresses)
     }
 
     /// Logs `error` unless it repeats the previous one, and returns the delay before a retry.

@@ -3,6 +3,8 @@
 //! rustls refuses a server certificate that is itself a CA certificate. OpenSSL accepts it if it is
 //! trusted, and `openssl req -x509` creates such certificates by default.
 
+mod legacy;
+
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -112,19 +114,20 @@ impl Verifier {
         let algorithms = provider.signature_verification_algorithms;
         Self { roots, trusted_certificates, verification, algorithms, on_verified: |_, _| {} }
     }
-}
 
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
+    fn verify_chain(
         &self,
         certificate: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
-        server_name: &ServerName<'_>,
-        _ocsp_response: &[u8],
         now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        if self.verification == Verification::None {
-            return Ok(ServerCertVerified::assertion());
+    ) -> Result<(), rustls::Error> {
+        if let Some(parsed) = legacy::parse_version_1(certificate) {
+            return legacy::verify_issuer(
+                &parsed,
+                &self.trusted_certificates,
+                now,
+                &self.algorithms,
+            );
         }
         let parsed = ParsedCertificate::try_from(certificate)?;
         let (roots, algorithms) = (&self.roots, self.algorithms.all);
@@ -139,14 +142,47 @@ impl ServerCertVerifier for Verifier {
             Err(rustls::Error::InvalidCertificate(CertificateError::Other(error)))
                 if error.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
             {
-                if !self.trusted_certificates.contains(certificate) {
-                    return Err(CertificateError::UnknownIssuer.into());
-                }
+                let is_trusted = self.trusted_certificates.contains(certificate);
+                is_trusted.then_some(()).ok_or(CertificateError::UnknownIssuer.into())
             }
-            result => result?,
+            result => result,
         }
+    }
+
+    fn verify_name(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+    ) -> Result<(), rustls::Error> {
+        if let Some(parsed) = legacy::parse_certificate(certificate)
+            && legacy::has_only_common_name(&parsed, server_name)
+            && !legacy::is_name_constrained(&parsed, intermediates, &self.trusted_certificates)
+        {
+            return Ok(());
+        }
+        if legacy::parse_version_1(certificate).is_some() {
+            return Err(CertificateError::NotValidForName.into());
+        }
+        verify_server_name(&ParsedCertificate::try_from(certificate)?, server_name)
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if self.verification == Verification::None {
+            return Ok(ServerCertVerified::assertion());
+        }
+        self.verify_chain(certificate, intermediates, now)?;
         if self.verification == Verification::Full {
-            verify_server_name(&parsed, server_name)?;
+            self.verify_name(certificate, intermediates, server_name)?;
         }
         (self.on_verified)(server_name, certificate);
         Ok(ServerCertVerified::assertion())
@@ -158,7 +194,17 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
+        let Some(parsed) = legacy::parse_version_1(certificate) else {
+            return crypto::verify_tls12_signature(
+                message,
+                certificate,
+                signature,
+                &self.algorithms,
+            );
+        };
+        let signature = (signature.scheme, signature.signature());
+        legacy::verify_tls12_signature(&parsed, message, signature, &self.algorithms)?;
+        Ok(HandshakeSignatureValid::assertion())
     }
 
     fn verify_tls13_signature(
@@ -167,7 +213,16 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+        let Some(parsed) = legacy::parse_version_1(certificate) else {
+            return crypto::verify_tls13_signature(
+                message,
+                certificate,
+                signature,
+                &self.algorithms,
+            );
+        };
+        let key = parsed.public_key().raw.into();
+        crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -186,6 +241,38 @@ mod tests {
         params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
         params.not_after = rcgen::date_time_ymd(2001, 1, 1);
         params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().into()
+    }
+
+    #[test]
+    fn accepts_a_common_name_only_without_alternative_names_and_name_constraints() {
+        let provider = crypto::aws_lc_rs::default_provider();
+        for (common_name, alternative_names, is_constrained, host, is_expected_valid) in [
+            ("store.test", &[][..], false, "STORE.test", true),
+            ("store.test", &[], false, "other.test", false),
+            ("store.test", &["other.test".to_owned()], false, "store.test", false),
+            ("store.test", &[], true, "store.test", false),
+            ("*.west.test", &[], false, "store.west.test", true),
+            ("*.west.test", &[], false, "a.store.west.test", false),
+            ("127.0.0.1", &[], false, "127.0.0.1", true),
+            ("*.0.0.1", &[], false, "127.0.0.1", false),
+        ] {
+            let mut params = rcgen::CertificateParams::default();
+            params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            params.name_constraints = is_constrained.then(|| rcgen::NameConstraints {
+                permitted_subtrees: vec![rcgen::GeneralSubtree::DnsName("other.test".into())],
+                excluded_subtrees: Vec::new(),
+            });
+            let key = rcgen::KeyPair::generate().unwrap();
+            let issuer = rcgen::CertifiedIssuer::self_signed(params, &key).unwrap();
+            let mut params = rcgen::CertificateParams::new(alternative_names).unwrap();
+            params.distinguished_name.push(rcgen::DnType::CommonName, common_name);
+            let certificate = params.signed_by(&key, &issuer).unwrap();
+            let verifier = Verifier::new(vec![issuer.der().clone()], Verification::Full, &provider);
+            let name = host.try_into().unwrap();
+            let result =
+                verifier.verify_server_cert(certificate.der(), &[], &name, &[], UnixTime::now());
+            assert_eq!(result.is_ok(), is_expected_valid, "{common_name} for {host}: {result:?}");
+        }
     }
 
     #[test]

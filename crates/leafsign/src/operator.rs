@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use leafsign_process::SystemClock;
 use leafsign_process::config::{check_ledger_addresses, load_toml};
+use leafsign_process::resolver::resolve_address;
 use leafsign_protocol::operation::{CallIdentity, derive_id};
 use leafsign_protocol::operator::{
     OperatorError, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest, ReplicaStatus,
@@ -27,6 +28,8 @@ use crate::secrets::generate_secret;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The system's resolver waits 5 s for each of up to two silent name servers before the third.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A wait that is shorter than this is not worth a message.
 const QUIET_PERIOD: Duration = Duration::from_secs(3);
@@ -112,6 +115,9 @@ impl Operator {
             })
         };
         let links: Vec<_> = (0..).zip(&config.ledgers).map(connect).collect();
+        let lookups = config.ledgers.iter().map(|address| resolve_address(address));
+        // The links report a lookup that fails.
+        let _ = tokio::time::timeout(LOOKUP_TIMEOUT, futures_util::future::join_all(lookups)).await;
         let start_time = Instant::now();
         let is_pending = |link: &Link| !link.is_connected() && link.get_last_error().is_none();
         while links.iter().any(is_pending) && start_time.elapsed() < CONNECT_TIMEOUT {

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
 use jsonwebtoken::jwk::Jwk;
+use leafsign_process::resolver::resolve_host;
 use leafsign_protocol::login::parse_issuer_url;
 use leafsign_trust::{
     Verification, create_config_builder, load_certificates, load_system_certificates,
 };
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect::{Attempt, Policy};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +20,17 @@ use serde_json::{Map, Value};
 const MAX_DOCUMENT_LEN: usize = 1 << 20;
 /// The members that verification needs. Issuers fill others, such as `x5c`, with values of any type.
 const USED_MEMBERS: [&str; 9] = ["kty", "use", "alg", "kid", "crv", "n", "e", "x", "y"];
+
+/// reqwest's own resolver would occupy the spool's threads.
+struct Resolver;
+
+impl Resolve for Resolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(
+            async move { Ok(Box::new(resolve_host(name.as_str()).await?.into_iter()) as Addrs) },
+        )
+    }
+}
 
 /// Follows OpenID Connect Discovery 1.0, section 4.
 pub(super) async fn fetch_keys(
@@ -61,6 +74,7 @@ fn create_client(ca_file: Option<&Path>) -> Result<reqwest::Client, String> {
     reqwest::Client::builder()
         .tls_backend_preconfigured(tls_config.with_no_client_auth())
         .redirect(Policy::custom(follow_https))
+        .dns_resolver(Resolver)
         .user_agent("leafsign")
         .build()
         .map_err(format_causes)

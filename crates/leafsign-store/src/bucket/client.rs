@@ -10,7 +10,7 @@ use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use super::aws_profile::AwsProfile;
-use super::credentials::BackgroundCredentials;
+use super::credentials::{BackgroundCredentials, FileCredentials};
 use super::http::{Connector, Timeout};
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::{StoreError, describe_error};
@@ -47,7 +47,7 @@ fn create_client(
     // The three builders have these methods in common, but no trait.
     macro_rules! build_client {
         ($builder:expr, $credentials:expr, $key:ident, $endpoint_key:ident,
-         [$($name:literal => $name_key:ident),*]) => {{
+         [$($name:literal => $name_key:ident),*], [$($file_key:ident),*]) => {{
             let mut builder = $builder;
             for (name, key) in [("endpoint", $key::$endpoint_key), $(($name, $key::$name_key)),*] {
                 if let Some(value) = bucket.get_parameter(name) {
@@ -61,13 +61,17 @@ fn create_client(
             let credentials = match $credentials {
                 Some(credentials) => credentials,
                 // Only a built client exposes the provider that the environment selects.
-                None => BackgroundCredentials::wrap_provider(
-                    (builder.clone().with_retry(create_single_retry_config()))
-                        .with_http_connector(create_connector(Timeout::Stall))
-                        .build()
-                        .map_err(|error| describe_error(&error))?
-                        .credentials(),
-                ),
+                None => {
+                    let paths: &[Option<String>] = &[$(builder.get_config_value(&$key::$file_key)),*];
+                    let source = (builder.clone().with_retry(create_single_retry_config()))
+                        .with_http_connector(create_connector(Timeout::Stall));
+                    let provider = FileCredentials::create_provider(
+                        paths.iter().flatten().cloned().collect(),
+                        move || Ok(source.clone().build()?.credentials().clone()),
+                    );
+                    let provider = provider.map_err(|error| describe_error(&error))?;
+                    BackgroundCredentials::wrap_provider(&provider)
+                }
             };
             builder = (builder.with_credentials(credentials).with_retry(retry_config))
                 .with_http_connector(create_connector(timeout));
@@ -83,7 +87,8 @@ fn create_client(
                 profile.map(|profile| Arc::new(profile) as _),
                 AmazonS3ConfigKey,
                 S3Endpoint,
-                ["region" => Region]
+                ["region" => Region],
+                []
             )
         }
         Provider::Google => build_client!(
@@ -91,14 +96,16 @@ fn create_client(
             None,
             GoogleConfigKey,
             BaseUrl,
-            ["credentials_file" => ServiceAccount]
+            ["credentials_file" => ServiceAccount],
+            [ServiceAccount, ApplicationCredentials]
         ),
         Provider::Azure => build_client!(
             MicrosoftAzureBuilder::from_env().with_container_name(&bucket.name),
             None,
             AzureConfigKey,
             Endpoint,
-            ["account" => AccountName]
+            ["account" => AccountName],
+            []
         ),
     })
 }

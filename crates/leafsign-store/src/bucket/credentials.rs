@@ -1,13 +1,15 @@
-//! Temporary credentials that are refreshed outside the requests.
+//! Credentials that are refreshed outside the requests.
 //!
 //! `object_store` refreshes them inside a request from five minutes before they expire, and fails
 //! that request if the refresh fails, although they are still valid.
 
-use std::fmt::Debug;
+use std::fmt::{self, Debug};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use object_store::CredentialProvider;
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
 use crate::connections::REQUEST_TIMEOUT;
@@ -49,6 +51,50 @@ impl<C: Debug + Send + Sync + 'static> CredentialProvider for BackgroundCredenti
             object_store::Error::Generic { store: "bucket", source }
         })
     }
+}
+
+/// Creates its provider anew whenever a file has changed, since `object_store` reads it only once.
+pub(super) struct FileCredentials<C> {
+    paths: Vec<String>,
+    create_provider: Box<dyn Fn() -> object_store::Result<Provider<C>> + Send + Sync>,
+    /// The digest of the files, and the provider that was created from them.
+    current: Mutex<([u8; 32], Provider<C>)>,
+}
+
+impl<C: Debug + Send + Sync + 'static> FileCredentials<C> {
+    pub fn create_provider(
+        paths: Vec<String>,
+        create_provider: impl Fn() -> object_store::Result<Provider<C>> + Send + Sync + 'static,
+    ) -> object_store::Result<Provider<C>> {
+        let current = Mutex::new((compute_digest(&paths), create_provider()?));
+        Ok(Arc::new(Self { paths, create_provider: Box::new(create_provider), current }))
+    }
+}
+
+#[async_trait]
+impl<C: Debug + Send + Sync + 'static> CredentialProvider for FileCredentials<C> {
+    type Credential = C;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<C>> {
+        let digest = compute_digest(&self.paths);
+        if self.current.lock().0 != digest {
+            *self.current.lock() = (digest, (self.create_provider)()?);
+        }
+        let provider = self.current.lock().1.clone();
+        provider.get_credential().await
+    }
+}
+
+impl<C> Debug for FileCredentials<C> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("FileCredentials").field(&self.paths).finish()
+    }
+}
+
+/// The provider reports a file that cannot be read.
+fn compute_digest(paths: &[String]) -> [u8; 32] {
+    let contents = paths.iter().map(|path| std::fs::read(path).unwrap_or_default());
+    contents.fold(Sha256::new(), Sha256::chain_update).finalize().into()
 }
 
 /// `source` answers from its own cache until the credentials are about to expire.

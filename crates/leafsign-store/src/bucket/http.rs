@@ -3,26 +3,29 @@
 //! `object_store`'s own client refuses self-signed CA certificates, keeps dead connections after a
 //! timeout, and cannot tell a stalled transfer from a long one.
 
+mod upload;
+
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use http_body_util::BodyExt;
-use leafsign_trust::Verification;
+use leafsign_process::resolver::resolve_host;
+use leafsign_trust::{Certificates, Verification};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 
-use crate::certificates::create_config_builder;
+use self::upload::{STALL_TIMEOUT, Uploader};
+use crate::certificates::{claim_certificate_check, create_config_builder};
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
+use crate::error::describe_error;
 use crate::object::BackendResult;
-
-/// A transfer of any length fails after this long without progress.
-const STALL_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(5);
-/// In bytes per second. An upload's progress is not visible here, so its length adds to the timeout.
-const MIN_UPLOAD_RATE: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Timeout {
@@ -42,10 +45,42 @@ pub(super) struct Connector {
 #[derive(Debug)]
 struct Service {
     options: ClientOptions,
-    tls: rustls::ClientConfig,
+    /// Those of the system and of the proxy.
+    certificates: Certificates,
+    /// Read for each pool, so that a renewed certificate needs no restart.
+    ca_file: Option<String>,
     timeout: Timeout,
     /// The error is that of building the client.
-    pool: PoolSlot<Result<HttpClient, String>>,
+    pool: PoolSlot<Result<reqwest::Client, String>>,
+    address_rotation: Arc<AddressRotation>,
+    uploader: Uploader,
+}
+
+/// The address of a host name at which a pool's connections start. A request times out before the
+/// connector gives a silent address up, so a pool that got no response passes on to the next.
+#[derive(Debug, Default)]
+struct AddressRotation {
+    first_index: AtomicUsize,
+    is_unanswered: AtomicBool,
+}
+
+impl AddressRotation {
+    fn start_pool(&self) {
+        let is_unanswered = self.is_unanswered.swap(true, Ordering::Relaxed);
+        self.first_index.fetch_add(is_unanswered.into(), Ordering::Relaxed);
+    }
+}
+
+impl Resolve for AddressRotation {
+    fn resolve(&self, name: Name) -> Resolving {
+        let first_index = self.first_index.load(Ordering::Relaxed);
+        Box::pin(async move {
+            let mut addresses = resolve_host(name.as_str()).await?;
+            let first_index = first_index % addresses.len().max(1);
+            addresses.rotate_left(first_index);
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
 }
 
 impl HttpConnector for Connector {
@@ -64,21 +99,19 @@ impl Connector {
             // An http:// endpoint or `ca_file` works without them.
             false => leafsign_trust::load_system_certificates().unwrap_or_default(),
         };
-        if let Some(path) = &self.ca_file {
-            let result = leafsign_trust::load_certificates(Path::new(path));
-            certificates.extend(result.map_err(|error| format!("ca_file {path}: {error}"))?);
-        }
         if let Some(pem) = options.get_config_value(&ClientConfigKey::ProxyCaCertificate) {
             let result = leafsign_trust::parse_certificates(pem.as_bytes());
             certificates.extend(result.map_err(|error| format!("proxy_ca_certificate: {error}"))?);
         }
-        let verification = match is_enabled(options, ClientConfigKey::AllowInvalidCertificates) {
-            true => Verification::None,
-            false => Verification::Full,
+        let service = Service {
+            options: options.clone(),
+            certificates,
+            ca_file: self.ca_file.clone(),
+            timeout: self.timeout,
+            pool: PoolSlot::new(),
+            address_rotation: Arc::default(),
+            uploader: Uploader::new(),
         };
-        let tls = create_config_builder(certificates, verification).with_no_client_auth();
-        let service =
-            Service { options: options.clone(), tls, timeout: self.timeout, pool: PoolSlot::new() };
         service.create_client()?;
         Ok(service)
     }
@@ -88,28 +121,63 @@ impl Connector {
 impl HttpService for Service {
     /// Returns the response with its whole body.
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let pool = self.pool.get_pool(|| self.create_client().map_err(|error| error.to_string()));
+        let create_client = || self.create_client().map_err(|error| describe_error(&*error));
+        let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        // A failure on this connection says nothing about the pool.
+        if request.method().is_safe() && claim_certificate_check(host) {
+            return self.send_request(&create_client(), request).await;
+        }
+        let pool = self.pool.get_pool(|| {
+            self.address_rotation.start_pool();
+            create_client()
+        });
         let guard = self.pool.guard_pool(pool.clone());
-        let client = (*pool).clone();
-        let client = client
-            .map_err(|problem| HttpError::new_boxed(HttpErrorKind::Unknown, problem.into()))?;
-        let response = match self.timeout {
-            Timeout::Request => {
-                limit_duration(REQUEST_TIMEOUT, send_request(&client, request)).await??
-            }
-            Timeout::Stall => send_request(&client, request).await?,
-        };
+        let response = self.send_request(&pool, request).await?;
+        self.address_rotation.is_unanswered.store(false, Ordering::Relaxed);
         guard.keep_pool();
         Ok(response)
     }
 }
 
 impl Service {
-    fn create_client(&self) -> reqwest::Result<HttpClient> {
+    async fn send_request(
+        &self,
+        client: &Result<reqwest::Client, String>,
+        request: HttpRequest,
+    ) -> Result<HttpResponse, HttpError> {
+        let client = client.as_ref().map_err(|problem| {
+            HttpError::new_boxed(HttpErrorKind::Unknown, problem.as_str().into())
+        })?;
+        if self.timeout == Timeout::Stall && request.method() == http::Method::PUT {
+            return read_body(self.uploader.send_request(client, request).await?).await;
+        }
+        let exchange = async {
+            let response = limit_duration(STALL_TIMEOUT, client.call(request)).await?;
+            read_body(response.map_err(allow_retry)?).await
+        };
+        match self.timeout {
+            Timeout::Request => limit_duration(REQUEST_TIMEOUT, exchange).await?,
+            Timeout::Stall => exchange.await,
+        }
+    }
+
+    fn create_client(&self) -> BackendResult<reqwest::Client> {
+        let mut certificates = self.certificates.clone();
+        if let Some(path) = &self.ca_file {
+            let result = leafsign_trust::load_certificates(Path::new(path));
+            certificates.extend(result.map_err(|error| format!("ca_file {path}: {error}"))?);
+        }
+        let verification =
+            match is_enabled(&self.options, ClientConfigKey::AllowInvalidCertificates) {
+                true => Verification::None,
+                false => Verification::Full,
+            };
+        let tls = create_config_builder(certificates, verification).with_no_client_auth();
         let get_option = |key| self.options.get_config_value(&key);
         // Compression would change the length and weaken the ETag.
         let mut builder = reqwest::Client::builder()
-            .tls_backend_preconfigured(self.tls.clone())
+            .tls_backend_preconfigured(tls)
+            .dns_resolver(self.address_rotation.clone())
             .https_only(!is_enabled(&self.options, ClientConfigKey::AllowHttp))
             .user_agent(get_option(ClientConfigKey::UserAgent).unwrap_or("leafsign".into()))
             .connect_timeout(STALL_TIMEOUT)
@@ -125,19 +193,11 @@ impl Service {
             let excludes = excludes.and_then(|hosts| reqwest::NoProxy::from_string(&hosts));
             builder = builder.proxy(reqwest::Proxy::all(url)?.no_proxy(excludes));
         }
-        builder.build().map(HttpClient::new)
+        Ok(builder.build()?)
     }
 }
 
-async fn send_request(
-    client: &HttpClient,
-    request: HttpRequest,
-) -> Result<HttpResponse, HttpError> {
-    let upload_duration =
-        Duration::from_secs(request.body().content_length() as u64 / MIN_UPLOAD_RATE);
-    let response = limit_duration(STALL_TIMEOUT + upload_duration, client.execute(request))
-        .await?
-        .map_err(allow_retry)?;
+async fn read_body(response: HttpResponse) -> Result<HttpResponse, HttpError> {
     let ((parts, mut body), mut bytes) = (response.into_parts(), Vec::new());
     while let Some(frame) = limit_duration(STALL_TIMEOUT, body.frame()).await? {
         bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());

@@ -58,6 +58,10 @@ struct Log {
 }
 
 impl FileObject for LogFile {
+    fn get_path(&self) -> &Path {
+        &self.file.path
+    }
+
     fn read_blocking(&self) -> io::Result<Option<Versioned>> {
         self.open_log()?.map(|log| self.make_durable(log)).transpose()
     }

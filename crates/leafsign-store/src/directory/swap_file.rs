@@ -35,6 +35,10 @@ pub(crate) struct SwapFile {
 }
 
 impl FileObject for SwapFile {
+    fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     /// An unchanged file costs one `open` and one short `read`, which the page cache serves faster
     /// than another thread could wake.
     fn find_cached(&self) -> io::Result<Option<Versioned>> {

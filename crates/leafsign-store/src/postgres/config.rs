@@ -4,10 +4,12 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use leafsign_trust::Verification;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -16,6 +18,7 @@ use crate::certificates::create_config_builder;
 use crate::store_url::{Database, SSL_MODES};
 
 /// Loaded for each connection, so a new password or certificate needs no restart.
+#[derive(Clone)]
 pub(super) struct ConnectConfig {
     pub postgres: tokio_postgres::Config,
     pub tls: MakeRustlsConnect,
@@ -93,9 +96,17 @@ fn load_tls_config(database: &Database) -> Result<(SslMode, rustls::ClientConfig
             let key =
                 PrivateKeyDer::from_pem_file(&key_path).map_err(|error| format_error(&error))?;
             let certificates = load_certificates("sslcert", &certificate_path)?;
-            builder
-                .with_client_auth_cert(certificates, key)
-                .map_err(|error| format_error(&error))?
+            let key = builder.crypto_provider().key_provider.load_private_key(key);
+            let certified_key =
+                CertifiedKey::new(certificates, key.map_err(|error| format_error(&error))?);
+            // rustls cannot parse a certificate of X.509 version 1, which the server accepts.
+            if let Err(
+                error @ rustls::Error::InconsistentKeys(rustls::InconsistentKeys::KeyMismatch),
+            ) = certified_key.keys_match()
+            {
+                return Err(format_error(&error));
+            }
+            builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified_key)))
         }
         _ => return Err("set both sslcert and sslkey, or neither".into()),
     };

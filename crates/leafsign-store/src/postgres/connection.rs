@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use leafsign_process::resolver::resolve_host;
 use tokio::task::AbortHandle;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Statement};
@@ -14,6 +17,8 @@ use crate::store_url::Database;
 
 /// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
 const CONNECT_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(2);
+/// An address gets this long before the next one is tried beside it (RFC 8305, section 5).
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 const FOREIGN_RESPONSE: &str = "the response belongs to another request";
 const TABLE: &str = "public.leafsign_objects";
 /// Only `name` is indexed and each page keeps free space, so updates are heap-only and are pruned
@@ -39,10 +44,20 @@ struct AbortOnDrop(AbortHandle);
 impl Connection {
     /// Connects, checks the server's durability, and creates the table if it is missing.
     pub async fn open(database: &Database) -> BackendResult<Self> {
-        let config = ConnectConfig::load(database)?;
-        let timeout = config.postgres.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
-        let result = tokio::time::timeout(timeout, Self::connect(config)).await;
-        result.map_err(|_| format!("connecting timed out after {timeout:?}"))?
+        race_addresses(database, Self::connect).await
+    }
+
+    /// Logs in and out, so that the expiry of the server's current certificate is known.
+    pub async fn check_certificate(database: &Database) {
+        let log_in = |config: ConnectConfig| async move {
+            let (client, connection) = config.postgres.connect(config.tls).await?;
+            drop(client);
+            Ok(connection.await?)
+        };
+        if let Err(error) = race_addresses(database, log_in).await {
+            let (host, problem) = (&database.host, describe_error(&*error));
+            tracing::warn!(host, problem, "the store refuses new connections");
+        }
     }
 
     async fn connect(config: ConnectConfig) -> BackendResult<Self> {
@@ -150,6 +165,40 @@ impl Statements {
 impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         self.0.abort();
+    }
+}
+
+/// Returns the first success of `connect` at one of the host's addresses, or else every failure.
+/// As in libpq, `connect_timeout` applies to each address, and not to the name's lookup.
+async fn race_addresses<T, F: Future<Output = BackendResult<T>>>(
+    database: &Database,
+    connect: impl Fn(ConnectConfig) -> F,
+) -> BackendResult<T> {
+    let config = ConnectConfig::load(database)?;
+    let timeout = config.postgres.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
+    let mut configs = vec![config.clone()];
+    if !database.is_unix_socket() && config.postgres.get_hostaddrs().is_empty() {
+        let addresses = resolve_host(&database.host).await?;
+        configs = vec![config; addresses.len()];
+        for (config, address) in configs.iter_mut().zip(addresses) {
+            config.postgres.hostaddr(address.ip());
+        }
+    }
+    let (mut configs, mut attempts) = (configs.into_iter(), FuturesUnordered::new());
+    let mut problems = std::collections::BTreeSet::new();
+    loop {
+        attempts
+            .extend(configs.next().map(|config| tokio::time::timeout(timeout, connect(config))));
+        let result = tokio::select! {
+            result = attempts.next() => result,
+            () = tokio::time::sleep(ATTEMPT_DELAY), if configs.len() > 0 => continue,
+        };
+        problems.insert(match result {
+            Some(Ok(Ok(value))) => return Ok(value),
+            Some(Ok(Err(error))) => describe_error(&*error),
+            Some(Err(_)) => format!("connecting timed out after {timeout:?}"),
+            None => return Err(Vec::from_iter(problems).join("; ").into()),
+        });
     }
 }
 

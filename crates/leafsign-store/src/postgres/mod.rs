@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::connection::Connection;
+use crate::certificates::claim_certificate_check;
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
 use crate::object::{BackendResult, Object, Versioned, WriteOutcome};
@@ -62,6 +63,10 @@ impl DatabaseClient {
         let result = tokio::time::timeout(REQUEST_TIMEOUT, request(connection)).await;
         let value = result.map_err(|_| format!("timed out after {REQUEST_TIMEOUT:?}"))??;
         guard.keep_pool();
+        if claim_certificate_check(&self.database.host) {
+            let database = self.database.clone();
+            tokio::spawn(async move { Connection::check_certificate(&database).await });
+        }
         Ok(value)
     }
 

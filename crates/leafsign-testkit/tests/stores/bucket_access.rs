@@ -24,7 +24,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use crate::{HEAD, assert_read_error, open_store};
 
 /// Set in a child process, to the URL that it tests.
-const URL_VARIABLE: &str = "LEAFSIGN_TEST_STORE_URL";
+pub const URL_VARIABLE: &str = "LEAFSIGN_TEST_STORE_URL";
 
 /// Runs the calling test again, with only these variables.
 fn run_child(url: &str, variables: &[(&str, &str)]) {
@@ -38,7 +38,7 @@ fn run_child(url: &str, variables: &[(&str, &str)]) {
 }
 
 #[tokio::test]
-async fn trusts_a_self_signed_certificate_only_from_ca_file() {
+async fn trusts_a_self_signed_certificate_only_from_the_current_ca_file() {
     let mock = S3Mock::start(ANY_LOOPBACK_PORT, ServiceClass::Instant);
     let SelfSigned { certificate_pem, key_pem } = SelfSigned::generate();
     let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).unwrap();
@@ -71,8 +71,11 @@ async fn trusts_a_self_signed_certificate_only_from_ca_file() {
     std::fs::write(&ca_path, "text").unwrap();
     let error = ReservationStore::open(&url).unwrap_err();
     assert!(error.to_string().contains("ca.pem: contains no PEM certificate"), "{error}");
+    std::fs::write(&ca_path, SelfSigned::generate().certificate_pem).unwrap();
+    let store = open_store(&url);
+    assert_read_error(&store, "UnknownIssuer").await;
     std::fs::write(&ca_path, certificate_pem).unwrap();
-    assert_eq!(open_store(&url).check_conditions().await, Ok(()));
+    assert_eq!(store.check_conditions().await, Ok(()));
 }
 
 #[tokio::test]

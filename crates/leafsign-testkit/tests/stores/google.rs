@@ -1,13 +1,16 @@
 //! The bucket store on a mock of Google Cloud Storage, whose conditions use generations.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::header::{ETAG, IF_NONE_MATCH, LAST_MODIFIED};
+use http::header::{AUTHORIZATION, ETAG, IF_NONE_MATCH, LAST_MODIFIED};
 use http::{Method, Request, Response, StatusCode};
 use leafsign_store::{ObjectName, compute_content_etag};
+use leafsign_testkit::cluster::{WAIT_TIMEOUT, expect_success};
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, HttpResult, MockServer};
 use leafsign_testkit::s3::create_error_response;
 use parking_lot::Mutex;
@@ -37,6 +40,40 @@ async fn read_after_a_conflict_returns_the_generation_of_identical_bytes() {
     let second = write_record(&open_store(&url), "same", Some(&first)).await;
     assert_conflict(&store, ObjectName::Record, Some(&first)).await;
     assert_eq!(store.read(ObjectName::Record).await, Ok(Some(second)));
+}
+
+#[tokio::test]
+async fn signs_with_the_current_key_of_its_credentials_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("service-account.json");
+    let private_key =
+        expect_success(Command::new("openssl").args(["genpkey", "-algorithm", "RSA"]));
+    let write_key = |id: &str| {
+        let key = format!(
+            r#"{{"client_email":"a","private_key":{private_key:?},"private_key_id":"{id}"}}"#
+        );
+        std::fs::write(&path, key).unwrap();
+    };
+    // The header of the token names the key.
+    let headers = Arc::new(Mutex::new(HashSet::new()));
+    let seen_headers = headers.clone();
+    let server = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
+        let token = request.headers()[AUTHORIZATION].to_str().unwrap();
+        seen_headers.lock().insert(token.split('.').next().unwrap().to_owned());
+        handle_request(Objects::default(), request)
+    });
+    write_key("old");
+    let (address, path) = (server.address, path.display());
+    let store =
+        open_store(&format!("gs://bucket/store?endpoint=http://{address}&credentials_file={path}"));
+    assert_eq!(store.read(ObjectName::Record).await, Ok(None));
+    write_key("new");
+    let start_time = Instant::now();
+    while headers.lock().len() < 2 {
+        assert!(start_time.elapsed() < WAIT_TIMEOUT, "the store still uses the old key");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(store.read(ObjectName::Record).await, Ok(None));
+    }
 }
 
 /// Returns the URL parameters that select the mock, with credentials that need no token service.

@@ -1,5 +1,6 @@
 //! `leafsign-store` on a directory, on real PostgreSQL and S3 servers, and on mocks.
 
+mod addresses;
 mod bucket;
 mod bucket_access;
 mod contract;
@@ -8,6 +9,7 @@ mod google;
 mod postgres;
 mod power_loss;
 mod unsaved_writes;
+mod version_1_certificates;
 
 use bytes::Bytes;
 use leafsign_store::{ObjectName, ReservationStore, Versioned, WriteOutcome};

@@ -13,6 +13,7 @@ use crate::signing_fixture::Fixture;
 
 #[test]
 fn finishes_although_an_upload_outlasts_the_timeout_of_an_export() {
+    const UPLOAD_DELAY: Duration = Duration::from_secs(25);
     // The download pauses one segment of 32 MiB ahead of the upload.
     let (fixture, server) = (start_with_archive(70), S3Server::start());
     let proxy = FaultProxy::start(&server);
@@ -22,22 +23,23 @@ fn finishes_although_an_upload_outlasts_the_timeout_of_an_export() {
         "--output",
         &proxy.get_store_url("backup"),
     ]);
-    // The first request is a list, and the second one the first upload.
-    for (request_count, fault) in
-        [(1, StoreFault::Slow(Duration::from_secs(25))), (2, StoreFault::None)]
-    {
+    let wait_for_request = |count| {
         wait_until("a request arrives", || {
-            (proxy.get_counters().request_count >= request_count).then_some(())
-        });
-        proxy.set_fault(fault);
-    }
+            (proxy.get_counters().request_count >= count).then_some(())
+        })
+    };
+    // The first request is a list, and the second one the first upload, which is retried meanwhile.
+    wait_for_request(1);
+    proxy.set_fault(StoreFault::Slow(UPLOAD_DELAY));
+    wait_for_request(2);
+    std::thread::sleep(UPLOAD_DELAY);
+    proxy.set_fault(StoreFault::None);
     assert!(backup.wait_for_exit().success());
     assert!(!backup.read_log().contains("cannot read Archive"), "the backup started again");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stalled upload is retried only after minutes")]
-fn known_issue_retries_a_stalled_upload_like_any_stalled_request() {
+fn retries_a_stalled_upload_like_any_stalled_request() {
     let (fixture, server) = (start_with_archive(8), S3Server::start());
     let (upload_sender, uploads) = mpsc::channel();
     let mock = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
@@ -58,7 +60,7 @@ fn known_issue_retries_a_stalled_upload_like_any_stalled_request() {
     uploads.recv_timeout(WAIT_TIMEOUT).expect("the upload starts");
     assert!(
         uploads.recv_timeout(Duration::from_secs(20)).is_ok(),
-        "known issue: a stalled upload is retried only after minutes"
+        "the stalled upload is not retried within 20 s"
     );
 }
 

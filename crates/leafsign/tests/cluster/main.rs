@@ -42,5 +42,6 @@ mod roles;
 mod rolling_upgrade;
 mod signing;
 mod signing_fixture;
+mod store_certificates;
 mod token_ids;
 mod upgrade;

@@ -2,7 +2,6 @@
 
 mod certificates;
 mod commands;
-mod postgres;
 mod requests;
 mod restores;
 mod stores;

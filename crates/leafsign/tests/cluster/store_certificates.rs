@@ -1,7 +1,7 @@
 //! The certificates of PostgreSQL stores.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use leafsign_testkit::cluster::{Node, expect_success, wait_until};
 use leafsign_testkit::postgres::PostgresServer;
@@ -21,8 +21,7 @@ fn renew_certificate(server: &PostgresServer, options: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a certificate with only a common name is refused")]
-fn known_issue_store_certificate_needs_only_a_common_name() {
+fn store_certificate_needs_only_a_common_name() {
     let server = PostgresServer::start();
     let url = server
         .create_store("store")
@@ -38,14 +37,15 @@ fn known_issue_store_certificate_needs_only_a_common_name() {
         let is_refused = String::from_utf8_lossy(&output.stderr).contains("not valid for name");
         (output.status.success() || is_refused).then_some(output.status.success())
     });
-    assert!(is_accepted, "known issue: a certificate with only a common name is refused");
+    assert!(is_accepted, "a certificate with only a common name is refused");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the expiry metric keeps the old certificate's date")]
-fn known_issue_store_certificate_metric_follows_a_renewal() {
+fn store_certificate_metric_follows_a_renewal() {
     const SERIES: &str = r#"leafsign_store_certificate_expiry_timestamp_seconds{host="127.0.0.1"}"#;
     let server = PostgresServer::start();
+    renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days 9"));
+    server.restart();
     let cluster = create_builder()
         .signer_count(1)
         .reservation_stores(vec![server.create_store("store")])
@@ -55,10 +55,8 @@ fn known_issue_store_certificate_metric_follows_a_renewal() {
     for validity_days in 10..15 {
         let old_expiry = read_expiry();
         renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days {validity_days}"));
-        std::thread::sleep(Duration::from_secs(10));
-        assert!(
-            read_expiry() != old_expiry,
-            "known issue: the expiry metric keeps the old certificate's date"
-        );
+        let start_time = Instant::now();
+        wait_until("the metric changes", || (read_expiry() != old_expiry).then_some(()));
+        assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
     }
 }

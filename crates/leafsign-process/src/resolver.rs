@@ -1,0 +1,136 @@
+//! Name lookups that outlive their callers.
+//!
+//! The system's resolver waits 5 s for a silent name server before it asks the next one, which
+//! exceeds the timeout of an attempt to connect. So each name has at most one lookup, on a thread of
+//! its own, and a later attempt gets the result. While lookups are slow or fail, the name keeps its
+//! last addresses.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// The least time between two lookups of one name.
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(400);
+/// From the start of a lookup until callers get the name's last addresses instead.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(200);
+
+static NAMES: Mutex<BTreeMap<String, watch::Sender<NameState>>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone)]
+struct NameState {
+    /// The last addresses, or the last error while there never were any.
+    result: Result<Vec<SocketAddr>, String>,
+    started_at: Instant,
+    /// `None` while the lookup runs.
+    finished_at: Option<Instant>,
+}
+
+/// Returns the addresses of `host`, with port 0, in the system's order of preference.
+pub async fn resolve_host(host: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = host.parse::<IpAddr>() {
+        return Ok(vec![(address, 0).into()]);
+    }
+    resolve_with(host, |host| (host, 0).to_socket_addrs().map(Vec::from_iter)).await
+}
+
+/// Like [`resolve_host`], for `host:port`.
+pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
+    }
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) =
+        parts.ok_or_else(|| io::Error::other(format!("{address:?} is not HOST:PORT")))?;
+    let mut addresses = resolve_host(host).await?;
+    addresses.iter_mut().for_each(|address| address.set_port(port));
+    Ok(addresses)
+}
+
+type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
+
+async fn resolve_with(host: &str, look_up: Lookup) -> io::Result<Vec<SocketAddr>> {
+    let mut receiver = start_lookup(host, look_up)?;
+    let NameState { result, started_at, .. } = receiver.borrow().clone();
+    let lookup = async { _ = receiver.wait_for(|state| state.finished_at.is_some()).await };
+    match result {
+        Ok(_) => {
+            _ = tokio::time::timeout(REFRESH_TIMEOUT.saturating_sub(started_at.elapsed()), lookup)
+                .await
+        }
+        Err(_) => lookup.await,
+    }
+    receiver.borrow().result.clone().map_err(io::Error::other)
+}
+
+/// Starts no lookup if one of `host` runs, or has just finished.
+fn start_lookup(host: &str, look_up: Lookup) -> io::Result<watch::Receiver<NameState>> {
+    let mut names = NAMES.lock();
+    let result = match names.get(host).map(|sender| (sender, sender.borrow().clone())) {
+        Some((sender, state))
+            if state.finished_at.is_none_or(|time| time.elapsed() < LOOKUP_INTERVAL) =>
+        {
+            return Ok(sender.subscribe());
+        }
+        Some((_, state)) => state.result,
+        None => Err(String::new()),
+    };
+    let (sender, receiver) =
+        watch::channel(NameState { result, started_at: Instant::now(), finished_at: None });
+    let (name, thread_sender) = (host.to_owned(), sender.clone());
+    std::thread::Builder::new().name("lookup".into()).spawn(move || {
+        let result = look_up(&name).map_err(|error| error.to_string());
+        thread_sender.send_modify(|state| {
+            if result.is_ok() || state.result.is_err() {
+                state.result = result;
+            }
+            state.finished_at = Some(Instant::now());
+        });
+    })?;
+    names.insert(host.to_owned(), sender);
+    Ok(receiver)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU16, Ordering};
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn slow_lookup_runs_once_and_serves_later_attempts() {
+        static LOOKUP_COUNT: AtomicU16 = AtomicU16::new(0);
+        let look_up: Lookup = |_| {
+            let index = LOOKUP_COUNT.fetch_add(1, Ordering::Relaxed);
+            std::thread::sleep(Duration::from_secs(if index == 0 { 1 } else { 3600 }));
+            Ok(vec![([127, 0, 0, 1], index).into()])
+        };
+        let attempt = || timeout(Duration::from_millis(300), resolve_with("slow", look_up));
+        while attempt().await.is_err() {}
+        for _ in 0..3 {
+            sleep(LOOKUP_INTERVAL).await;
+            assert_eq!(attempt().await.unwrap().unwrap()[0].port(), 0);
+        }
+        assert_eq!(LOOKUP_COUNT.load(Ordering::Relaxed), 2);
+    }
+
+    #[tokio::test]
+    async fn name_keeps_its_addresses_until_a_lookup_returns_others() {
+        let fail: Lookup = |_| Err(io::Error::other("no answer"));
+        let resolve_port = async |look_up| {
+            sleep(LOOKUP_INTERVAL).await;
+            let mut receiver = start_lookup("moved", look_up).unwrap();
+            receiver.wait_for(|state| state.finished_at.is_some()).await.unwrap();
+            resolve_with("moved", look_up).await.map(|addresses| addresses[0].port())
+        };
+        assert_eq!(resolve_port(fail).await.unwrap_err().to_string(), "no answer");
+        assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 1).into()])).await.unwrap(), 1);
+        assert_eq!(resolve_port(fail).await.unwrap(), 1);
+        assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 2).into()])).await.unwrap(), 2);
+    }
+}
