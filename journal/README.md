@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Routes ignored parameters that they did not know](bug-ignored-parameters.md).
 - [A restore dropped or exhausted keys without need](bug-keys-lost-without-need.md).
 - [A late copy of an answered request took effect](bug-late-copy-undoes-change.md).
+- [Valid records in the wrong place hid bindings](bug-misplaced-records.md).
 - [An older build discarded every replica's data](bug-older-build-discards-data.md).
 - [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
 - [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
@@ -114,6 +115,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
 - [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).
+- [A replica never came back](bug-replica-never-returns.md).
 - [A restore dropped confirmed entries that a disk held](bug-restore-drops-confirmed-entries.md).
 - [A replica that returned with an old disk and an old head voted at once](bug-returning-replica.md).
 - [Revoked logins counted against the limit for ever](bug-revoked-logins-counted.md).

@@ -34,6 +34,11 @@ impl ReplicaError {
         matches!(self, Self::Storage(error) if matches!(**error, StorageError::DamagedRecord { .. }))
     }
 
+    /// See [`StorageError::is_unreadable`].
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Storage(error) if error.is_unreadable())
+    }
+
     /// Returns whether a fresh copy of the data from another replica would repair this.
     pub fn is_corruption(&self) -> bool {
         match self {

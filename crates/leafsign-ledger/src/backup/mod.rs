@@ -29,7 +29,7 @@ pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
 use crate::ReplicaError;
-use crate::storage::{FileSystem, StorageError, StorageOptions, parse_records};
+use crate::storage::{FileSystem, StorageError, StorageOptions, verify_received_records};
 
 /// The two files of a backup of format version 1. They are read, and never changed.
 const VERSION_1_ARCHIVE: &str = "archive";
@@ -48,6 +48,8 @@ pub struct Backup {
     /// By the name of the manifest, so oldest first.
     generations: BTreeMap<String, Generation>,
     version_1_generation: Option<Generation>,
+    /// A later read may find it intact.
+    unreadable_manifest_name: Option<String>,
     /// The archive of the next generation: `pieces`, then `buffer`.
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
@@ -71,6 +73,7 @@ impl Backup {
             segment_len: StorageOptions::default().archive_segment_len,
             generations: BTreeMap::new(),
             version_1_generation: None,
+            unreadable_manifest_name: None,
             pieces: Vec::new(),
             buffer: Vec::new(),
         };
@@ -80,14 +83,23 @@ impl Backup {
         for name in Vec::from_iter(backup.list_manifest_names().cloned()) {
             if let Some(generation) = cache.0.remove(&name) {
                 backup.generations.insert(name, generation);
-            } else if let Some(bytes) = backup.read_intact_object(&name)? {
-                backup
-                    .generations
-                    .insert(name.clone(), Generation::decode_manifest(&name, &bytes)?);
+                continue;
+            }
+            match backup.read_verified_bytes(&name) {
+                Ok(bytes) => {
+                    let generation = Generation::decode_manifest(&name, &bytes)?;
+                    backup.generations.insert(name, generation);
+                }
+                Err(error) if error.is_unreadable() => backup.unreadable_manifest_name = Some(name),
+                Err(error) if error.is_corruption() => {}
+                Err(error) => return Err(error.into()),
             }
         }
         match backup.read_version_1_generation() {
-            Err(error) if !error.is_corruption() || backup.generations.is_empty() => {
+            Err(error)
+                if !(error.is_corruption() || error.is_unreadable())
+                    || backup.generations.is_empty() =>
+            {
                 return Err(error);
             }
             result => backup.version_1_generation = result.ok().flatten(),
@@ -140,10 +152,7 @@ impl Backup {
 
     /// Verifies and appends whole records. If any is invalid, it returns `InvalidArgument`.
     pub fn append_archive(&mut self, records: &[u8]) -> Result<()> {
-        if let Some(error) = parse_records(records).find_map(Result::err) {
-            let message = format!("in the received bytes, {error}");
-            return Err(StorageError::InvalidArgument(message).into());
-        }
+        verify_received_records(records, self.get_archive_len())?;
         self.buffer.extend_from_slice(records);
         while let free_len = self.segment_len - self.get_pieces_len() % self.segment_len
             && self.buffer.len() as u64 >= free_len
@@ -182,6 +191,9 @@ impl Backup {
     /// and then every object that no generation needs. After an error, the generations whose
     /// manifests remain are still valid.
     pub fn remove_expired_generations(&mut self, day_count: u32) -> Result<()> {
+        if let Some(name) = &self.unreadable_manifest_name {
+            return Err(refuse(format!("{name} is unreadable, and may need any object")));
+        }
         let times_ms = Vec::from_iter(self.generations.values().map(|kept| kept.wall_time_ms));
         let mut selection = retention::select_generations(&times_ms, day_count).into_iter();
         let is_expired = |_: &_, _: &mut _| !selection.next().expect("one value per generation");
@@ -286,8 +298,13 @@ impl Backup {
         Ok(())
     }
 
-    /// Returns the verified bytes of an object; a missing or damaged one is `Corrupt`.
+    /// Returns the verified bytes of an object; a missing, unreadable or damaged one is `Corrupt`.
     fn read_object(&self, name: &str) -> Result<Vec<u8>, StorageError> {
+        self.read_verified_bytes(name).map_err(StorageError::classify_read_error)
+    }
+
+    /// Like [`Self::read_object`], but an unreadable object is an I/O error.
+    fn read_verified_bytes(&self, name: &str) -> Result<Vec<u8>, StorageError> {
         match self.store.read_object(name, None)? {
             Some(bytes) if matches_name(name, &bytes) => Ok(bytes),
             Some(_) => Err(StorageError::from_corruption(name, "its hash differs from its name")),

@@ -38,6 +38,8 @@ pub struct Damage {
     pub pieces: BTreeSet<Piece>,
     /// Checkpoints and manifests, whose generations are lost.
     pub other_names: BTreeSet<String>,
+    /// Checkpoints and manifests that a later read may find intact.
+    pub unreadable_names: BTreeSet<String>,
 }
 
 impl Backup {
@@ -51,9 +53,22 @@ impl Backup {
     ) -> Result<()> {
         let needed_names = self.list_needed_names();
         let mut damaged = &needed_names - &self.names;
-        damaged.extend(
-            self.list_manifest_names().filter(|name| !needed_names.contains(*name)).cloned(),
-        );
+        let mut verify_object = |name: String| {
+            match self.read_verified_bytes(&name) {
+                Ok(bytes) => return Ok(bytes.len()),
+                Err(error) if error.is_unreadable() && Piece::parse_name(&name).is_none() => {
+                    damage.unreadable_names.insert(name)
+                }
+                Err(error) if error.is_unreadable() || error.is_corruption() => {
+                    damaged.insert(name)
+                }
+                Err(error) => return Err(error),
+            };
+            Ok(0)
+        };
+        for name in self.list_manifest_names().filter(|name| !needed_names.contains(*name)) {
+            verify_object(name.clone())?;
+        }
         if pass.is_finished() {
             pass.unread_names = needed_names.clone();
             (pass.object_count, pass.remaining_seconds) = (needed_names.len() as u64, PASS_SECONDS);
@@ -64,10 +79,7 @@ impl Backup {
         while pass.is_read_due()
             && let Some(name) = pass.unread_names.pop_first()
         {
-            match self.read_intact_object(&name)? {
-                Some(bytes) => pass.budget_len -= bytes.len() as i64,
-                None => _ = damaged.insert(name),
-            }
+            pass.budget_len -= verify_object(name)? as i64;
         }
         let pieces = self.list_pieces().into_iter();
         damage.pieces.extend(pieces.filter(|piece| damaged.remove(&piece.get_name())));

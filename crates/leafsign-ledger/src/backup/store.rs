@@ -29,8 +29,7 @@ impl BackupStore for DirectoryStore {
         let Some(file) = self.0.open_file(name)? else { return Ok(None) };
         let (len, range) = (file.get_len()?, range.unwrap_or(0..u64::MAX));
         let (start, end) = (range.start.min(len), range.end.min(len));
-        let result = file.read_range(start, (end - start) as usize);
-        result.map(Some).map_err(crate::storage::StorageError::classify_read_error)
+        file.read_range(start, (end - start) as usize).map(Some)
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {

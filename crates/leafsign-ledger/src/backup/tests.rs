@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::KeyEncryptionKey;
 use crate::disk::read_checkpoint;
-use crate::storage::{Archive, MemoryFileSystem, Record, get_whole_records_len};
+use crate::storage::{Archive, MemoryFileSystem, Record, get_whole_records_len, parse_records_at};
 
 /// Written by version 0.1.0: two keys, and 41 bindings.
 const VERSION_1_FILES: [(&str, &[u8]); 2] = [
@@ -102,7 +102,8 @@ fn verification_rejects_summary_of_another_key() {
     let checkpoint = decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap();
     for key in keys::list_keys(&checkpoint.state).unwrap().1 {
         let offset = key.summary_offsets[0] as usize;
-        let (_, record) = parse_records(&STREAM[offset..]).next().unwrap().unwrap();
+        let (_, record) =
+            parse_records_at(&STREAM[offset..], offset as u64).next().unwrap().unwrap();
         let Record::Blob { bytes, .. } = record else { panic!("{record:?} is not a summary") };
         let end = offset + 9 + bytes.len();
         let mut stream = STREAM.to_vec();
@@ -292,5 +293,22 @@ proptest! {
             }
         }
         restore_generation(&copy, None).unwrap();
+    }
+}
+
+#[test]
+fn keeps_a_generation_through_a_transient_read_error() {
+    for prefix in [MANIFEST_PREFIX, CHECKPOINT_PREFIX] {
+        let disk = create_backup_disk(3);
+        let expected_len = restore_generation(&disk, Some(1)).unwrap();
+        let name = disk.list_files().unwrap().into_iter().find(|name| name.starts_with(prefix));
+        disk.set_unreadable(name.as_ref().unwrap(), 0);
+        let (mut backup, mut damage) = (open_backup(&disk).unwrap(), Damage::default());
+        backup.remove_unfinished_objects().unwrap();
+        backup.scrub_objects(&mut ScrubPass::default(), 1000, &mut damage).unwrap();
+        backup.discard_generations(&damage.other_names);
+        assert_eq!(backup.remove_expired_generations(1).is_err(), prefix == MANIFEST_PREFIX);
+        assert_eq!(restore_generation(&disk.deep_copy(), Some(1)).unwrap(), expected_len);
+        assert_eq!(damage.unreadable_names, name.into_iter().collect());
     }
 }

@@ -16,8 +16,8 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-pub use self::quarantine::{HistoryEpochs, remove_replaced_files};
-use self::quarantine::{has_quarantined_files, quarantine_files};
+pub use self::quarantine::{HistoryEpochs, remove_copied_files, remove_replaced_files};
+use self::quarantine::{has_quarantined_files, quarantine_files, revert_quarantine};
 pub use self::replacement::replace_entries;
 use crate::ReplicaError;
 use crate::consensus::{Entry, Log};
@@ -64,13 +64,24 @@ pub enum Damage {
 
 impl Disk {
     /// Opens the directory. If it is damaged, quarantines its files and opens it as an empty one.
+    ///
+    /// A read can fail only for a while, and on every replica. So until a peer has supplied a
+    /// history, each call tries the quarantined files again.
     pub fn open(
         file_system: &Arc<dyn FileSystem>,
         options: &StorageOptions,
         max_version: u32,
     ) -> Result<Self, ReplicaError> {
-        match Self::open_intact(file_system, options, max_version) {
-            Err(error) if error.is_corruption() => {
+        let mut result = Self::open_intact(file_system, options, max_version);
+        if result.as_ref().is_ok_and(|disk| {
+            disk.metadata.damage == Damage::Quarantined && disk.log.get_last().is_none()
+        }) {
+            drop(result);
+            revert_quarantine(&**file_system)?;
+            result = Self::open_intact(file_system, options, max_version);
+        }
+        match result {
+            Err(error) if error.is_corruption() || error.is_unreadable() => {
                 tracing::error!(%error, "the data directory is damaged; it will be copied from another replica");
                 quarantine_files(&**file_system)?;
                 Self::open_intact(file_system, options, max_version)

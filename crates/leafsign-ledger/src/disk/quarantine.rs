@@ -3,12 +3,13 @@
 //! The files of the first quarantine are `damaged-NAME`, and those of later ones `damaged-NUMBER-NAME`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use leafsign_protocol::Epoch;
 
 use super::{CHECKPOINT_FILE, METADATA_FILE, is_data_file, read_checkpoint_file};
 use crate::ReplicaError;
-use crate::storage::FileSystem;
+use crate::storage::{Archive, FileSystem};
 
 const PREFIX: &str = "damaged-";
 
@@ -37,6 +38,50 @@ pub fn quarantine_files(file_system: &dyn FileSystem) -> Result<(), ReplicaError
     for name in names {
         file_system.rename_file(&name, &format_name(number, &name))?;
         file_system.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Replaces the directory's files, which must hold no history, with those of the latest quarantine.
+/// The metadata moves last, so an interrupted run leaves a directory that is empty or damaged.
+pub fn revert_quarantine(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
+    let Some((number, mut names)) = list_quarantines(file_system)?.pop_last() else {
+        return Ok(());
+    };
+    let mut empty_names = file_system.list_files()?;
+    empty_names.retain(|name| is_quarantinable(name));
+    for names in [&mut names, &mut empty_names] {
+        names.sort_by_key(|name| name == METADATA_FILE);
+    }
+    for name in empty_names {
+        file_system.remove_file(&name)?;
+        file_system.sync_directory()?;
+    }
+    for name in names {
+        file_system.rename_file(&format_name(number, &name), &name)?;
+        file_system.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Makes room for a copy, which has filled the segments `segment_numbers`. It removes only the
+/// quarantined indexes, and the quarantined segments that equal the copied ones.
+pub fn remove_copied_files(
+    file_system: &dyn FileSystem,
+    segment_numbers: Range<u64>,
+) -> Result<(), ReplicaError> {
+    let segment_names = Vec::from_iter(segment_numbers.map(Archive::format_segment_name));
+    let read_file = |name: &str| file_system.open_file(name).ok()??.read_all().ok();
+    for (number, names) in list_quarantines(file_system)? {
+        for name in names {
+            let quarantined_name = format_name(number, &name);
+            let is_copied = segment_names.contains(&name)
+                && read_file(&name)
+                    .is_some_and(|bytes| Some(bytes) == read_file(&quarantined_name));
+            if is_copied || Archive::is_index_file(&name) {
+                file_system.remove_file(&quarantined_name)?;
+            }
+        }
     }
     Ok(())
 }

@@ -1,11 +1,12 @@
 //! A damaged directory loses nothing that it still needs, and no file that a peer cannot replace.
 
-use leafsign_protocol::{Epoch, Mark};
+use leafsign_protocol::{Epoch, Mark, Slot};
 
 use super::*;
 use crate::state::{CLUSTER_VERSION, Effects, Records};
 use crate::storage::MemoryFileSystem;
-use crate::work::{LogTask, LogWriter};
+use crate::work::{Applier, ApplyTask, LogTask, LogWriter};
+use crate::{KeyEncryptionKey, ReplicaConfig};
 
 const ENTRY_COUNT: u8 = 8;
 const APPLIED_COUNT: u8 = 5;
@@ -150,4 +151,84 @@ fn ignores_foreign_files() {
     quarantine_directory(&files);
     promote_disk(&files, HistoryEpochs::default());
     FOREIGN_NAMES.iter().for_each(|name| assert!(read_file(&files, name).is_some(), "{name}"));
+}
+
+#[test]
+fn starts_with_an_unreadable_file_and_uses_it_again_once_it_reads() {
+    let (intact, last) = create_directory();
+    for name in intact.list_files().unwrap() {
+        let files = intact.deep_copy();
+        files.set_unreadable(&name, 0);
+        let expected = if name == "log-watermark" { last } else { None };
+        for _ in 0..2 {
+            assert_eq!(open_disk(&files).unwrap().log.get_last(), expected, "{name}");
+        }
+        let Disk { metadata, log, .. } = open_disk(&files.deep_copy()).unwrap();
+        assert_eq!((metadata.is_quorum_eligible, log.get_last()), (true, last), "{name}");
+    }
+}
+
+#[test]
+fn keeps_the_history_through_a_crash_while_it_reverts_a_quarantine() {
+    let (quarantined, last) = create_directory();
+    quarantined.set_unreadable(CHECKPOINT_FILE, 0);
+    open_disk(&quarantined).unwrap();
+    let mut is_finished = false;
+    for operation_count in 0.. {
+        for seed in 0..10 {
+            let files = quarantined.deep_copy();
+            files.set_operation_limit(Some(operation_count));
+            is_finished = open_disk(&files).is_ok();
+            files.lose_power(seed);
+            // This start may complete the quarantine again.
+            open_disk(&files).unwrap();
+            assert_eq!(open_disk(&files).unwrap().log.get_last(), last);
+        }
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn makes_room_only_by_removing_indexes_and_copied_segments() {
+    let files = MemoryFileSystem::new();
+    for (name, content) in [
+        ("archive-00000000", "same"),
+        ("archive-00000001", "copy"),
+        ("damaged-archive-00000000", "same"),
+        ("damaged-archive-00000001", "other history"),
+        ("damaged-archive-00000002", "not copied"),
+        ("damaged-archive-index-00000000-00000001", "index"),
+    ] {
+        files.create_file(name).unwrap().write_at(0, content.as_bytes()).unwrap();
+    }
+    remove_copied_files(&files, 0..2).unwrap();
+    let names = files.list_files().unwrap();
+    assert_eq!(names[2..], ["damaged-archive-00000001", "damaged-archive-00000002"]);
+}
+
+#[test]
+fn copies_an_archive_to_a_disk_whose_quarantine_leaves_no_room_for_it() {
+    const SEGMENT_LEN: u64 = 2000;
+    let files = MemoryFileSystem::new();
+    let file_system: Arc<dyn FileSystem> = Arc::new(files.clone());
+    let mut config = ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[1; 32]));
+    config.storage = StorageOptions { archive_segment_len: SEGMENT_LEN, ..Default::default() };
+    config.min_free_bytes = 0;
+    let open_disk = || Disk::open(&file_system, &config.storage, CLUSTER_VERSION).unwrap();
+    let mut archive = open_disk().archive;
+    let create_task = |index| {
+        let offset = archive.append_blob(1, &[index; 1000]).unwrap();
+        archive.flush().unwrap();
+        let records = archive.create_reader().read_raw(offset, archive.len(), 0).unwrap().into();
+        ApplyTask::AppendCopy { offset, records }
+    };
+    let tasks = Vec::from_iter((0..100).map(create_task));
+    mark_damaged(&files).unwrap();
+    let Disk { state, archive, .. } = open_disk();
+    files.set_capacity(Some(files.get_used_len() + 5 * SEGMENT_LEN));
+    let mut applier =
+        Applier::new(&config, file_system.clone(), (state, archive, 0), |_| ()).unwrap();
+    tasks.into_iter().for_each(|task| applier.run_task(task, &mut Vec::new()).unwrap());
 }

@@ -16,7 +16,7 @@ use self::convert::convert_state;
 use self::version_1::{AuditRecord, Entry, State};
 use crate::ReplicaError;
 use crate::state::{AcceptedMark, BlobKind, LedgerState};
-use crate::storage::{Archive, Record, parse_records};
+use crate::storage::{Archive, Record, parse_records_at};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -85,8 +85,9 @@ fn list_named_suspensions(archive: &Archive) -> Result<BTreeSet<String>, Replica
     let (reader, mut offset, mut names) = (archive.create_reader(), 0, BTreeSet::new());
     while offset < archive.len() {
         let bytes = reader.read_raw(offset, archive.len(), SCAN_BYTES)?;
+        let base_offset = offset;
         offset += bytes.len() as u64;
-        for record in parse_records(&bytes) {
+        for record in parse_records_at(&bytes, base_offset) {
             if let (_, Record::Blob { kind, bytes }) = record?
                 && kind == BlobKind::AdminAction as u8
                 && let Ok(AuditRecord::Admin { action, .. }) = postcard::from_bytes(bytes)

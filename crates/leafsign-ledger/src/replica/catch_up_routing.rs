@@ -9,6 +9,7 @@ use super::eligibility::QuorumEligibility;
 use super::messages::PeerMessage;
 use super::recovery::{CatchUp, CatchUpEvent};
 use super::{Action, Phase, Replica};
+use crate::ReplicaError;
 use crate::disk::Metadata;
 use crate::work::{ApplyTask, LogTask, Task};
 
@@ -29,6 +30,9 @@ impl Replica {
     }
 
     pub(super) fn poll_catch_up(&mut self, actions: &mut Vec<Action>) {
+        if let Err(error) = self.check_origin() {
+            return self.stop(Err(error), actions);
+        }
         let ready_peers = self.peers.list_ready_slots(self.now.monotonic);
         self.with_catch_up(actions, |catch_up, now| catch_up.poll(now, &ready_peers));
     }
@@ -44,6 +48,19 @@ impl Replica {
         let sources = self.peers.list_repair_sources(self.now.monotonic);
         let event = self.scrub.handle_reply(self.now.monotonic, frame, &sources);
         self.route_scrub_event(event, actions);
+    }
+
+    /// Fails if the others serve another bootstrap's history. No catch-up replaces this one, whose
+    /// only copy this disk may hold.
+    fn check_origin(&self) -> Result<(), ReplicaError> {
+        let leader = self.peers.find_leader(self.now.monotonic).filter(|_| !self.is_committing());
+        match self.summary.header.origin.zip(leader.and_then(|leader| leader.disk.origin)) {
+            Some((own, serving)) if own != serving => Err(ReplicaError::InvalidConfig(format!(
+                "data_dir holds cluster {own}, but the other replicas serve cluster {serving} of \
+                 another bootstrap; move data_dir aside, and start this replica again"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Calls `access` if a catch-up is running, and routes its events.

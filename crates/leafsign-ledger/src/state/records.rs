@@ -2,7 +2,7 @@
 
 use leafsign_protocol::{KeyId, TeamId};
 
-use crate::storage::{Archive, BindingRecord, Record, StorageError, parse_records};
+use crate::storage::{Archive, BindingRecord, Record, StorageError, parse_records_at};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -92,7 +92,7 @@ impl Records<'_> {
         let reader = archive.create_reader();
         while offset < reader.get_flushed_len() {
             let bytes = reader.read_raw(offset, reader.get_flushed_len(), SCAN_BYTES)?;
-            for record in parse_records(&bytes) {
+            for record in parse_records_at(&bytes, offset) {
                 if let (_, Record::Binding(binding)) = record? {
                     visit(binding);
                 }

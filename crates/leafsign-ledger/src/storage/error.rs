@@ -2,6 +2,9 @@
 
 use std::io;
 
+/// The error of a bad sector.
+pub(super) const EIO: i32 = 5;
+
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 /// After an `Io` error from a write or a sync, drop the object that returned it and open it again.
@@ -27,17 +30,21 @@ impl StorageError {
         matches!(self, Self::Corrupt { .. } | Self::DamagedRecord { .. })
     }
 
+    /// Returns whether a read has failed as at a bad sector. A later one may succeed.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Io { operation: "read", cause, .. } if cause.raw_os_error() == Some(EIO))
+    }
+
     pub(super) fn from_io(operation: &'static str, file: impl ToString, cause: io::Error) -> Self {
         Self::Io { operation, file: file.to_string(), cause }
     }
 
     /// Converts a read error that indicates a short file or a bad sector into `Corrupt`.
     pub(crate) fn classify_read_error(self) -> Self {
-        const EIO: i32 = 5;
+        let is_unreadable = self.is_unreadable();
         match self {
             Self::Io { file, cause, .. }
-                if cause.kind() == io::ErrorKind::UnexpectedEof
-                    || cause.raw_os_error() == Some(EIO) =>
+                if cause.kind() == io::ErrorKind::UnexpectedEof || is_unreadable =>
             {
                 Self::Corrupt { file, detail: format!("a read failed: {cause}") }
             }

@@ -79,6 +79,9 @@ pub struct Applier {
     pub(super) generation: u64,
     pub(super) context: Arc<JobContext>,
     pub(super) max_version: u32,
+    pub(super) min_free_bytes: u64,
+    /// The segments that were compared with quarantined ones since the archive was last truncated.
+    pub(super) compared_segment_count: u64,
     slot: Slot,
     rates: KeyRates,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
@@ -115,6 +118,8 @@ impl Applier {
             generation,
             context,
             max_version,
+            min_free_bytes: config.min_free_bytes,
+            compared_segment_count: 0,
             slot,
             rates,
             unsaved: (0, archive_len),
@@ -254,6 +259,7 @@ impl Applier {
 
     pub(super) fn truncate_archive(&mut self, len: u64) -> Result<(), StorageError> {
         self.archive.truncate(len)?;
+        self.compared_segment_count = 0;
         *self.context.archive.lock() = self.archive.create_reader();
         Ok(())
     }
@@ -292,6 +298,9 @@ impl Applier {
                 result => result?,
             }
             applied_count += 1;
+            let history_hash = entry.mark.hash.first_chunk().copied();
+            self.archive
+                .set_history_hash(history_hash.filter(|_| self.state.header.has_version_4()));
             self.state.apply_entry(
                 entry,
                 batch,

@@ -11,11 +11,13 @@ use super::Completion;
 use super::applier::Applier;
 use super::jobs::{Caller, CheckpointFile, Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
-use crate::disk::write_checkpoint;
+use crate::disk::{remove_copied_files, write_checkpoint};
 use crate::state::{LedgerState, StateDigest};
-use crate::storage::{StorageError, parse_records};
+use crate::storage::{StorageError, verify_received_records};
 
 const MAX_READ_BYTES: usize = 4 << 20;
+/// The free space beyond `min_free_bytes` that a copy needs for one append, its indexes and the log.
+const COPY_MARGIN_SEGMENT_COUNT: u64 = 4;
 
 impl Applier {
     /// Encodes the state after an entry at which every replica does so.
@@ -49,7 +51,7 @@ impl Applier {
     ) -> Result<Option<u64>, ReplicaError> {
         let held_len = records.len().min((self.archive.len() - offset) as usize);
         if held_len > 0 {
-            if parse_records(records).any(|record| record.is_err()) {
+            if verify_received_records(records, offset).is_err() {
                 return Ok(None);
             }
             let (reader, end) = (self.archive.create_reader(), self.archive.len());
@@ -59,10 +61,25 @@ impl Applier {
                 return Err(create_divergence_error(offset));
             }
         }
+        self.free_disk_space()?;
         match self.archive.append_raw(&records[held_len..]) {
             Err(StorageError::InvalidArgument(_)) => Ok(None),
             result => Ok(result.map(|()| Some(offset + records.len() as u64))?),
         }
+    }
+
+    /// A disk may lack the space for a quarantined archive and its copy.
+    fn free_disk_space(&mut self) -> Result<(), ReplicaError> {
+        let (file_system, segment_len) =
+            (&*self.context.file_system, self.archive.get_segment_len());
+        let segment_numbers = self.compared_segment_count..self.archive.len() / segment_len;
+        let needed_bytes =
+            self.min_free_bytes.saturating_add(COPY_MARGIN_SEGMENT_COUNT * segment_len);
+        if !segment_numbers.is_empty() && file_system.get_free_bytes()? < needed_bytes {
+            self.compared_segment_count = segment_numbers.end;
+            remove_copied_files(file_system, segment_numbers)?;
+        }
+        Ok(())
     }
 
     /// Replaces the state with a later one whose archive is already appended, or with an empty one.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures_util::future::try_join_all;
 use leafsign_ledger::storage::{
-    Archive, BindingRecord, OsFileSystem, Record, StorageOptions, parse_records, read_document,
+    Archive, BindingRecord, OsFileSystem, Record, StorageOptions, parse_records_at, read_document,
     write_document,
 };
 use leafsign_protocol::audit::AuditQuery;
@@ -72,7 +72,7 @@ fn pad_archive(data_dir: &Path, binding_count: u64) -> Result<BindingRecord> {
     let options = StorageOptions { thread_count: 2, ..StorageOptions::default() };
     let mut archive = Archive::open(file_system.clone(), &options, checkpoint.archive_len)?;
     let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
-    let template = parse_records(&records).find_map(|item| match item {
+    let template = parse_records_at(&records, 0).find_map(|item| match item {
         Ok((_, Record::Binding(binding))) => Some(binding),
         _ => None,
     });

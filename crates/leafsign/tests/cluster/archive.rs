@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use futures_util::future::{join_all, try_join_all};
+use leafsign_ledger::storage::{Record, parse_records_at};
 use leafsign_protocol::admin::{TeamSpec, TeamUpdate};
 use leafsign_protocol::audit::{AuditQuery, AuditRecord};
 use leafsign_protocol::http::CreateKeyBody;
@@ -13,6 +14,8 @@ use leafsign_testkit::cluster::{Node, wait_until};
 
 use crate::recovery_fixture::RecordedCluster;
 use crate::signing_fixture::{Fixture, create_builder};
+
+const SEGMENT_HEADER_LEN: usize = 32;
 
 fn get_segment_path(node: &Node) -> PathBuf {
     node.data_dir.join("archive-00000000")
@@ -78,6 +81,29 @@ fn scrub_repairs_records_and_indexes_that_nobody_reads() {
     wait_until("the index is rebuilt", || {
         (std::fs::read(&index_path).unwrap() == index_bytes).then_some(())
     });
+    recorded.assert_nothing_lost();
+}
+
+#[test]
+fn scrub_repairs_a_record_that_another_has_overwritten() {
+    let mut recorded = RecordedCluster::start();
+    let ledgers = &recorded.fixture.cluster.ledgers;
+    let [hidden, misplaced] = ["round-0-7", "round-0-8"].map(|request_id| {
+        find_binding_offset(&ledgers[0], request_id);
+        let segment = std::fs::read(get_segment_path(&ledgers[0])).unwrap();
+        let stream = &segment[SEGMENT_HEADER_LEN..];
+        let mut records = parse_records_at(stream, 0).map(Result::unwrap);
+        let (range, _) = records
+            .find(
+                |(_, record)| matches!(record, Record::Binding(it) if it.request_id == request_id),
+            )
+            .unwrap();
+        ((SEGMENT_HEADER_LEN + range.start) as u64, stream[range].to_vec())
+    });
+    assert_eq!(hidden.1.len(), misplaced.1.len());
+    let file = std::fs::File::options().write(true).open(get_segment_path(&ledgers[0])).unwrap();
+    file.write_all_at(&misplaced.1, hidden.0).unwrap();
+    assert_repaired(&ledgers[0], &ledgers[1]);
     recorded.assert_nothing_lost();
 }
 

@@ -85,6 +85,26 @@ fn replica_with_another_key_encryption_key_stops() {
 }
 
 #[test]
+fn replica_refuses_the_data_of_another_bootstrap() {
+    let recorded = RecordedCluster::start();
+    let cluster = &recorded.fixture.cluster;
+    let node = cluster.get_ledger(2);
+    node.wait_for_checkpoint();
+    cluster.list_nodes().for_each(|node| node.kill());
+    node.copy_data("trial");
+    cluster.list_nodes().for_each(|node| node.wipe_data());
+    std::fs::remove_dir_all(cluster.get_store_directory()).unwrap();
+    cluster.ledgers.iter().for_each(|node| node.start());
+    cluster.run_operator_command(["cluster", "bootstrap"]);
+    cluster.wait_for_replicas();
+    node.kill();
+    node.restore_data("trial");
+    node.start();
+    assert_eq!(node.wait_for_exit().code(), Some(1));
+    assert!(node.read_log().contains("of another bootstrap; move data_dir aside"));
+}
+
+#[test]
 fn exports_the_metrics_that_alerts_and_dashboard_use() {
     let recorded = RecordedCluster::start();
     let cluster = &recorded.fixture.cluster;

@@ -25,6 +25,8 @@ pub struct CatchUp {
     /// The source if no peer is ready.
     leader: Slot,
     source: Slot,
+    /// The sources that were asked since records last arrived, the latest last.
+    tried_sources: Vec<Slot>,
     /// The applied state's mark and archive length.
     applied: (Option<Mark>, u64),
     /// The `archive_len` bytes on disk are a prefix of the archive of every history that has `mark`.
@@ -102,6 +104,7 @@ impl CatchUp {
         Self {
             leader,
             source: leader,
+            tried_sources: Vec::new(),
             applied: (mark, applied_len),
             mark,
             archive_len: confirmed_len,
@@ -132,11 +135,17 @@ impl CatchUp {
         }
         // Without a copy to resume, the leader's next append shows whether one is still needed.
         let is_empty = self.archive_len <= self.applied.1;
-        if now > self.advanced_at + if is_empty { NODE_TIMEOUT } else { 2 * STEP_TIMEOUT } {
+        let find_attempt = |slot: &Slot| self.tried_sources.iter().position(|tried| tried == slot);
+        let source = ready_peers.iter().copied().min_by_key(find_attempt).unwrap_or(self.leader);
+        // The next catch-up would start with the same sources, so this one tries them all.
+        if find_attempt(&source).is_some()
+            && now > self.advanced_at + if is_empty { NODE_TIMEOUT } else { 2 * STEP_TIMEOUT }
+        {
             return self.events.push(CatchUpEvent::Abandon);
         }
-        let has_failed = |slot: &Slot| *slot == self.source && self.advanced_at < now;
-        self.source = ready_peers.iter().copied().min_by_key(has_failed).unwrap_or(self.leader);
+        self.source = source;
+        self.tried_sources.retain(|tried| *tried != source);
+        self.tried_sources.push(source);
         self.step = Step::Requesting { sequence: self.next_sequence, deadline: now + STEP_TIMEOUT };
         self.send_request(OperatorRequest::GetCheckpoint { base: self.mark });
     }
@@ -172,7 +181,10 @@ impl CatchUp {
     pub fn handle_appended(&mut self, now: Duration, archive_len: Option<u64>) {
         self.is_appending = false;
         match archive_len {
-            Some(len) => (self.archive_len, self.advanced_at) = (len, now),
+            Some(len) => {
+                (self.archive_len, self.advanced_at) = (len, now);
+                self.tried_sources = vec![self.source];
+            }
             None => self.report_damaged_source(now),
         }
         self.advance_attempt(now);
@@ -322,6 +334,18 @@ mod tests {
             panic!("the state is not installed");
         };
         assert!(checkpoint.state == [&[1][..], &vec![2; MAX_CHUNK_LEN], &[3]].concat());
+    }
+
+    #[test]
+    fn tries_every_ready_peer_that_does_not_answer_before_it_gives_up() {
+        let peers = [3, 1, 2, 0].map(Slot);
+        let mut catch_up = CatchUp::new(START, 0, LEADER, None, 0, 0);
+        for (attempt_index, peer) in (0..).zip(peers) {
+            catch_up.poll(STEP_TIMEOUT * attempt_index, &peers);
+            assert_eq!(take_requests(&mut catch_up), [(peer, attempt_index.into())]);
+        }
+        catch_up.poll(4 * STEP_TIMEOUT, &peers);
+        assert!(matches!(catch_up.take_events()[..], [CatchUpEvent::Abandon]));
     }
 
     #[test]

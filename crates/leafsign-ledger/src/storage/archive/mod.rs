@@ -21,13 +21,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub use self::frame::get_whole_records_len;
+use self::frame::Anchor;
+pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::{Catalog, RequestIndex};
 pub use self::reader::ArchiveReader;
-pub(crate) use self::record::parse_records_at;
 pub use self::record::{
     Attribution, BindingRecord, EVENT_BLOB_KIND, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record,
-    parse_records,
+    parse_records_at, verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::scrub::ScrubCursor;
@@ -35,7 +35,7 @@ pub use self::search::SearchFilter;
 use self::segments::Segments;
 use self::writer::Writer;
 use super::error::ensure_argument;
-use super::{FileSystem, Result, StorageError, StorageOptions, SyncJob};
+use super::{FileSystem, Result, StorageOptions, SyncJob};
 
 /// The bytes and offsets of the records depend only on the sequence of appends.
 pub struct Archive {
@@ -44,6 +44,7 @@ pub struct Archive {
     index: Mutex<RequestIndex>,
     reader: ArchiveReader,
     options: StorageOptions,
+    history_hash: Option<HistoryHash>,
 }
 
 impl Archive {
@@ -61,13 +62,32 @@ impl Archive {
         let writer = Writer::open(segments.clone(), options, len)?;
         let catalog = Arc::new(Catalog::new(segments));
         let index = Mutex::new(RequestIndex::open(catalog.clone(), options, &writer)?);
-        Ok(Self { writer, index, reader: ArchiveReader { catalog }, options: options.clone() })
+        Ok(Self {
+            writer,
+            index,
+            reader: ArchiveReader { catalog },
+            options: options.clone(),
+            history_hash: None,
+        })
     }
 
     pub fn is_own_file(name: &str) -> bool {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME].contains(&name)
             || segments::parse_file_name(name).is_some()
             || index::parse_file_name(name).is_some()
+    }
+
+    /// Returns whether the file `name` is an index, which the records determine.
+    pub fn is_index_file(name: &str) -> bool {
+        index::parse_file_name(name).is_some()
+    }
+
+    pub fn get_segment_len(&self) -> u64 {
+        self.options.archive_segment_len
+    }
+
+    pub fn format_segment_name(number: u64) -> String {
+        segments::format_file_name(number)
     }
 
     /// Returns the length in bytes, unflushed appends included.
@@ -77,6 +97,12 @@ impl Archive {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Anchors the records that are appended from now on: each is valid only at its offset, and
+    /// holds `history_hash`. `None` selects the format that release 0.3.0 reads.
+    pub fn set_history_hash(&mut self, history_hash: Option<HistoryHash>) {
+        self.history_hash = history_hash;
     }
 
     pub fn append_binding(&mut self, binding: &BindingRecord) -> Result<()> {
@@ -90,8 +116,8 @@ impl Archive {
             len <= MAX_ATTRIBUTION_LEN,
             "attribution length {len} exceeds {MAX_ATTRIBUTION_LEN}"
         );
-        let offset = self.len();
-        encode_binding(self.writer.buffer_mut(), binding);
+        let (offset, anchor) = (self.len(), self.get_anchor());
+        encode_binding(self.writer.buffer_mut(), anchor, binding);
         self.index.get_mut().insert_record(offset..self.writer.len(), Some(binding));
         Ok(())
     }
@@ -130,8 +156,8 @@ impl Archive {
     pub fn append_blob(&mut self, kind: u8, bytes: &[u8]) -> Result<u64> {
         let len = bytes.len();
         ensure_argument!(len <= MAX_BLOB_LEN, "blob length {len} exceeds {MAX_BLOB_LEN}");
-        let offset = self.len();
-        encode_blob(self.writer.buffer_mut(), kind, bytes);
+        let (offset, anchor) = (self.len(), self.get_anchor());
+        encode_blob(self.writer.buffer_mut(), anchor, kind, bytes);
         self.index.get_mut().insert_record(offset..self.writer.len(), None);
         Ok(offset)
     }
@@ -144,10 +170,8 @@ impl Archive {
     /// Appends, indexes and flushes whole records from another archive. If any is invalid, it
     /// appends nothing and returns `InvalidArgument`. It waits while the index builder is behind.
     pub fn append_raw(&mut self, records: &[u8]) -> Result<()> {
-        if let Some(error) = parse_records(records).find_map(Result::err) {
-            return Err(StorageError::InvalidArgument(format!("in the received bytes, {error}")));
-        }
         let offset = self.len();
+        verify_received_records(records, offset)?;
         self.writer.buffer_mut().extend_from_slice(records);
         self.index.get_mut().insert_copied_records(records, offset)?;
         self.flush()?;
@@ -192,5 +216,9 @@ impl Archive {
 
     pub fn create_reader(&self) -> ArchiveReader {
         self.reader.clone()
+    }
+
+    fn get_anchor(&self) -> Option<Anchor> {
+        Some(Anchor { offset: self.len(), history_hash: self.history_hash? })
     }
 }

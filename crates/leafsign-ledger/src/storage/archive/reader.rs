@@ -3,13 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::frame::HEADER_LEN;
 use super::index::Catalog;
 use super::record::{Record, parse_records_at};
 use crate::storage::{Result, StorageError};
-
-/// The frame's header and the blob's kind.
-const BLOB_OVERHEAD_LEN: usize = HEADER_LEN + 1;
 
 /// Reads flushed records, and holds no lock during I/O. An `offset` must be the start of a
 /// record and an `end` the end of one; any other position inside the archive reads as
@@ -61,16 +57,16 @@ impl ArchiveReader {
         blob_len: usize,
         indices: Range<u32>,
     ) -> Result<Vec<u8>> {
-        let locate_blob = |index| {
-            offset
-                + (BLOB_OVERHEAD_LEN + first_len) as u64
-                + u64::from(index) * (BLOB_OVERHEAD_LEN + blob_len) as u64
-        };
+        // The blobs of one entry have the same format, and so the same overhead.
+        let first_record_len = self.read_raw(offset, self.get_flushed_len(), 0)?.len();
+        let record_len = (first_record_len + blob_len).saturating_sub(first_len);
+        let locate_blob =
+            |index| offset + first_record_len as u64 + u64::from(index) * record_len as u64;
         let (start, end) = (locate_blob(indices.start), locate_blob(indices.end));
         let records = self.read_raw(start, end, (end - start) as usize)?;
         let mut bytes = Vec::with_capacity(indices.len() * blob_len);
-        for record in records.chunks(BLOB_OVERHEAD_LEN + blob_len) {
-            bytes.extend(extract_blob(record, start)?);
+        for (index, record) in indices.zip(records.chunks(record_len)) {
+            bytes.extend(extract_blob(record, locate_blob(index))?);
         }
         Ok(bytes)
     }

@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
 
-use super::frame::{Frame, FrameError, append_frame};
+use super::frame::{Anchor, Frame, FrameError, append_frame};
 use crate::storage::{Result, StorageError};
 
 pub const MAX_BLOB_LEN: usize = 2 << 20;
@@ -59,12 +59,8 @@ impl Record<'_> {
     }
 }
 
-/// Verifies the records in `bytes` and yields each with its position. Ends after the first error.
-pub fn parse_records(bytes: &[u8]) -> impl Iterator<Item = Result<(usize, Record<'_>)>> {
-    parse_records_at(bytes, 0).map(|item| item.map(|(range, record)| (range.start, record)))
-}
-
-/// Like [`parse_records`], with each record's range. Errors name positions relative to `base_offset`.
+/// Verifies the records in `bytes`, which start at `base_offset` of their archive, and yields each
+/// with its range in `bytes`. Ends after the first error.
 pub fn parse_records_at(
     bytes: &[u8],
     base_offset: u64,
@@ -73,8 +69,9 @@ pub fn parse_records_at(
     std::iter::from_fn(move || {
         let start = std::mem::replace(&mut position, bytes.len());
         (start < bytes.len()).then(|| {
-            let describe = |error| describe_damage(base_offset + start as u64, error);
-            let frame = Frame::decode(&bytes[start..]).map_err(describe)?;
+            let offset = base_offset + start as u64;
+            let describe = |error| describe_damage(offset, error);
+            let frame = Frame::decode(&bytes[start..], offset).map_err(describe)?;
             let record = decode_record(&frame).ok_or(FrameError::Payload).map_err(describe)?;
             position = start + frame.get_encoded_len();
             Ok((start..position, record))
@@ -82,13 +79,20 @@ pub fn parse_records_at(
     })
 }
 
+/// Fails with `InvalidArgument` unless `records` from another archive are valid at `offset`.
+pub fn verify_received_records(records: &[u8], offset: u64) -> Result<()> {
+    parse_records_at(records, offset).find_map(Result::err).map_or(Ok(()), |error| {
+        Err(StorageError::InvalidArgument(format!("in the received bytes, {error}")))
+    })
+}
+
 pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {
     StorageError::DamagedRecord { offset, detail: detail.to_string() }
 }
 
-pub fn encode_binding(output: &mut Vec<u8>, binding: &BindingRecord) {
+pub fn encode_binding(output: &mut Vec<u8>, anchor: Option<Anchor>, binding: &BindingRecord) {
     let tag = if binding.attribution.is_some() { ATTRIBUTED_BINDING_TAG } else { BINDING_TAG };
-    append_frame(output, tag, |output| {
+    append_frame(output, tag, anchor, |output| {
         output.extend_from_slice(&binding.team_id.to_le_bytes());
         for field in [binding.key_id, binding.leaf_index, binding.wall_time_ms] {
             output.extend_from_slice(&field.to_le_bytes());
@@ -103,8 +107,8 @@ pub fn encode_binding(output: &mut Vec<u8>, binding: &BindingRecord) {
     });
 }
 
-pub fn encode_blob(output: &mut Vec<u8>, kind: u8, bytes: &[u8]) {
-    append_frame(output, BLOB_TAG, |output| {
+pub fn encode_blob(output: &mut Vec<u8>, anchor: Option<Anchor>, kind: u8, bytes: &[u8]) {
+    append_frame(output, BLOB_TAG, anchor, |output| {
         output.put_u8(kind);
         output.put_slice(bytes);
     });

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::ArchiveReader;
+use super::frame::Frame;
 use super::index::terms::ZONE_LEN;
-use super::record::parse_records_at;
+use super::record::{parse_records_at, verify_received_records};
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
 
@@ -71,6 +72,7 @@ impl ArchiveReader {
                     );
                 }
                 Err(error) => return Err(error),
+                Ok(_) if segments.is_misplaced(suspect) => _ = offsets.insert(suspect),
                 Ok(_) => {
                     segments.remove_suspects(suspect..suspect + 1);
                     self.catalog.record_repair();
@@ -84,23 +86,34 @@ impl ArchiveReader {
     /// with their copies in `records`. These must come from a replica with the same history.
     ///
     /// If one is invalid, or differs from an intact record, it changes nothing and returns
-    /// `InvalidArgument`.
+    /// `InvalidArgument`. A record without an anchor is valid at any offset. It does not count as
+    /// intact if the index contradicts it, or if it lies between damage and an equal record.
     pub fn repair(&self, offset: u64, records: &[u8]) -> Result<()> {
         let segments = &self.catalog.segments;
         let (end, flushed_len) = (offset + records.len() as u64, self.get_flushed_len());
         ensure_argument!(end <= flushed_len, "the copy ends at {end}, beyond {flushed_len}");
+        verify_received_records(records, offset)?;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
-        for item in parse_records_at(records, offset) {
-            let (range, _) = item.map_err(|error| {
-                StorageError::InvalidArgument(format!("in the received bytes, {error}"))
-            })?;
+        let mut conflict_offset = None;
+        for (range, _) in parse_records_at(records, offset).flatten() {
             let start = offset + range.start as u64;
             match segments.read_unverified(start, range.len()) {
-                Ok(local) if local == records[range.clone()] => continue,
-                Ok(_) => ensure_argument!(
-                    self.read_raw(start, flushed_len, 0).is_err(),
-                    "the received record at offset {start} differs from an intact one"
-                ),
+                Ok(local) if local == records[range.clone()] => {
+                    conflict_offset = None;
+                    continue;
+                }
+                Ok(_) if segments.is_misplaced(start) => {}
+                Ok(_) if let Ok(local) = self.read_raw(start, flushed_len, 0) => {
+                    conflict_offset = Some(start);
+                    let follows_damage =
+                        damaged_ranges.last().is_some_and(|last| last.end == range.start);
+                    if !follows_damage
+                        || Frame::decode(&local, start).is_ok_and(|frame| frame.is_anchored)
+                    {
+                        break;
+                    }
+                }
+                Ok(_) => {}
                 Err(error) if error.is_corruption() => {}
                 Err(error) => return Err(error),
             }
@@ -108,6 +121,10 @@ impl ArchiveReader {
                 Some(last) if last.end == range.start => last.end = range.end,
                 _ => damaged_ranges.push(range),
             }
+        }
+        if let Some(start) = conflict_offset {
+            let cause = format!("the received record at offset {start} differs from an intact one");
+            return Err(StorageError::InvalidArgument(cause));
         }
         for range in damaged_ranges {
             segments.repair_at(offset + range.start as u64, &records[range])?;

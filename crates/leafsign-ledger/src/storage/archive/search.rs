@@ -46,6 +46,7 @@ struct Plan {
 
 struct Search<'a> {
     segments: &'a Segments,
+    hasher: TermHasher,
     filter: &'a SearchFilter,
     plan: Option<Plan>,
     range: Range<u64>,
@@ -75,10 +76,12 @@ impl ArchiveReader {
             range.start <= range.end && range.end <= flushed_len,
             "range {range:?} is outside the archive of length {flushed_len}"
         );
+        let hasher = self.catalog.get_hasher();
         let mut search = Search {
             segments: &self.catalog.segments,
             filter,
-            plan: filter.create_plan(&self.catalog.get_hasher()),
+            hasher,
+            plan: filter.create_plan(&hasher),
             position: range.start,
             range,
             remaining_read_len: max_read_len,
@@ -104,7 +107,7 @@ impl ArchiveReader {
         let mut offset = self.catalog.find_scan_start(search.position)?;
         search.skip_to(offset);
         while !search.is_finished() {
-            offset = search.scan_window(offset..search.position + 4 * ZONE_LEN)?;
+            offset = search.scan_window(offset..search.position + 4 * ZONE_LEN, None)?;
         }
         Ok(())
     }
@@ -163,7 +166,7 @@ impl Search<'_> {
             return Ok(());
         }
         let Some(Plan { table, terms }) = self.plan.clone() else {
-            return self.visit_zones(run, |search, zone| search.scan_window(zone).map(drop));
+            return self.visit_zones(run, |search, zone| search.scan_window(zone, None).map(drop));
         };
         let qualifier = match table {
             Table::Request => key_index.flatten().map(|index| index as u64),
@@ -176,8 +179,9 @@ impl Search<'_> {
             let mut entries = run.find_entries(table, terms)?;
             entries.retain(is_candidate);
             entries.sort_unstable_by_key(|entry| entry.offset);
-            let mut offsets = entries.iter().map(|entry| entry.offset);
-            return offsets.try_for_each(|offset| self.scan_window(offset..offset + 1).map(drop));
+            return entries.into_iter().try_for_each(|Entry { term, offset, .. }| {
+                self.scan_window(offset..offset + 1, Some((table, term))).map(drop)
+            });
         }
         let Some(range) = self.find_time_range(run)? else { return Ok(()) };
         self.skip_to(range.start);
@@ -205,7 +209,7 @@ impl Search<'_> {
             }
             for (window, is_candidate) in entries.drain(..) {
                 if is_candidate {
-                    self.scan_window(window)?;
+                    self.scan_window(window, Some((table, *terms.start())))?;
                 } else if !self.is_finished() {
                     self.skip_to(window.start);
                     self.add_cost(ENTRY_COST);
@@ -252,14 +256,27 @@ impl Search<'_> {
 
     /// Visits the matches that start in `window`, which starts with a record and skips no match.
     /// Returns the start of the first record that it has not read.
-    fn scan_window(&mut self, window: Range<u64>) -> Result<u64> {
+    ///
+    /// `first_term` is the table and the term under which the index lists the first record.
+    fn scan_window(
+        &mut self,
+        window: Range<u64>,
+        mut first_term: Option<(Table, u64)>,
+    ) -> Result<u64> {
         if window.end <= self.position || self.is_finished() {
             return Ok(window.start);
         }
         let (position, filter) = (self.position, self.filter);
         let needs_binding = self.plan.is_some() || filter.request_id.is_some();
         let starts = window.start..window.end.min(self.range.end);
+        let mut is_misplaced = false;
         let flow = self.segments.scan_records(starts, |range, record| {
+            if let Some((table, term)) = first_term.take()
+                && !matches!(&record, Record::Binding(binding) if self.hasher.compute_term(table, binding) == Some(term))
+            {
+                is_misplaced = true;
+                return ControlFlow::Break(());
+            }
             let is_match = range.start >= position
                 && record.get_time_ms().is_some_and(|time| filter.overlaps_times(time, time))
                 && match &record {
@@ -268,6 +285,9 @@ impl Search<'_> {
                 };
             if is_match { (self.visit)(record) } else { ControlFlow::Continue(()) }
         })?;
+        if is_misplaced {
+            return Err(self.segments.report_misplaced(window.start));
+        }
         let (ControlFlow::Continue(end) | ControlFlow::Break(end)) = flow;
         self.skip_to(end);
         self.is_stopped = flow.is_break();

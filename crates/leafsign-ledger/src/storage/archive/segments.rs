@@ -3,7 +3,7 @@
 //! Segment `number` holds the bytes from `number * segment_len`, so a record can span segments and
 //! every replica has the same files. A full segment changes only in a repair.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +21,8 @@ const FILE_PREFIX: &str = "archive-";
 const FORMAT_VERSION: u32 = 2;
 /// A document with the segment's range of the stream. Archive offsets do not count it.
 const FILE_HEADER_LEN: u64 = ENVELOPE_LEN as u64 + 16;
+/// What a file system reads or writes as a whole.
+const BLOCK_LEN: u64 = 4096;
 const MAX_OPEN_FILE_COUNT: usize = 32;
 /// Further damage is found by the scrub.
 const MAX_SUSPECT_COUNT: usize = 64;
@@ -41,6 +43,8 @@ pub struct Segments {
     /// Offsets at which a read of a record failed. They need not be the start of a record.
     /// The oldest is dropped first, so records that no peer has never hide further damage.
     suspects: Mutex<VecDeque<u64>>,
+    /// The suspects whose record is valid, but is not the one that the index lists.
+    misplaced: Mutex<BTreeSet<u64>>,
 }
 
 #[derive(Default)]
@@ -61,6 +65,7 @@ impl Segments {
             unsynced: Mutex::default(),
             latch: Mutex::default(),
             suspects: Mutex::default(),
+            misplaced: Mutex::default(),
         }
     }
 
@@ -108,7 +113,7 @@ impl Segments {
         let mut bytes = self.read_first_frame(offset, end, max_len)?;
         let mut len = 0;
         while len < bytes.len() {
-            match Frame::decode(&bytes[len..]) {
+            match Frame::decode(&bytes[len..], offset + len as u64) {
                 Ok(frame) => len += frame.get_encoded_len(),
                 // The next read starts at that record, and reports any damage.
                 Err(_) if len > 0 => break,
@@ -199,7 +204,7 @@ impl Segments {
     pub fn truncate(&self, len: u64) -> Result<()> {
         let _guard = self.directory_lock.write();
         self.set_flushed_len(len);
-        self.suspects.lock().clear();
+        self.remove_suspects(0..u64::MAX);
         self.close_files();
         let segment_count = len.div_ceil(self.segment_len);
         if let Some(number) = segment_count.checked_sub(1) {
@@ -210,6 +215,8 @@ impl Segments {
                 let detail = format!("the file has {file_len} bytes, expected {expected_len}");
                 return Err(StorageError::from_corruption(&format_file_name(number), detail));
             }
+            // The next append needs this block.
+            file.read_range(expected_len - 1, 1)?;
             file.set_len(expected_len)?;
             self.unsynced.lock().files.insert(number, file);
         }
@@ -240,13 +247,28 @@ impl Segments {
         if !suspects.contains(&offset) {
             suspects.push_back(offset);
         }
-        if suspects.len() > MAX_SUSPECT_COUNT {
-            suspects.pop_front();
+        if suspects.len() > MAX_SUSPECT_COUNT
+            && let Some(oldest) = suspects.pop_front()
+        {
+            self.misplaced.lock().remove(&oldest);
         }
     }
 
     pub fn remove_suspects(&self, range: Range<u64>) {
         self.suspects.lock().retain(|offset| !range.contains(offset));
+        self.misplaced.lock().retain(|offset| !range.contains(offset));
+    }
+
+    pub fn is_misplaced(&self, offset: u64) -> bool {
+        self.misplaced.lock().contains(&offset)
+    }
+
+    /// Call it if the valid record at `offset` is not the one that an index lists there.
+    pub fn report_misplaced(&self, offset: u64) -> StorageError {
+        // Opening the segment again checks its header.
+        self.close_files();
+        self.misplaced.lock().insert(offset);
+        self.report_damage(offset, "is not the record that was indexed")
     }
 
     pub fn report_damage(&self, offset: u64, detail: impl ToString) -> StorageError {
@@ -301,7 +323,7 @@ impl Segments {
             return Ok(file.clone());
         }
         let _guard = self.directory_lock.read();
-        self.open_file(number)
+        self.open_file(number).map_err(StorageError::classify_read_error)
     }
 
     /// The caller holds `directory_lock`.
@@ -310,8 +332,10 @@ impl Segments {
         let file = self.file_system.open_file(&name)?;
         let file =
             file.ok_or_else(|| StorageError::from_corruption(&name, "the file is missing"))?;
-        let header = file.read_range(0, FILE_HEADER_LEN as usize);
-        let header = header.map_err(StorageError::classify_read_error)?;
+        let header = match file.read_range(0, FILE_HEADER_LEN as usize) {
+            Err(error) if error.is_unreadable() => return Err(error),
+            result => result.map_err(StorageError::classify_read_error)?,
+        };
         let expected_header = self.encode_header(number);
         match decode_document(&name, FORMAT_VERSION, &header) {
             Ok(_) if header == expected_header => {}
@@ -344,6 +368,13 @@ impl Segments {
                 self.unsynced.lock().has_directory_change = true;
                 Ok(file)
             }
+            // The other blocks may hold the only copy of their records.
+            Err(error) if error.is_unreadable() => {
+                let file = self.file_system.open_file(&format_file_name(number))?.ok_or(error)?;
+                let mut block = self.encode_header(number);
+                block.resize(file.get_len()?.clamp(FILE_HEADER_LEN, BLOCK_LEN) as usize, 0);
+                file.write_at(0, &block).map(|()| file)
+            }
             result => result,
         }
     }
@@ -354,7 +385,7 @@ impl Segments {
     }
 }
 
-fn format_file_name(number: u64) -> String {
+pub fn format_file_name(number: u64) -> String {
     format!("{FILE_PREFIX}{number:08}")
 }
 

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{File, FileSystem};
+use crate::storage::error::EIO;
 use crate::storage::{Result, StorageError};
 
 /// A directory in memory that distinguishes synced from unsynced state. Clones share the directory.
@@ -76,6 +77,14 @@ impl MemoryFileSystem {
     /// without effect. This stops a process at a chosen step.
     pub fn set_operation_limit(&self, operation_count: Option<u64>) {
         self.0.lock().faults.remaining_operations = operation_count;
+    }
+
+    /// Makes each read of the byte at `position` of the file `name` fail as at a bad sector, until
+    /// a write covers it or the machine loses power.
+    pub fn set_unreadable(&self, name: &str, position: u64) {
+        let mut disk = self.0.lock();
+        let inode_id = disk.entries[name];
+        disk.faults.unreadable_bytes.push((inode_id, position));
     }
 
     /// Returns the sum of the file lengths.
@@ -188,6 +197,13 @@ impl MemoryFile {
         Ok(disk)
     }
 
+    /// Returns whether a byte is among the `len` bytes of this file from `offset`.
+    fn create_range_filter(&self, offset: u64, len: usize) -> impl Fn(&(InodeId, u64)) -> bool {
+        move |(inode_id, position)| {
+            *inode_id == self.inode_id && (offset..offset + len as u64).contains(position)
+        }
+    }
+
     fn start_modification(&self, operation: &'static str) -> Result<MutexGuard<'_, Disk>> {
         let mut disk = self.lock_disk(operation)?;
         disk.faults.count_operation(operation, &self.name)?;
@@ -208,6 +224,13 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
         let mut disk = self.lock_disk("read")?;
+        if disk.faults.unreadable_bytes.iter().any(self.create_range_filter(offset, output.len())) {
+            return Err(StorageError::from_io(
+                "read",
+                &self.name,
+                io::Error::from_raw_os_error(EIO),
+            ));
+        }
         let data = &disk.get_inode(self.inode_id).data;
         let Some(bytes) = data.get(offset as usize..offset as usize + output.len()) else {
             return Err(StorageError::from_io("read", &self.name, ErrorKind::UnexpectedEof.into()));
@@ -218,6 +241,8 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut disk = self.start_modification("write")?;
+        let is_overwritten = self.create_range_filter(offset, bytes.len());
+        disk.faults.unreadable_bytes.retain(|byte| !is_overwritten(byte));
         let free_len = disk.get_free_len();
         let inode = disk.get_inode(self.inode_id);
         let max_len = free_len.saturating_add(inode.data.len() as u64).saturating_sub(offset);
@@ -285,6 +310,7 @@ struct Faults {
     is_sync_failing: bool,
     capacity: Option<u64>,
     remaining_operations: Option<u64>,
+    unreadable_bytes: Vec<(InodeId, u64)>,
 }
 
 impl Faults {

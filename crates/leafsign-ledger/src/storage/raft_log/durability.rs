@@ -44,13 +44,19 @@ impl Manifest {
     }
 }
 
-/// Returns the synced index in the watermark file, or 0 if that is missing, torn or outdated.
+/// Returns the synced index in the watermark file, or 0 if that is missing, unreadable, torn or outdated.
 ///
 /// The watermark is overwritten after each sync. It reveals a lost last segment and damage to the
 /// last synced records, for which no later record header exists.
 pub fn read_watermark(file_system: &dyn FileSystem, salt: u64) -> Result<u64> {
     let Some(file) = file_system.open_file(WATERMARK_NAME)? else { return Ok(0) };
-    let bytes = file.read_all()?;
+    let bytes = match file.read_all() {
+        // A write to part of a bad sector would fail too.
+        Err(error) if error.is_unreadable() => {
+            return file_system.remove_file(WATERMARK_NAME).map(|()| 0);
+        }
+        result => result?,
+    };
     let pair = decode_document(WATERMARK_NAME, FORMAT_VERSION, &bytes).ok().and_then(decode_pair);
     Ok(pair.filter(|pair| pair.0 == salt).map_or(0, |pair| pair.1))
 }

@@ -257,6 +257,9 @@ impl BackupJob<'_> {
             }
             eprintln!("warning: {name} was damaged or missing; repaired it from {slot}");
         }
+        for name in &damage.unreadable_names {
+            eprintln!("warning: {name} is unreadable; its generation is kept");
+        }
         for name in &damage.other_names {
             eprintln!("warning: {name} is damaged or missing; its generation will be removed");
         }

@@ -149,6 +149,21 @@ impl Builder<'_> {
     }
 }
 
+impl TermHasher {
+    /// Returns the term of `binding` in `table`, if that lists it.
+    pub fn compute_term(&self, table: Table, binding: &BindingRecord) -> Option<u64> {
+        Some(match table {
+            Table::Request => self.compute_request_term(binding.team_id, &binding.request_id),
+            Table::Digest => self.compute_digest_term(&binding.message_digest),
+            Table::Leaf => compute_leaf_term(binding.leaf_index, binding.key_id),
+            Table::Key => compute_id_term(binding.key_id),
+            Table::Team => compute_id_term(binding.team_id.into()),
+            Table::Credential => compute_id_term(binding.attribution.as_ref()?.credential_id),
+            Table::Zone => return None,
+        })
+    }
+}
+
 impl ChunkEntries {
     fn add_zone_record(&mut self, offset: u64, time_ms: Option<u64>) {
         let zones = &mut self.tables[Table::Zone as usize];
@@ -161,24 +176,24 @@ impl ChunkEntries {
     }
 
     fn add_binding(&mut self, hasher: &TermHasher, offset: u64, binding: &BindingRecord) {
-        let &BindingRecord { team_id, key_id, leaf_index, .. } = binding;
-        *self.binding_counts.entry(key_id).or_default() += 1;
-        for (table, term, qualifier) in [
-            (Table::Request, hasher.compute_request_term(team_id, &binding.request_id), key_id),
-            (Table::Digest, hasher.compute_digest_term(&binding.message_digest), 0),
-            (Table::Leaf, compute_leaf_term(leaf_index, key_id), 0),
-        ] {
-            self.tables[table as usize].push(Entry { term, offset, qualifier });
-        }
-        self.add_posting(Table::Key, key_id, offset, team_id.into());
-        self.add_posting(Table::Team, team_id.into(), offset, 0);
-        if let Some(attribution) = &binding.attribution {
-            self.add_posting(Table::Credential, attribution.credential_id, offset, 0);
+        *self.binding_counts.entry(binding.key_id).or_default() += 1;
+        for table in Table::ALL {
+            let Some(term) = hasher.compute_term(table, binding) else { continue };
+            let qualifier = match table {
+                Table::Request => binding.key_id,
+                Table::Key => binding.team_id.into(),
+                _ => 0,
+            };
+            match table {
+                Table::Key | Table::Team | Table::Credential => {
+                    self.add_posting(table, term, offset, qualifier)
+                }
+                _ => self.tables[table as usize].push(Entry { term, offset, qualifier }),
+            }
         }
     }
 
-    fn add_posting(&mut self, table: Table, id: u64, offset: u64, qualifier: u64) {
-        let term = compute_id_term(id);
+    fn add_posting(&mut self, table: Table, term: u64, offset: u64, qualifier: u64) {
         let latest = self.latest_postings.entry((table as u8, term, qualifier)).or_insert(offset);
         if *latest == offset || offset >= *latest + WINDOW_LEN {
             *latest = offset;

@@ -407,12 +407,7 @@ impl RequestIndex {
         for &offset in offsets.iter().rev() {
             let binding = match read_binding(writer, offset)? {
                 Some(binding) if self.compute_hash(&binding) >> 32 == hash >> 32 => binding,
-                // A valid record in the wrong place. Opening its segment again checks the header.
-                _ => {
-                    self.catalog.segments.close_files();
-                    let detail = "is not the binding that was indexed";
-                    return Err(self.catalog.segments.report_damage(offset, detail));
-                }
+                _ => return Err(self.catalog.segments.report_misplaced(offset)),
             };
             if get_request(&binding) == request {
                 return Ok(Some((offset, binding)));

@@ -141,7 +141,7 @@ impl RunFileWriter {
 
     pub fn append_frame(&mut self, write_payload: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let (start, position) = (self.buffer.len(), self.get_position());
-        append_frame(&mut self.buffer, FRAME_TAG, write_payload);
+        append_frame(&mut self.buffer, FRAME_TAG, None, write_payload);
         mask_checksum(&mut self.buffer[start..], &self.name, position);
         if self.buffer.len() as u64 >= WRITEBACK_LEN { self.write_buffer() } else { Ok(()) }
     }
@@ -190,7 +190,7 @@ impl<'a> FrameReader<'a> {
         }
         let position = self.unread.start - bytes.len() as u64;
         mask_checksum(bytes, &self.file.name, position);
-        let frame = Frame::decode(bytes).map_err(|error| {
+        let frame = Frame::decode(bytes, position).map_err(|error| {
             self.file.report_damage(format!("the frame at position {position} {error}"))
         })?;
         self.consumed_len += frame.get_encoded_len();

@@ -3,7 +3,7 @@ use crate::storage::{ScrubCursor, StorageError};
 
 const BINDING_COUNT: u64 = 500;
 
-fn scrub_once(reader: &ArchiveReader) {
+pub fn scrub_once(reader: &ArchiveReader) {
     let mut cursor = ScrubCursor::default();
     while cursor.pass_count == 0 {
         reader.scrub(&mut cursor, 3000).unwrap();
@@ -180,4 +180,24 @@ proptest! {
         }
         check_bindings(&archive, BINDING_COUNT, 1);
     }
+}
+
+#[test]
+fn does_not_open_with_an_unreadable_last_block() {
+    let (disk, len) = create_filled_disk(10);
+    disk.set_unreadable(FIRST_SEGMENT, SEGMENT_HEADER_LEN + len - 1);
+    assert!(open_archive(&disk, len).is_err_and(|error| error.is_unreadable()));
+}
+
+#[test]
+fn repair_of_an_unreadable_header_keeps_the_other_blocks() {
+    let disk = MemoryFileSystem::new();
+    let options = StorageOptions { archive_segment_len: 1 << 20, ..create_options() };
+    let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
+    let (len, reader) = (fill_archive(&mut archive, 0..BINDING_COUNT), archive.create_reader());
+    let (segment, records) = (read_file(&disk, FIRST_SEGMENT), reader.read_raw(0, len, 5000));
+    disk.set_unreadable(FIRST_SEGMENT, 0);
+    scrub_once(&reader);
+    reader.repair(0, &records.unwrap()).unwrap();
+    assert!(read_file(&disk, FIRST_SEGMENT) == segment);
 }

@@ -1,5 +1,6 @@
 mod damage;
 mod migration;
+mod misplacement;
 mod search;
 
 use fastrand::Rng;
@@ -8,7 +9,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::storage::{
     Archive, ArchiveReader, Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
-    OsFileSystem, Record, parse_records,
+    OsFileSystem, Record, parse_records_at,
 };
 
 const FIRST_SEGMENT: &str = "archive-00000000";
@@ -82,6 +83,8 @@ fn has_stable_format() {
     archive.append_blob(7, b"ab").unwrap();
     let attribution = Some(Attribution { credential_id: 5, data: "cd".into() });
     archive.append_binding(&BindingRecord { attribution, ..create_binding(3, 0x11) }).unwrap();
+    archive.set_history_hash(Some(*b"hash"));
+    archive.append_blob(7, b"ab").unwrap();
     archive.flush().unwrap();
     // Computed with Python's `struct` and `zlib.crc32`.
     let expected = [
@@ -92,6 +95,7 @@ fn has_stable_format() {
         "07b9a89951000003010000000100000000000000110000000000000000505c18a3010000",
         "1111111111111111111111111111111111111111111111111111111111111111",
         "050000000000000002006364726571756573742d30",
+        "815da3460700008207616268617368",
     ];
     let actual: String =
         read_file(&disk, FIRST_SEGMENT).iter().map(|b| format!("{b:02x}")).collect();
@@ -112,7 +116,10 @@ fn shows_appends_to_readers_only_after_flush() {
     assert_eq!(reader.read_blob(offset).unwrap(), blob);
 
     let bytes = reader.read_raw(0, archive.len(), usize::MAX).unwrap();
-    let records: Vec<_> = parse_records(&bytes).map(Result::unwrap).collect();
+    let records: Vec<_> = parse_records_at(&bytes, 0)
+        .map(Result::unwrap)
+        .map(|(range, record)| (range.start, record))
+        .collect();
     let blob_record = Record::Blob { kind: 3, bytes: &blob };
     assert!(
         records == [(0, Record::Binding(create_binding(0, 0))), (offset as usize, blob_record)]
@@ -412,7 +419,7 @@ proptest! {
             }),
             _ => false,
         };
-        let results: Vec<bool> = parse_records(&frame).map(|item| item.is_ok()).collect();
+        let results: Vec<bool> = parse_records_at(&frame, 0).map(|item| item.is_ok()).collect();
         prop_assert_eq!(results, [is_valid]);
     }
 }

@@ -1,0 +1,37 @@
+# Valid records in the wrong place hid bindings
+
+Model-made tests of release 0.3.0's storage found two cases on real processes.
+
+| how it showed | cause |
+|---|---|
+| After one misdirected 4 KiB write, audit searches omitted records, and every repair failed with "differs from an intact one". | A record's checksum did not cover its offset, so records of equal length were valid in each other's place. |
+| With the index files of another history, a retry got a new leaf. | A run was validated by the checksum of its last record, and both histories ended that chunk with the same tree. |
+
+Reading the code showed that the first cause also hid bindings from retries: an index that was built after the write, at a restart or in a rebuild, did not list them.
+A catch-up or a backup copied the block too.
+
+## Fix
+
+From cluster version 4, every record is *anchored*: its checksum is masked with its offset, and it ends with 4 bytes of the hash of the entry that appended it.
+The mask makes every reader reject a misplaced record, the receiver of a copy included. The entry's hash is chained, so a run's last record now identifies its history.
+
+Older records cannot change, since the state names their offsets and backups hold their bytes. For them, a search compares each record with the term that led to it,
+and a repair replaces the valid records that the index contradicts, or that lie between damage and a record that equals the peer's.
+
+## Rejected
+
+- **Checksums of blocks in the index.** A rebuild would lose them, and a copy could not check them.
+- **Let a peer's records always win.** The peer's block may be the misplaced one.
+
+## Cost
+
+4 bytes per record. Release 0.3.0 cannot back up a ledger of cluster version 4. A read of leaf hashes also reads their slice's first record.
+
+## What is left
+
+- In records from before cluster version 4, a block that starts and ends exactly at record boundaries passes every scan, and a run that ends with such a record is validated as before.
+- A whole segment of another history is valid at its own offsets. If an index is built from it, that replica misses bindings until its peers refuse its decisions and it is replaced.
+
+## Tests
+
+`storage/tests/archive/misplacement.rs`, and `scrub_repairs_a_record_that_another_has_overwritten` on real processes.
