@@ -31,16 +31,15 @@ impl Client {
         request.headers.insert(OPERATION_HEADER, identity.expect("the identity is visible ASCII"));
         let start = Instant::now();
         let mut exchange = self.send_with_retries(request, extra_time).await;
-        if let (None, Err(Error::Refused(problem))) = (ledger_time_ms, &exchange.result)
+        // A token that has ended can get 401 even for a change that it has made.
+        if let Err(Error::Refused(problem)) = &exchange.result
+            && (ledger_time_ms.is_none() || problem.code == ErrorCode::Unauthenticated)
             && exchange.has_ambiguous_attempt()
         {
             exchange.result = Err(Error::Unavailable {
                 elapsed: start.elapsed(),
                 attempt_count: exchange.attempts.len(),
-                cause: format!(
-                    "an earlier attempt may have caused the refusal: {}",
-                    problem.detail
-                ),
+                cause: format!("an earlier attempt may have taken effect: {}", problem.detail),
                 problem: None,
             });
         }

@@ -231,6 +231,8 @@ pub struct HeartbeatReply {
     pub backlog_ms: Appended<u32>,
     /// Whether the cluster version is 4 or later, so that every replica decodes wire version 5.
     pub has_version_4: Appended<bool>,
+    /// The wall time of the latest applied entry.
+    pub ledger_time_ms: Appended<Option<u64>>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]

@@ -182,11 +182,6 @@ impl Engine {
         receiver.await.expect("the core answers every call")
     }
 
-    pub fn estimate_ledger_time_ms(&self) -> Result<u64, Problem> {
-        let time = read_clocks();
-        self.read_core(|core| core.check_accepting().map(|()| core.estimate_ledger_time_ms(time)))
-    }
-
     /// Returns whether a sign request would be queued. `hash_token` runs only during overload.
     pub fn admit_sign_request(&self, hash_token: impl FnOnce() -> Option<TokenHash>) -> bool {
         let Some(token_hash) = self.is_overloaded.load(Relaxed).then(hash_token).flatten() else {

@@ -175,6 +175,7 @@ impl Replica {
             }),
             backlog_ms: Appended(convert_to_millis(self.get_backlog_delay())),
             has_version_4: Appended(self.summary.header.has_version_4()),
+            ledger_time_ms: Appended(Some(self.summary.header.clock.wall_time_ms)),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
         let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);

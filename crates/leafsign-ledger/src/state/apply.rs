@@ -62,6 +62,11 @@ impl LedgerState {
         }
     }
 
+    /// Returns the wall time by which tokens and calls expire.
+    pub fn get_expiry_time_ms(&self) -> u64 {
+        self.header.clock.wall_time_ms.max(self.extension_4.expiry_time_ms)
+    }
+
     pub fn apply_decision(
         &mut self,
         decision: Decision,
@@ -273,7 +278,8 @@ impl LedgerState {
         let created_at_ms = self.header.clock.wall_time_ms;
         match change.event {
             AdminEvent::CreateKey(new_key) => {
-                self.create_key(new_key, change.operation_id, records)?
+                self.create_key(new_key, change.operation_id, records)?;
+                self.record_refusal_index();
             }
             AdminEvent::SetKeyFrozen { key_index, is_frozen } => {
                 self.get_key_mut(key_index)?.is_frozen = is_frozen
@@ -290,11 +296,13 @@ impl LedgerState {
             AdminEvent::UpdateTeam { team_id, change } => {
                 self.check_grants(&change)?;
                 self.change_team(team_id, change)?;
+                self.record_refusal_index();
             }
             AdminEvent::SetSuspension { team_ids, suspension } => {
                 for team_id in team_ids {
                     self.teams.get_mut(team_id)?.suspension = suspension;
                 }
+                self.record_refusal_index();
             }
             AdminEvent::CreateToken { token_hash, team_id, expires_at_ms, role, login } => {
                 ensure(self.teams.contains(team_id), CheckFailure::UnknownSubject)?;

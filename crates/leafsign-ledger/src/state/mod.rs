@@ -131,7 +131,8 @@ pub struct Extension {
 pub struct Extension4 {
     pub timeline: Timeline,
     pub operations: Operations,
-    /// The latest entry that refused a caller's request. A new leader knows no more of the refusals.
+    /// The latest entry that refused a caller's request, or may have given a team a right. A new leader
+    /// knows no more of those.
     pub last_refusal_index: u64,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
     /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.

@@ -233,7 +233,7 @@ impl LedgerState {
     /// The lookup compares SHA-256 hashes, so its timing reveals nothing about any token's text.
     pub fn authenticate(&self, token_hash: &TokenHash) -> Result<&Token, Refusal> {
         let is_valid = |token: &&Token| {
-            let wall_time_ms = self.header.clock.wall_time_ms.max(self.extension_4.expiry_time_ms);
+            let wall_time_ms = self.get_expiry_time_ms();
             !token.is_revoked && token.expires_at_ms.is_none_or(|expiry| wall_time_ms < expiry)
         };
         let token = self.tokens.get(token_hash).filter(is_valid).ok_or(Refusal::Unauthenticated)?;

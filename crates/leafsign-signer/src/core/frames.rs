@@ -46,9 +46,6 @@ impl Core {
                 self.handle_verdict(subtree_id, is_ledger_correct, context);
             }
         }
-        if self.replicas.get_home() == Some(slot) {
-            self.home_time_ms = frame.wall_time_ms;
-        }
     }
 
     fn handle_heartbeat_reply(

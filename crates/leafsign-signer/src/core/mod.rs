@@ -64,8 +64,6 @@ pub struct Core {
     next_heartbeat_at: Duration,
     /// When a home replica last existed, or the process or session began.
     last_home_at: Duration,
-    /// The wall time in the latest frame from the home replica.
-    home_time_ms: u64,
     replicas: Replicas,
     evidence: ObservedMarks,
     session: Session,
@@ -258,7 +256,6 @@ impl Core {
             previous_time: time,
             next_heartbeat_at: time.monotonic,
             last_home_at: time.monotonic,
-            home_time_ms: 0,
             replicas: Replicas::new(config.replica_count, first_counter),
             evidence: ObservedMarks { saved },
             session: Session::new(session_id),
@@ -334,10 +331,12 @@ impl Core {
         self.session.id
     }
 
-    /// Returns the start time for a call that arrives at `time`. This signer's own clock can be far
-    /// behind after a snapshot's resumption; if it is far ahead, the signer has no home.
-    pub fn estimate_ledger_time_ms(&self, time: Time) -> u64 {
-        time.wall_ms.max(self.home_time_ms)
+    /// Returns the start time for a new call. This signer's own clock may be wrong, and a call with
+    /// a wrong time is refused by every signer.
+    pub fn get_ledger_time_ms(&self) -> Result<u64, Problem> {
+        self.check_accepting()?;
+        let time_ms = self.replicas.find_ledger_time_ms();
+        time_ms.ok_or_else(|| create_unavailable_problem("no ready replica has reported the time"))
     }
 
     /// Whether the ledger has confirmed the end of the session after [`Input::Shutdown`].

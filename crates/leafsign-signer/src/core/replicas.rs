@@ -43,6 +43,7 @@ struct Replica {
     readiness: Readiness,
     is_lagging: bool,
     has_version_4: bool,
+    ledger_time_ms: u64,
     reported_backlog: Duration,
     link_backlog: LinkBacklog,
     role: ShortcutRole,
@@ -106,6 +107,7 @@ impl Replicas {
             readiness: Readiness::NotReady,
             is_lagging: false,
             has_version_4: false,
+            ledger_time_ms: 0,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
             role: ShortcutRole::Unsupported,
@@ -172,6 +174,12 @@ impl Replicas {
         self.get_replica(slot).has_version_4
     }
 
+    /// Returns the ledger's time, if a ready replica has just reported it.
+    pub fn find_ledger_time_ms(&self) -> Option<u64> {
+        let slots = self.list_slots().filter(|&slot| self.is_responsive(slot));
+        slots.map(|slot| self.get_replica(slot).ledger_time_ms).max()
+    }
+
     pub fn is_responsive(&self, slot: Slot) -> bool {
         self.is_ready(slot) && !self.get_replica(slot).is_suspected
     }
@@ -226,6 +234,7 @@ impl Replicas {
         match &frame.message {
             ReplicaMessage::Heartbeat(reply) => {
                 replica.has_version_4 = reply.has_version_4.0;
+                replica.ledger_time_ms = reply.ledger_time_ms.0.unwrap_or(frame.wall_time_ms);
                 replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
                 replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);
             }

@@ -59,7 +59,7 @@ pub(super) fn create_router(api: Arc<Api>) -> Router {
     responses((status = OK, description = "The time", body = LedgerTime), ApiError)
 )]
 async fn get_time(State(api): State<Arc<Api>>) -> ApiResult<impl IntoResponse> {
-    let time_ms = api.engine.estimate_ledger_time_ms()?;
+    let time_ms = api.engine.read_core(Core::get_ledger_time_ms)?;
     Ok(([(CACHE_CONTROL, "no-store")], Json(LedgerTime { time_ms })))
 }
 

@@ -30,6 +30,7 @@ pub struct Harness {
     pub are_bindings_replayed: bool,
     /// What the replicas report.
     pub backlog_ms: u32,
+    pub ledger_time_ms: Option<u64>,
     /// Everything but heartbeats, in order of sending.
     pub sent: Vec<(Slot, SignerMessage)>,
     pub last_heartbeat: Option<SignerHeartbeat>,
@@ -148,6 +149,7 @@ impl Harness {
             leaf_hashes,
             are_bindings_replayed: false,
             backlog_ms: 0,
+            ledger_time_ms: None,
             sent: Vec::new(),
             last_heartbeat: None,
             new_jobs: Vec::new(),
@@ -211,6 +213,7 @@ impl Harness {
                     role: Default::default(),
                     backlog_ms: Appended(self.backlog_ms),
                     has_version_4: Appended(true),
+                    ledger_time_ms: Appended(self.ledger_time_ms),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));
             }

@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operation::{CallIdentity, get_start_time_ms};
-use leafsign_protocol::signer::{Outcome, ReplicaFrame, ReplicaMessage, SignerCommand};
+use leafsign_protocol::signer::{Outcome, SignerCommand};
 use leafsign_protocol::{ErrorCode, Refusal, Slot, TokenHash};
 use leafsign_signer::core::{CallId, Input};
 
@@ -66,12 +66,23 @@ fn resumed_snapshot_repeats_no_session_id() {
 }
 
 #[test]
-fn starts_a_call_by_the_clock_of_the_home_if_its_own_is_behind() {
+fn starts_a_call_by_the_ledgers_clock_if_its_own_differs() {
+    for offset_ms in [3_600_000, -1000] {
+        let mut harness = Harness::start();
+        let time_ms = harness.time.wall_ms.checked_add_signed(offset_ms);
+        harness.ledger_time_ms = time_ms;
+        harness.advance_ms(300);
+        assert_eq!(harness.core.get_ledger_time_ms().ok(), time_ms);
+        assert_eq!(get_start_time_ms(submit_change(&mut harness, true, None).1), time_ms);
+    }
+}
+
+#[test]
+fn reports_no_time_while_no_replica_responds() {
     let mut harness = Harness::start();
-    let wall_time_ms = harness.time.wall_ms + 3_600_000;
-    let frame = ReplicaFrame { wall_time_ms, message: ReplicaMessage::Declined { sequence: 0 } };
-    harness.handle_input(Input::Frame { slot: Slot(0), frame });
-    assert_eq!(get_start_time_ms(submit_change(&mut harness, true, None).1), Some(wall_time_ms));
+    harness.replicas.iter_mut().for_each(|replica| replica.readiness = None);
+    harness.advance_ms(500);
+    assert_eq!(harness.core.get_ledger_time_ms().unwrap_err().code, ErrorCode::Unavailable);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Request IDs in quotes, and a token in place of its ID.
+//! Request IDs in quotes, a token in place of a name, and a change's identity.
 
 use serde_json::json;
 
@@ -50,4 +50,18 @@ fn logged_refusals_do_not_quote_a_token_that_is_sent_as_a_name() {
         let problem = response.text().unwrap();
         assert!(!problem.contains(&secret[..32]), "{problem}");
     }
+}
+
+#[test]
+fn copy_of_a_change_shows_no_state_to_a_revoked_token() {
+    let (_cluster, api) = start_cluster("");
+    let token = expect_json(api.post("/v1/teams/admin/tokens"), 201);
+    let revoked = api.with_token(token["token"].as_str().unwrap());
+    let identity = format!("{}:nonce", expect_json(api.get("/v1/time"), 200)["time_ms"]);
+    let resume_teams = || revoked.post("/v1/resume-teams").header("leafsign-operation", &identity);
+    expect_json(resume_teams(), 200);
+    let path = format!("/v1/teams/admin/tokens/{}", token["id"].as_str().unwrap());
+    assert!(api.request(reqwest::Method::DELETE, &path).send().unwrap().status().is_success());
+    api.create_team(json!({ "name": "later" }));
+    assert_eq!(resume_teams().send().unwrap().status(), 503);
 }

@@ -90,8 +90,10 @@ pub(super) fn decide_admin_request(
     }
     let result = match request {
         AdminRequest::LogIn(login) => decide_login(entry, rule_index, operation_id, &login),
-        request => create_event(entry.get_state(), token_hash, request)
-            .map(|event| entry.decide_change(operation_id, Some(token_hash), event)),
+        request => create_event(entry.get_state(), token_hash, request).map(|event| {
+            refusals.record_new_rights(entry.get_state(), &event.0);
+            entry.decide_change(operation_id, Some(token_hash), event)
+        }),
     };
     let result = result.map_err(Refusal::redact_secrets);
     // Anybody can cause the other refusals, so they must not grow the state.
@@ -104,7 +106,11 @@ pub(super) fn decide_admin_request(
 }
 
 /// The token may have been revoked, and the name taken, while the trees were built and uploaded.
-pub fn decide_key_creation(entry: &mut EntryBuilder, creation: &KeyCreation) -> Answer {
+pub(super) fn decide_key_creation(
+    entry: &mut EntryBuilder,
+    refusals: &mut RecentRefusals,
+    creation: &KeyCreation,
+) -> Answer {
     let KeyCreation { operation_id, token_hash, spec, key } = creation;
     let mut result = check_key_request(entry.get_state(), *operation_id, token_hash, spec);
     if result == Ok(true) {
@@ -129,11 +135,9 @@ pub fn decide_key_creation(entry: &mut EntryBuilder, creation: &KeyCreation) -> 
             burst: (BURST_SECONDS * max_rate).max(MIN_BURST),
             policy: create_key_policy(spec),
         };
-        entry.decide_change(
-            *operation_id,
-            Some(token_hash),
-            (AdminEvent::CreateKey(new_key), description),
-        );
+        let event = AdminEvent::CreateKey(new_key);
+        refusals.record_new_rights(entry.get_state(), &event);
+        entry.decide_change(*operation_id, Some(token_hash), (event, description));
     }
     Answer::Admin { operation_id: *operation_id, result: result.map(drop), is_protective: false }
 }

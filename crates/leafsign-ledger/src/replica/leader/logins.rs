@@ -69,7 +69,9 @@ pub fn decide_login(
     operation_id: u128,
     login: &Login,
 ) -> Result<(), Refusal> {
-    login.check_validity_period(entry.get_now().wall_time_ms)?;
+    login.check_validity_period(
+        entry.get_now().wall_time_ms.max(entry.get_state().get_expiry_time_ms()),
+    )?;
     rule_index.update_rules(&entry.get_state().login_rules);
     let (state, rule, token_hash) =
         (entry.get_state(), find_login_rule(rule_index, login)?, login.token_hash);

@@ -14,7 +14,7 @@ pub fn find_outcome(state: &LedgerState, key: OperationKey) -> Option<Result<(),
     if !state.header.has_version_4() || is_mutant!(ForgetsOperations) {
         return None;
     }
-    state.extension_4.operations.find_outcome(key, state.header.clock.wall_time_ms)
+    state.extension_4.operations.find_outcome(key, state.get_expiry_time_ms())
 }
 
 /// Call it in the entry that has the change, so that both are committed or neither.

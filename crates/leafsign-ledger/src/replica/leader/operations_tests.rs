@@ -11,11 +11,12 @@ use leafsign_protocol::{Refusal, TokenHash};
 
 use super::admin::decide_admin_request;
 use super::entry::EntryBuilder;
+use super::operations::find_outcome;
 use super::refusals::RecentRefusals;
 use super::tokens::decide_admin_token_change;
 use crate::replica::io::Now;
 use crate::state::tests::fixture::{ADMIN_TOKEN, Fixture, ORIGIN};
-use crate::state::{Answer, CLUSTER_VERSION, Decision};
+use crate::state::{Answer, CLUSTER_VERSION, Decision, OperationKey};
 
 const NEW_TOKEN: TokenHash = TokenHash([2; 32]);
 const NOW_MS: u64 = 1_800_000_000_000;
@@ -149,5 +150,16 @@ fn expired_token_stays_expired_under_a_leader_whose_clock_is_behind() {
     {
         state.advance_clock(wall_time_ms, 0);
         assert_eq!(state.authenticate(&NEW_TOKEN).is_ok(), is_valid, "at {wall_time_ms}");
+    }
+}
+
+#[test]
+fn expired_call_stays_expired_under_a_leader_whose_clock_is_behind() {
+    let mut state = Harness::new().entry.get_state().clone();
+    let key = OperationKey { operation_id: create_operation_id(NOW_MS, "late"), credential_id: 1 };
+    let expiry_ms = NOW_MS + OPERATION_LIFETIME_MS + 1;
+    for wall_time_ms in [expiry_ms, expiry_ms - 8000] {
+        state.advance_clock(wall_time_ms, 0);
+        assert_eq!(find_outcome(&state, key), Some(Err(Refusal::OperationExpired)));
     }
 }

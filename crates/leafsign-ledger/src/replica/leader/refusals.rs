@@ -4,15 +4,24 @@
 //! leader alone remembers these, in bounded memory. A copy is *superseded* if its signer sent it
 //! without having seen the entry of such a refusal. It has no effect, and the signer sends another
 //! only if its caller still waits. A hash collision or a forgotten refusal costs only that copy.
+//!
+//! A signer's own reads refuse unauthorized requests too, unseen by the leader. So a team's new right
+//! to sign counts as a refusal of all its earlier requests.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::fast::FixedState;
-use leafsign_protocol::is_mutant;
+use leafsign_protocol::{TeamId, is_mutant};
+
+use crate::state::{ADMIN_TEAM_ID, AdminEvent, LedgerState};
 
 /// Refusals per generation. The two generations take at most 18 MB.
 const MAX_GENERATION_COUNT: usize = 400_000;
+
+/// A team's right to sign with the named key, or with any of its keys.
+#[derive(Hash)]
+struct Right<'a>(TeamId, Option<&'a str>);
 
 #[derive(Clone, Debug)]
 pub(super) struct RecentRefusals {
@@ -47,6 +56,44 @@ impl RecentRefusals {
         }
         self.current.insert(self.hasher.hash_one(identity), index);
         self.current_index = index;
+    }
+
+    /// Call it before `event` changes `state`.
+    pub fn record_new_rights(&mut self, state: &LedgerState, event: &AdminEvent) {
+        let index = state.header.clock.index;
+        match event {
+            AdminEvent::CreateKey(key) => {
+                self.record_refusal(Right(ADMIN_TEAM_ID, Some(&key.name)), index)
+            }
+            AdminEvent::UpdateTeam { team_id, change } => {
+                for &key_index in &change.granted_keys {
+                    if !state.teams.is_granted(*team_id, key_index) {
+                        let key_name = &state.get_key(key_index).identity.name;
+                        self.record_refusal(Right(*team_id, Some(key_name)), index);
+                    }
+                }
+            }
+            AdminEvent::SetSuspension { team_ids, suspension: None } => {
+                for &team_id in team_ids {
+                    if state.teams.get(team_id).suspension.is_some() {
+                        self.record_refusal(Right(team_id, None), index);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether a copy was sent before its team could sign with `key_name`.
+    pub fn precedes_right(
+        &self,
+        team_id: TeamId,
+        key_name: &str,
+        signer_index: Option<u64>,
+    ) -> bool {
+        [Some(key_name), None]
+            .into_iter()
+            .any(|name| self.is_superseded(Right(team_id, name), signer_index))
     }
 
     /// `signer_index` is that of the mark that the signer sent with the copy, if it is known.

@@ -247,7 +247,7 @@ impl Leader {
             request_bytes,
             |entry, subject| match subject {
                 Subject::Key(origin, creation) => {
-                    let answer = admin::decide_key_creation(entry, &creation);
+                    let answer = admin::decide_key_creation(entry, &mut self.refusals, &creation);
                     self.reserving.answer_after_record_write(origin, answer);
                 }
                 Subject::Slice { key_index, tree_index, slice_index } => {

@@ -28,7 +28,7 @@ fn hash_id(hasher: &FixedState, item: &SignItem) -> u64 {
     hasher.hash_one((item.team_id, item.key_index, item.request_id.as_str()))
 }
 
-/// A request's team, key name and request ID. The key may not exist yet.
+/// A request's team, key name and request ID.
 #[derive(Hash)]
 struct RequestIdentity<'a>(TeamId, &'a str, &'a str);
 
@@ -56,15 +56,7 @@ impl Leader {
         let create_item = |request: &SignRequest| {
             let (grant, verdict) = match self.authorize_request(request) {
                 Ok(grant) => (Some(grant), Verdict::Replay),
-                Err(refusal) => {
-                    let state = self.entry.get_state();
-                    if let Some(token) = state.tokens.get(&request.token_hash) {
-                        let identity =
-                            RequestIdentity(token.team_id, &request.key_name, &request.request_id);
-                        self.refusals.record_refusal(identity, state.header.clock.index);
-                    }
-                    (None, Verdict::Refuse(Box::new(refusal.redact_secrets())))
-                }
+                Err(refusal) => (None, Verdict::Refuse(Box::new(refusal.redact_secrets()))),
             };
             let (team_id, key_index, credential_id) = grant.unwrap_or_default();
             let request_id = grant.map(|_| request.request_id.clone()).unwrap_or_default();
@@ -207,7 +199,9 @@ impl Leader {
             return refuse(Refusal::TeamRateExceeded { rate_limit });
         }
         let identity = RequestIdentity::from_item(self.entry.get_state(), item);
-        if self.refusals.is_superseded(identity, signer_index) {
+        if self.refusals.precedes_right(item.team_id, identity.1, signer_index)
+            || self.refusals.is_superseded(identity, signer_index)
+        {
             return Err(Verdict::Defer { awaits_tree: false });
         }
         let Some(leaf) = self.leases.find_leased_leaf(

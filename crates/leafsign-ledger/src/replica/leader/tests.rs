@@ -1,5 +1,6 @@
 //! The leader's policy. A second state applies each decision, and must refuse none.
 
+mod late_copies;
 mod logins;
 mod size_limits;
 
@@ -26,6 +27,8 @@ struct Harness {
     applied: Fixture,
     leader: Leader,
     summary: AppliedSummary,
+    /// The index of the mark that each request to sign is sent with.
+    signer_index: Option<u64>,
 }
 
 impl Harness {
@@ -56,7 +59,7 @@ impl Harness {
         let leader =
             with_context(&summary, policy, |context| Leader::new(now, context, state.clone()))
                 .unwrap();
-        Self { applied, leader, summary }
+        Self { applied, leader, summary, signer_index: None }
     }
 
     fn with_team(rate_limit: Option<u64>, leaf_quota: Option<u64>) -> Self {
@@ -161,7 +164,7 @@ impl Harness {
             .iter()
             .map(|item| self.applied.state.look_up(item, &records).unwrap())
             .collect();
-        self.leader.decide_sign_batch(&self.summary, batch, &lookups, None);
+        self.leader.decide_sign_batch(&self.summary, batch, &lookups, self.signer_index);
         let reply = self.commit().pop().unwrap();
         self.applied.list_leaves(&reply)
     }
@@ -414,7 +417,7 @@ fn plans_the_next_tree_once_an_idle_key_is_used() {
 fn sends_a_held_job_again_once_it_is_urgent() {
     let mut applied = Fixture::new("h5w1/h10w1", 100);
     applied.certify_trees(1024);
-    let Harness { applied: Fixture { mut state, .. }, summary, leader } =
+    let Harness { applied: Fixture { mut state, .. }, summary, leader, .. } =
         Harness::from_fixture(applied, Policy::default());
     let (mut trees, cipher) = (leader.trees, KeyEncryptionKey::new(&[0; 32]));
     let identity = &mut std::sync::Arc::make_mut(&mut state.keys[0]).identity;

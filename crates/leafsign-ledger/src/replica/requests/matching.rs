@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use leafsign_protocol::Refusal;
 use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
 
 use crate::state::{Answer, Reply, SignedItem};
@@ -44,6 +46,25 @@ pub fn match_reply(
         (SignerCommand::Admin { operation_id, token_hash, request }, Reply::Answer(answer)) => {
             let needs_key =
                 matches!((&request, &answer), (AdminRequest::CreateKey(_), Answer::Barrier));
+            // A copy of an applied change must not show the state to a token that has ended since.
+            let shows_state =
+                !matches!(request, AdminRequest::LogIn(_) | AdminRequest::RevokeToken { .. });
+            let is_hidden = || {
+                shows_state
+                    && get_start_time_ms(operation_id).is_some()
+                    && snapshot
+                        .is_some_and(|snapshot| snapshot.state.authenticate(&token_hash).is_err())
+            };
+            let answer = match answer {
+                Answer::Admin { operation_id, result: Ok(()), is_protective } if is_hidden() => {
+                    Answer::Admin {
+                        operation_id,
+                        result: Err(Refusal::OperationExpired),
+                        is_protective,
+                    }
+                }
+                answer => answer,
+            };
             match answer {
                 Answer::Barrier if !is_change(&request) => {}
                 Answer::Admin { operation_id: id, result: Ok(()), .. } if id == operation_id => {}

@@ -52,7 +52,7 @@ impl Core {
         let is_slow = matches!(request, AdminRequest::CreateKey(_));
         let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
         let identity = identity.unwrap_or_else(|| CallIdentity {
-            started_at_ms: self.estimate_ledger_time_ms(context.time),
+            started_at_ms: self.replicas.find_ledger_time_ms().unwrap_or(context.time.wall_ms),
             nonce: context.generate_id(&(self.session.id, self.evidence.saved.mark)).to_string(),
         });
         let operation_id = identity.derive_operation_id(&(token_hash, &request));
