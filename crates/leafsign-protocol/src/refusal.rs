@@ -79,11 +79,12 @@ pub enum ErrorCode {
 
 /// Above the 40 digits of a commit's ID, and below what a refusal quotes of an overlong name.
 const MIN_SECRET_DIGIT_COUNT: usize = 48;
+const MAX_LOGGED_TEXT_BYTES: usize = 2048;
 
 impl Refusal {
-    /// Removes what may be a token or its secret, which a caller has sent in place of a name.
-    /// The log stores refusals.
-    pub fn redact_secrets(mut self) -> Self {
+    /// Shortens the text, and removes what may be a token or its secret, which a caller has sent in
+    /// place of a name. The log and the state store refusals.
+    pub fn prepare_for_log(mut self) -> Self {
         if let Self::InvalidRequest(text)
         | Self::Forbidden(text)
         | Self::NotFound(text)
@@ -96,6 +97,13 @@ impl Refusal {
                 _ => String::from_utf8_lossy(run),
             });
             *text = runs.collect();
+            if text.len() > MAX_LOGGED_TEXT_BYTES {
+                text.replace_range(
+                    text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES)..,
+                    " [truncated]",
+                );
+                text.shrink_to_fit();
+            }
         }
         self
     }

@@ -26,7 +26,7 @@ pub struct KeyBuilds(BTreeMap<u128, KeyBuild>);
 struct KeyBuild {
     /// The latest submission of the request, which gets the reply.
     waiter: Waiter,
-    /// The latest submission of each other signer that has an attempt of the same call.
+    /// The earlier submissions. Each may belong to another attempt of the same call.
     other_waiters: Vec<Waiter>,
     token_hash: TokenHash,
     spec: KeySpec,
@@ -67,7 +67,9 @@ impl KeyBuilds {
         };
         let build = self.0.entry(operation_id).or_insert(new_build);
         build.other_waiters.push(build.waiter);
-        build.other_waiters.retain(|other| other.connection != waiter.connection);
+        build.other_waiters.retain(|other| {
+            (other.connection, other.sequence) != (waiter.connection, waiter.sequence)
+        });
         (build.waiter, build.renewed_at) = (waiter, now);
     }
 
@@ -149,6 +151,7 @@ mod tests {
         builds.record_progress(Duration::ZERO, 7, 40);
         submit_request(&mut builds, Duration::ZERO, 2);
         assert!(matches!(builds.list_statuses()[..], [KeyBuildStatus { percent_built: 40, .. }]));
+        assert!(matches!(builds.list_other_waiters(7), [Waiter { sequence: 1, .. }]));
         assert_eq!(builds.remove(7).unwrap().0.sequence, 2);
     }
 

@@ -95,7 +95,7 @@ pub(super) fn decide_admin_request(
             entry.decide_change(operation_id, Some(token_hash), event)
         }),
     };
-    let result = result.map_err(Refusal::redact_secrets);
+    let result = result.map_err(Refusal::prepare_for_log);
     // Anybody can cause the other refusals, so they must not grow the state.
     if result.is_ok() || is_admin {
         record_outcome(entry, key, &result);

@@ -25,7 +25,7 @@ pub struct EntryBuilder {
     state: LedgerState,
     /// Its decisions are in `state` already.
     batch: Option<Batch>,
-    /// The encoded bytes of what [`Self::decide`] has added to `batch`.
+    /// The encoded bytes of what [`Self::decide`] and [`Self::answer`] have added to `batch`.
     decision_bytes: usize,
     /// The monotonic time of the last batch's clock.
     batch_opened_at: Duration,
@@ -88,6 +88,7 @@ impl EntryBuilder {
     }
 
     pub fn answer(&mut self, origin: Origin, answer: Answer) {
+        self.decision_bytes += encode(&answer).len();
         self.get_batch().decisions.push(Decision::Answer { origin, answer });
     }
 

@@ -135,7 +135,7 @@ fn find_login_rule<'a>(rule_index: &'a RuleIndex, login: &Login) -> Result<&'a L
         ))),
         1 => Ok(rules[0]),
         _ => Err(Refusal::InvalidRequest(format!(
-            "the ID token matches rules of the teams {teams:?}: name one as `team`, or in LEAFSIGN_TEAM"
+            "the ID token matches rules of several teams: name one of them as `team`, or in LEAFSIGN_TEAM: {teams:?}"
         ))),
     }
 }

@@ -56,7 +56,7 @@ impl Leader {
         let create_item = |request: &SignRequest| {
             let (grant, verdict) = match self.authorize_request(request) {
                 Ok(grant) => (Some(grant), Verdict::Replay),
-                Err(refusal) => (None, Verdict::Refuse(Box::new(refusal.redact_secrets()))),
+                Err(refusal) => (None, Verdict::Refuse(Box::new(refusal.prepare_for_log()))),
             };
             let (team_id, key_index, credential_id) = grant.unwrap_or_default();
             let request_id = grant.map(|_| request.request_id.clone()).unwrap_or_default();

@@ -82,6 +82,7 @@ impl Harness {
         self.leader.bound_ids.clear();
         let effects = self.applied.append_payload(&payload);
         assert!(!self.applied.is_last_entry_refused());
+        self.leader.entry.set_next_index(self.applied.state.history.get_next_index());
         effects.replies.into_iter().map(|(.., reply)| reply).collect()
     }
 

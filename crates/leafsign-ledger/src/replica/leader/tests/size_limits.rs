@@ -201,3 +201,17 @@ fn refuses_a_key_that_no_restore_could_list() {
     Arc::make_mut(&mut state.absent_ceilings).pop_first();
     assert_eq!(check_key_request(&state, 1, &ADMIN_TOKEN, &spec), Ok(true));
 }
+
+#[test]
+fn shortens_a_refusal_and_counts_it_toward_a_full_entry() {
+    let mut harness = create_harness([]);
+    let request = AdminRequest::SetKeyFrozen { name: "\u{7f}".repeat(1 << 20), is_frozen: true };
+    let refusal = harness.run_admin(ADMIN_TOKEN, request).unwrap_err();
+    assert!(refusal.to_string().len() < 4096);
+    for operation_id in 0..1000 {
+        let answer =
+            Answer::Admin { operation_id, result: Err(refusal.clone()), is_protective: false };
+        harness.leader.entry.answer(ORIGIN, answer);
+    }
+    assert!(harness.leader.entry.is_full());
+}
