@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A forced move left valid records behind](bug-forced-move-leaves-records.md).
 - [`cluster init` shipped another cluster's key-encryption key](bug-foreign-key-encryption-key.md).
 - [A gateway's success counted as a signer's](bug-gateway-success.md).
+- [Half of the expected public key's hash was ignored](bug-half-public-key-hash.md).
 - [Routes ignored parameters that they did not know](bug-ignored-parameters.md).
 - [A restore dropped or exhausted keys without need](bug-keys-lost-without-need.md).
 - [A late copy of an answered request took effect](bug-late-copy-undoes-change.md).
@@ -112,6 +113,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
 - [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
 - [A quoted request ID found the wrong binding](bug-quoted-request-id.md).
+- [Each new leader refilled the teams' rate limits](bug-rate-limit-refilled.md).
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
 - [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).

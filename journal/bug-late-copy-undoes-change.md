@@ -25,7 +25,29 @@ and a request whose retry got 409 spent a leaf. `team create` could also take an
 **Cost,** not measured. A change or a login takes one more round trip to a signer; creations and deletions lose their earlier read. A client's retries help for at most two minutes.
 Requests in flight at a failover are submitted again if any request was refused since they were sent. A clock gap answers a signer's open calls with 503.
 
-**Still open.** An attempt to sign that a proxy or a paused signer holds open, unread, looks like a new request, which is legal after a refusal.
+## Gaps in the first fix
+
+A model-made test of the fix, on real processes, found six.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| 401s of a revoked token starved a valid request with the same ID. | Every refusal superseded earlier copies. | A failed authorization supersedes nothing. | `refusal_of_a_revoked_token_defers_no_request_of_a_valid_one` |
+| A large request spent a leaf after its retry's 403. | The signer's own read refused it, unseen by the leader. | A new grant or a resumption supersedes the team's earlier copies. | `defers_a_copy_that_was_sent_before_a_grant_or_a_resumption` |
+| One signer's wrong clock failed `key freeze` everywhere. | `/v1/time` used that clock. | It answers only with the time that a ready replica has just reported. | `reports_no_time_while_no_replica_responds` |
+| A revoked token read the present state. | A repeated change's reply describes it. | Such a copy gets an unknown outcome. | `copy_of_a_change_shows_no_state_to_a_revoked_token` |
+| An expired call took effect under a slower clock. | Expiry used the leader's clock. | It uses the tokens' time, which does not go back at a failover. | `expired_call_stays_expired_under_a_leader_whose_clock_is_behind` |
+| One of two attempts of a key creation hung. | The replica kept one submission per signer. | It keeps all. | `keeps_the_progress_and_answers_the_latest_submission` |
+
+A request that is sent within a heartbeat of its grant now takes one more round trip.
+
+## What no signer can fix
+
+Take two histories. In one, a proxy holds an attempt to sign, its retry gets 409, an admin unfreezes the key, and the proxy delivers the attempt.
+In the other, the first attempt is lost, and the caller sends the same bytes again after the unfreeze. The signer reads the same in both, and must sign in the second, since a refused ID may be used again.
+
+A start time in each attempt, as for changes, was rejected: it would make signing depend on clocks or on another round trip, would expire long uploads, and would not help a caller that starts a new call.
+Instead the client library, which knows that an attempt is unanswered, reports an unknown outcome (`reports_an_unknown_outcome_only_while_an_attempt_is_unanswered`).
+
 Changes without the header are calls of their own. Before cluster version 4, no refusal is recorded, and the simulator checks none.
 
 **Tests.** `tests/simulator/delayed_copies.rs`, with the mutants `ForgetsOperations` and `AcceptsSupersededCopy`; the simulator's `checker/changes.rs` on every seed;

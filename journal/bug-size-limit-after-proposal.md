@@ -29,3 +29,6 @@ A revocation takes 50 ms per 4,096 admin tokens, revoked ones included, and has 
 ## Tests
 
 `replica/leader/tests/size_limits.rs`, `refuses_a_restore_whose_entry_exceeds_a_log_record` and `delivers_an_operators_receipt_as_long_as_a_log_record`.
+
+**A gap in the first fix.** A model-made test of it sent 160 logins whose refusals each listed 6,000 teams, and two replicas exited: answers did not count toward a full entry.
+They do now, and a logged refusal is cut to 2 KiB (`shortens_a_refusal_and_counts_it_toward_a_full_entry`).

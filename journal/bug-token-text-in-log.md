@@ -6,4 +6,7 @@
 
 **Fix.** The leader parses the ID first, with an error that does not quote it. A check in the signer's route would miss signers of the earlier release. **Cost:** an invalid ID gets 400, not 404.
 
-**Test.** `refusal_of_a_revocation_does_not_quote_a_token`.
+**Elsewhere.** A secret is also a valid name of a key, a team or a rule, and a whole token was quoted as an invalid one. So the leader removes every run of 48 or more hexadecimal digits from a refusal before it logs it.
+Request IDs, annotations and login rules are stored as sent, since the caller asks for that. The signer logs no path or header.
+
+**Tests.** `refusal_of_a_revocation_does_not_quote_a_token`, `logged_refusals_do_not_quote_a_token_that_is_sent_as_a_name`.

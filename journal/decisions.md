@@ -25,7 +25,7 @@ the time to apply, and runs beside the store read.
 - A refused *lease* skips nothing. Only a binding can be answered, each refused binding skips its own leaf, and a corrupt range could drain a key.
 - Digests are also in the status reports, not only in the log: a wrong leader must be outvoted too.
 - Audit texts are strings that the leader logs. Rendering typed events on each replica would make the wording part of the audit hash chain.
-- Team rate buckets and rate estimates left the replicated state. A new leader starts a team's bucket full, which can admit one extra second.
+- Team rate buckets and rate estimates left the replicated state. A new leader starts a team's bucket full, which can admit one extra second. The buckets have [returned](bug-rate-limit-refilled.md) since.
 
 ## Snapshots
 Keys are behind `Arc`, and tokens and trees in persistent maps, so a snapshot copies pointers. Lists, status and checkpoints are built from
