@@ -225,13 +225,18 @@ impl Credentials {
         *self.logged_revocations.lock() = revocations;
     }
 
+    /// Returns the revocations in force.
+    pub fn get_revocations(&self) -> Arc<RevokedCertificates> {
+        self.get_snapshot().revocations.clone()
+    }
+
     /// Calls `on_change` with the revocations in force, now and whenever they may have changed.
     pub async fn follow_revocations(
         &self,
         on_change: impl Fn(Arc<RevokedCertificates>),
     ) -> std::convert::Infallible {
         loop {
-            let revocations = self.get_snapshot().revocations.clone();
+            let revocations = self.get_revocations();
             on_change(revocations.clone());
             while Arc::ptr_eq(&revocations, &self.get_snapshot().revocations) {
                 tokio::time::sleep(RELOAD_INTERVAL).await;

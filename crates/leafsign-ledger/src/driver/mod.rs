@@ -42,6 +42,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Sends a frame without blocking.
     fn send_frame(&self, to: Address, priority: Priority, frame: Bytes);
+
+    /// Refuses the certificates that the log has revoked, without blocking.
+    fn refuse_certificates(&self, logged: &Arc<[RevokedCertificates]>);
 }
 
 /// The handle of a running replica.
@@ -122,7 +125,7 @@ impl Driver {
         let _ = self.inputs.send(Input::LinkReset(peer));
     }
 
-    /// Makes this replica, whenever it leads, revoke the admin tokens of these certificates.
+    /// Makes this replica refuse these certificates, log their revocation, and revoke their admin tokens.
     pub fn set_revocations(&self, revoked: Arc<RevokedCertificates>) {
         let _ = self.inputs.send(Input::Revocations(revoked));
     }
@@ -152,6 +155,7 @@ impl EventLoop {
     fn run(mut self) -> Result<(), ReplicaError> {
         let mut actions = Vec::new();
         loop {
+            self.host.refuse_certificates(self.replica.get_logged_revocations());
             let timeout =
                 self.replica.get_deadline().saturating_sub(self.host.get_monotonic_time());
             let mut next_input = self.inputs.recv_timeout(timeout).ok();

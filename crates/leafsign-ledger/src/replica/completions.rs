@@ -127,11 +127,19 @@ impl Replica {
         if snapshot.state.history.get_mark() != self.summary.mark {
             return;
         }
-        let Self { config, raft, summary, stores, proposal_queue, .. } = self;
+        let Self { config, raft, summary, stores, proposal_queue, revocations, .. } = self;
+        let revoked_certificates = &revocations.revoked;
         let result = match &mut self.phase {
             Phase::Preparing(_) => {
-                let context =
-                    leader::Context { config, raft, summary, stores, proposal_queue, actions };
+                let context = leader::Context {
+                    config,
+                    raft,
+                    summary,
+                    stores,
+                    proposal_queue,
+                    revoked_certificates,
+                    actions,
+                };
                 Leader::new(self.now, &context, snapshot.state.clone())
                     .map(|leader| self.enter_phase(Phase::Leading(Box::new(leader))))
             }

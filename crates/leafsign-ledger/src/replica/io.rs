@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::operator::{OperatorCertificate, OperatorFrame, RevokedCertificates};
+use leafsign_protocol::operator::{
+    CertificateId, OperatorCertificate, OperatorFrame, RevokedCertificates,
+};
 use leafsign_protocol::signer::SignerMessage;
 use leafsign_protocol::{Address, ConnectionId, DecodeError, Priority, Slot, decode};
 
@@ -30,9 +32,9 @@ pub enum Input {
     /// after each run of other inputs, and at the replica's deadline.
     Poll,
     Peer(Slot, Box<PeerFrame>),
-    Signer(ConnectionId, Box<SignerMessage>),
+    Signer(ConnectionId, Box<CertificateId>, Box<SignerMessage>),
     Operator(ConnectionId, Box<OperatorCertificate>, Box<OperatorFrame>),
-    /// The certificates that this replica's TLS files revoke, at the start and after each reload.
+    /// The certificates that this replica's transport refuses, at the start and after each change.
     Revocations(Arc<RevokedCertificates>),
     /// The link to this slot was closed or replaced, so frames on it may be lost.
     LinkReset(Slot),
@@ -68,7 +70,9 @@ impl Input {
     ) -> Result<Self, DecodeError> {
         Ok(match from {
             Address::Replica(slot) => Self::Peer(slot, decode(frame)?),
-            Address::Signer(connection) => Self::Signer(connection, decode(frame)?),
+            Address::Signer(connection) => {
+                Self::Signer(connection, get_certificate().id.into(), decode(frame)?)
+            }
             Address::Operator(connection) => {
                 Self::Operator(connection, get_certificate().into(), decode(frame)?)
             }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use leafsign_protocol::admin::KeySpec;
 use leafsign_protocol::operator::{
-    AdminTokenChange, CertificateId, NodeVersion, OperatorFrame, OperatorReplyFrame, Role,
+    AdminTokenChange, CertificateId, NodeVersion, OperatorFrame, OperatorReplyFrame,
+    RevokedCertificates, Role,
 };
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
 use leafsign_protocol::{Appended, Ballot, Epoch, LogPosition, Mark, ReplicaId, TokenHash, TreeId};
@@ -113,6 +114,7 @@ pub enum Request {
         command: Arc<SignerCommand>,
         /// The index of the mark that the signer sent with this copy.
         signer_index: u64,
+        certificate: CertificateId,
     },
     /// Replaces `RefillStores` and `MoveLayout` from cluster version 4 on.
     ChangeStores {
@@ -121,7 +123,10 @@ pub enum Request {
         are_stores_lost: bool,
         /// How many such commands were answered when this one arrived.
         answered_count: u64,
+        certificate: CertificateId,
     },
+    /// Since cluster version 4.
+    RevokeCertificates(Box<RevokedCertificates>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -299,6 +304,16 @@ impl Request {
     pub fn get_signer_index(&self) -> Option<u64> {
         match self {
             Self::SignerWithIndex { signer_index, .. } => Some(*signer_index),
+            _ => None,
+        }
+    }
+
+    /// Returns the certificate of the signer or operator that sent the request.
+    pub fn get_certificate(&self) -> Option<&CertificateId> {
+        match self {
+            Self::SignerWithIndex { certificate, .. }
+            | Self::ChangeAdminTokensAs { certificate, .. }
+            | Self::ChangeStores { certificate, .. } => Some(certificate),
             _ => None,
         }
     }

@@ -38,6 +38,7 @@ mod recovery;
 mod recovery_routing;
 mod request_routing;
 mod requests;
+mod revocation_routing;
 mod seal_cause;
 mod signer_routing;
 mod signers;
@@ -50,7 +51,6 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
 use self::backlog::Backlog;
@@ -70,6 +70,7 @@ use self::placement::LeaderPlacement;
 use self::proposal_queue::ProposalQueue;
 use self::recovery::{CampaignGate, CatchUp, ColdStart, Diagnosis};
 use self::requests::{ProposalTracker, ReplyQueue};
+use self::revocation_routing::LocalRevocations;
 use self::seal_cause::SealCause;
 use self::signers::Signers;
 use self::stores::Stores;
@@ -127,7 +128,7 @@ pub struct Replica {
     jobs: JobQueues,
     key_builds: KeyBuilds,
     awaited_epoch: Option<AwaitedEpoch>,
-    revoked_certificates: Arc<RevokedCertificates>,
+    revocations: LocalRevocations,
     leader_placement: LeaderPlacement,
     draining_since: Option<Duration>,
 }
@@ -201,7 +202,7 @@ impl Replica {
             exports: Exports::default(),
             key_builds: KeyBuilds::default(),
             awaited_epoch: None,
-            revoked_certificates: Arc::default(),
+            revocations: LocalRevocations::default(),
             leader_placement: LeaderPlacement::default(),
             draining_since: None,
             config: Arc::new(config),
@@ -218,8 +219,8 @@ impl Replica {
         match input {
             Input::Poll => self.poll(actions),
             Input::Peer(slot, frame) => self.handle_peer_frame(slot, *frame, actions),
-            Input::Signer(connection, message) => {
-                self.handle_signer_message(connection, *message, actions)
+            Input::Signer(connection, certificate, message) => {
+                self.handle_signer_message(connection, *certificate, *message, actions)
             }
             Input::Operator(connection, certificate, frame) => self.handle_operator_frame(
                 Address::Operator(connection),
@@ -227,7 +228,9 @@ impl Replica {
                 *frame,
                 actions,
             ),
-            Input::Revocations(revoked) => self.revoked_certificates = revoked,
+            Input::Revocations(revoked) => {
+                self.revocations = LocalRevocations::new(revoked, now.monotonic)
+            }
             Input::LinkReset(slot) => self.proposals.handle_link_reset(slot),
             Input::Store(response) => {
                 self.stores.get_objects().handle_response(now.monotonic, response)
@@ -323,6 +326,7 @@ impl Replica {
         self.log_incarnations();
         self.check_group();
         self.answer_awaited_epoch(actions);
+        self.propose_revocations();
         if matches!(self.phase, Phase::Leading(_)) {
             self.check_evidence(actions);
             let cluster = self.create_cluster_view();
@@ -510,13 +514,21 @@ impl Replica {
             summary,
             stores,
             proposal_queue,
+            revocations: LocalRevocations { revoked: revoked_certificates, .. },
             ..
         } = self
         else {
             return None;
         };
-        let mut context =
-            leader::Context { config, raft, summary, stores, proposal_queue, actions };
+        let mut context = leader::Context {
+            config,
+            raft,
+            summary,
+            stores,
+            proposal_queue,
+            revoked_certificates,
+            actions,
+        };
         context.raft.is_leader().then(|| access(leader, &mut context))
     }
 

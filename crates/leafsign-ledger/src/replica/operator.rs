@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use leafsign_protocol::operator::{
-    MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorReply,
+    CertificateId, MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorReply,
     OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Address, Appended, Epoch, Priority, encode};
 
-use super::leader::UNFINISHED_UPGRADE;
+use super::leader::{REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
 use super::marks::Relation;
 use super::messages::{PeerMessage, Request};
 use super::recovery::Recovery;
@@ -45,6 +45,11 @@ impl Replica {
             let cause = "the certificate of backup-operator can only back up; use the operator's";
             return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
         }
+        if certificate.as_ref().is_some_and(|certificate| self.is_revoked(&certificate.id)) {
+            let error = OperatorError::Refused(REVOKED_CERTIFICATE.into());
+            return self.answer_caller(caller, Err(error), actions);
+        }
+        let certificate = certificate.unwrap_or_default().id;
         let is_started = match frame.request {
             OperatorRequest::GetCheckpoint { base } if is_peer => {
                 self.is_replicating() && self.start_read(Read::Export { caller, base }, actions)
@@ -85,11 +90,10 @@ impl Replica {
                 let error = OperatorError::Refused(format!("the ledger is sealed: {cause}"));
                 return self.answer_caller(caller, Err(error), actions);
             }
-            OperatorRequest::RefillStores { are_stores_lost } => {
-                self.propose_for(caller, self.create_store_request(None, are_stores_lost))
-            }
+            OperatorRequest::RefillStores { are_stores_lost } => self
+                .propose_for(caller, self.create_store_request(None, are_stores_lost, certificate)),
             OperatorRequest::MoveStores { urls, options: Appended(options) } => {
-                match self.create_move_request(&urls, &options) {
+                match self.create_move_request(&urls, &options, certificate) {
                     Ok(request) => self.propose_for(caller, request),
                     Err(cause) => {
                         return self.answer_caller(
@@ -101,12 +105,8 @@ impl Replica {
                 }
             }
             OperatorRequest::ChangeAdminTokens { operation_id, change } => {
-                let request = match certificate {
-                    Some(OperatorCertificate { id, .. })
-                        if self.summary.header.cluster_version >= 3 =>
-                    {
-                        Request::ChangeAdminTokensAs { operation_id, change, certificate: id }
-                    }
+                let request = match self.summary.header.cluster_version {
+                    3.. => Request::ChangeAdminTokensAs { operation_id, change, certificate },
                     _ => Request::ChangeAdminTokens { operation_id, change },
                 };
                 self.get_readiness() == Readiness::Ready && self.propose_for(caller, request)
@@ -231,6 +231,7 @@ impl Replica {
         &self,
         urls: &[String],
         options: &MoveOptions,
+        certificate: CertificateId,
     ) -> Result<Request, String> {
         if !self.summary.header.has_heads() {
             return Err(UNFINISHED_UPGRADE.into());
@@ -238,18 +239,19 @@ impl Replica {
         let MoveOptions { head_stores, are_stores_lost } = options;
         StoreLayout::check_stores(urls, head_stores, self.config.replica_count)?;
         let destination = StoreLayout::new(urls, head_stores, self.config.replica_count);
-        Ok(self.create_store_request(Some(destination), *are_stores_lost))
+        Ok(self.create_store_request(Some(destination), *are_stores_lost, certificate))
     }
 
     fn create_store_request(
         &self,
         destination: Option<StoreLayout>,
         are_stores_lost: bool,
+        certificate: CertificateId,
     ) -> Request {
         let answered_count = self.summary.store_commands.answered_count;
         match destination {
             _ if self.summary.header.has_version_4() => {
-                Request::ChangeStores { destination, are_stores_lost, answered_count }
+                Request::ChangeStores { destination, are_stores_lost, answered_count, certificate }
             }
             Some(destination) => Request::MoveLayout { destination, are_stores_lost },
             None => Request::RefillStores { are_stores_lost },

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use leafsign_protocol::operator::CertificateId;
 use leafsign_protocol::signer::{
     CONGESTION_DELAY, HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, Shortcut,
     ShortcutRole, SignerCommand, SignerHeartbeat, SignerMessage, Submission,
@@ -21,18 +22,37 @@ impl Replica {
     pub(super) fn handle_signer_message(
         &mut self,
         to: ConnectionId,
+        certificate: CertificateId,
         message: SignerMessage,
         actions: &mut Vec<Action>,
     ) {
+        // The transport closes the connection within a second.
+        if self.is_revoked(&certificate) {
+            return;
+        }
         let read = match message {
             SignerMessage::Submit { sequence, timeout_ms, submission } => {
                 let waiter = Waiter { connection: to, sequence };
-                return self.accept_submission(waiter, submission, timeout_ms, None, actions);
+                return self.accept_submission(
+                    waiter,
+                    certificate,
+                    submission,
+                    timeout_ms,
+                    None,
+                    actions,
+                );
             }
             SignerMessage::SubmitByShortcut { sequence, timeout_ms, submission, shortcut } => {
                 let waiter = Waiter { connection: to, sequence };
                 let shortcut = Some(shortcut);
-                return self.accept_submission(waiter, submission, timeout_ms, shortcut, actions);
+                return self.accept_submission(
+                    waiter,
+                    certificate,
+                    submission,
+                    timeout_ms,
+                    shortcut,
+                    actions,
+                );
             }
             SignerMessage::Heartbeat(heartbeat) => {
                 return self.answer_heartbeat(to, heartbeat, actions);
@@ -75,6 +95,7 @@ impl Replica {
     fn accept_submission(
         &mut self,
         waiter: Waiter,
+        certificate: CertificateId,
         Submission { mark, command }: Submission,
         timeout_ms: u32,
         shortcut: Option<Shortcut>,
@@ -94,6 +115,7 @@ impl Replica {
             _ if self.summary.header.has_version_4() => Request::SignerWithIndex {
                 command: command.clone(),
                 signer_index: mark.map_or(0, |mark| mark.position.index),
+                certificate,
             },
             _ => Request::Signer(command.clone()),
         };

@@ -150,7 +150,6 @@ impl Replica {
             common_version,
             settled_slots,
             switch_layout: can_switch.then(|| self.find_reported_layout()).flatten(),
-            revoked_certificates: self.revoked_certificates.clone(),
         }
     }
 

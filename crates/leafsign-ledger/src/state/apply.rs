@@ -320,6 +320,10 @@ impl LedgerState {
                 self.login_rules.remove_mut(&name);
                 self.tokens.remove_logins(team_id, &name);
             }
+            AdminEvent::RevokeCertificates(revoked) => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                self.extension_4.revocations.add_revocations(revoked);
+            }
             AdminEvent::RevokeTokens { token_hashes } => {
                 token_hashes.iter().for_each(|token_hash| self.tokens.revoke(token_hash))
             }

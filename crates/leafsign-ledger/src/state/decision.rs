@@ -9,7 +9,7 @@ use compact_str::CompactString;
 use leafsign_lms::KeyParams;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
-use leafsign_protocol::operator::Receipt;
+use leafsign_protocol::operator::{Receipt, RevokedCertificates};
 use leafsign_protocol::{
     Attributes, Ballot, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark,
     MessageDigest, Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
@@ -259,6 +259,8 @@ pub enum AdminEvent {
     DeleteLoginRule {
         name: String,
     },
+    /// Since cluster version 4.
+    RevokeCertificates(RevokedCertificates),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ mod operations;
 mod ranges;
 mod rate;
 mod records;
+mod revocations;
 mod signing;
 mod slice;
 mod teams;
@@ -59,6 +60,7 @@ pub use self::operations::Operations;
 pub use self::ranges::{RangeQueue, RangeSet};
 pub use self::rate::{MICROS_PER_SECOND, TeamRates, TokenBucket};
 pub use self::records::{BlobKind, Records};
+pub use self::revocations::LoggedRevocations;
 pub use self::signing::{Lookup, create_audit_record};
 pub use self::slice::{SliceLayout, TreeSlice};
 pub use self::teams::{ADMIN_TEAM_ID, Team, Teams};
@@ -137,6 +139,7 @@ pub struct Extension4 {
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
     /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.
     pub expiry_time_ms: u64,
+    pub revocations: LoggedRevocations,
     /// The one field that changes before this version too, for the leader. The raise clears it.
     pub team_rates: TeamRates,
 }

@@ -157,6 +157,7 @@ impl Applier {
             placement: self.state.extension.placement.clone(),
             store_commands: self.state.extension_4.store_commands.clone(),
             timeline: self.state.extension_4.timeline.clone(),
+            revocations: self.state.extension_4.revocations.clone(),
             rates: self.rates.clone(),
         }
     }

@@ -27,6 +27,7 @@ pub struct AppliedSummary {
     pub placement: Option<Arc<StorePlacement>>,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
     pub timeline: Timeline,
+    pub revocations: crate::state::LoggedRevocations,
     pub rates: KeyRates,
 }
 

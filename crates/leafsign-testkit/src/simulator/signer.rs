@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use leafsign_protocol::operator::CertificateId;
 use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignResult, SignerMessage};
 use leafsign_protocol::{ConnectionId, Mark, MessageDigest, SessionId, Slot, TreeId};
 use leafsign_signer::core::{Action, CallId, Context, Core, Input, SavedState, Time};
@@ -22,6 +23,7 @@ pub struct SignerMachine {
     pub suspended_until_ms: u64,
     /// The machine of a clone is removed when its process ends.
     pub is_clone: bool,
+    pub renewal_count: u64,
     pub process: Option<SignerProcess>,
 }
 
@@ -47,6 +49,10 @@ pub enum SignerEvent {
 }
 
 impl SignerMachine {
+    pub fn get_certificate(&self, index: usize) -> CertificateId {
+        CertificateId::new(0, &format!("signer-{index}"), self.renewal_count, [0; 6])
+    }
+
     pub fn start_process(&mut self, settings: &Settings, index: usize, now_ms: u64, rng: &mut Rng) {
         let config = settings.create_signer_config(index);
         self.process = Some(SignerProcess {

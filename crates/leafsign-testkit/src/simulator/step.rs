@@ -7,6 +7,7 @@ use leafsign_ledger::ReplicaError;
 use leafsign_ledger::replica::Input as ReplicaInput;
 use leafsign_ledger::reservations::{StoreRequest, StoreResponse, StoreResult};
 use leafsign_ledger::state::CLUSTER_VERSION;
+use leafsign_protocol::operator::OperatorCertificate;
 use leafsign_protocol::signer::{Readiness, SignerMessage};
 use leafsign_protocol::{Address, ConnectionId, Priority, decode, encode};
 use leafsign_signer::core::{CallId, Input};
@@ -119,10 +120,16 @@ impl World {
                 match (payload, from.get_slot()) {
                     (Payload::Frame { connection, frame, .. }, slot) => {
                         (self.now_ms, from, to, &frame).hash(&mut self.trace_hasher);
-                        replica.receive_frame(
-                            slot.map_or(Address::Signer(connection), Address::Replica),
-                            &frame,
-                        );
+                        let get_certificate = || match from {
+                            NodeId::Signer(index) => OperatorCertificate {
+                                id: self.signers[index].get_certificate(index),
+                                is_backup_only: false,
+                            },
+                            _ => unreachable!("only a signer's frame names its certificate"),
+                        };
+                        let address = slot.map_or(Address::Signer(connection), Address::Replica);
+                        let input = ReplicaInput::from_frame(address, get_certificate, &frame);
+                        replica.receive_input(input.expect("a node sends valid frames"));
                     }
                     (Payload::Reset, Some(slot)) if slot != replica.slot => {
                         replica.receive_input(ReplicaInput::LinkReset(slot));

@@ -151,6 +151,23 @@ impl World {
         self.replicas[&NodeId::Replica(slot)].disk.get_used_len()
     }
 
+    /// Adds the signer's certificate to the revocations in the files of `slot`, until that restarts.
+    pub fn revoke_signer(&mut self, signer_index: usize, slot: Slot) {
+        let serial_numbers =
+            [self.signers[signer_index].get_certificate(signer_index).serial_number].into();
+        let revoked = leafsign_protocol::operator::RevokedCertificates {
+            serial_numbers,
+            ..Default::default()
+        };
+        self.get_replica(NodeId::Replica(slot))
+            .receive_input(leafsign_ledger::replica::Input::Revocations(revoked.into()));
+    }
+
+    /// Gives the signer a new certificate.
+    pub fn renew_signer(&mut self, signer_index: usize) {
+        self.signers[signer_index].renewal_count += 1;
+    }
+
     pub fn get_counters(&self) -> &Counters {
         &self.checker.counters
     }

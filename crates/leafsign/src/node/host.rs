@@ -9,6 +9,7 @@ use leafsign_ledger::{Driver, Host};
 use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{
     OperatorCertificate, OperatorFrame, OperatorReply, OperatorReplyFrame, OperatorRequest,
+    RevokedCertificates,
 };
 use leafsign_protocol::{Address, Priority, Slot, decode, encode};
 use leafsign_transport::{CertificateInfo, Credentials, Link, Role, Server};
@@ -18,6 +19,7 @@ use super::LedgerConfig;
 /// Frames to a replica use this node's own links to it, and frames from it arrive at the server.
 pub struct SystemHost {
     server: Server,
+    credentials: Arc<Credentials>,
     /// The links to the other replicas.
     pub links: Vec<Link>,
     recipients: Arc<OnceLock<(Driver, Weak<SystemHost>)>>,
@@ -50,10 +52,17 @@ impl SystemHost {
             };
             Link::connect_with_resets(address.clone(), slot, credentials.clone(), drop, on_reset)
         };
-        Ok(Self { server, links: peers.map(connect).collect(), recipients })
+        Ok(Self {
+            server,
+            credentials: credentials.clone(),
+            links: peers.map(connect).collect(),
+            recipients,
+        })
     }
 
     pub fn attach_replica(self: &Arc<Self>, replica: Driver) {
+        // Precedes every frame, since the replica needs the authority to apply the log's revocations.
+        replica.set_revocations(self.credentials.get_revocations());
         let result = self.recipients.set((replica.clone(), Arc::downgrade(self)));
         assert!(result.is_ok(), "a host runs one replica");
         // A link may have come up between the replica's start and now.
@@ -94,6 +103,10 @@ impl Host for SystemHost {
 
     fn fill_random(&self, output: &mut [u8]) {
         leafsign_process::fill_random(output);
+    }
+
+    fn refuse_certificates(&self, logged: &Arc<[RevokedCertificates]>) {
+        self.credentials.set_logged_revocations(logged.clone());
     }
 
     fn send_frame(&self, to: Address, priority: Priority, frame: Bytes) {

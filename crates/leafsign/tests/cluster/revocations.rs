@@ -1,4 +1,4 @@
-//! No copy of the authority makes a revoked certificate valid again.
+//! No copy of the authority, and no old or damaged disk, makes a revoked certificate valid again.
 
 use std::path::Path;
 use std::process::Command;
@@ -8,7 +8,7 @@ use leafsign_testkit::cluster::{Cluster, Node, copy_directory, expect_success, w
 use crate::signing_fixture::create_builder;
 
 const INIT: &str = "leafsign cluster init spec.toml --output-directory";
-pub const REPLACE: &str = "leafsign cluster replace spec.toml --node operator";
+const REPLACE: &str = "leafsign cluster replace spec.toml --node operator";
 
 #[test]
 fn authority_restored_on_a_new_machine_revokes_every_earlier_certificate() {
@@ -138,6 +138,97 @@ fn nodes_keep_a_revocation_that_their_ca_file_loses() {
     wait_until_refused(&cluster, "revoked");
 }
 
+#[test]
+fn replica_on_an_old_disk_refuses_a_revoked_operator() {
+    let cluster = create_builder().signer_count(1).start();
+    let follower = cluster.get_ledger((cluster.wait_for_leader() + 1) % 3);
+    follower.copy_data("old");
+    revoke_operator(&cluster);
+    follower.kill();
+    follower.restore_data("old");
+    run_shell(&cluster, &format!("cp revoked/operator/ca.pem {}", follower.name));
+    follower.start();
+    cluster.wait_until_ready();
+
+    let arguments =
+        "cluster admin-token create --operator-config revoked/operator.toml --timeout 30";
+    let output = cluster.create_command(arguments.split(' ')).output().unwrap();
+    assert!(!output.status.success(), "a replica on an old disk accepts a revoked operator");
+    wait_until_refused(&cluster, "revoked");
+}
+
+#[test]
+fn replica_starts_with_a_damaged_revocations_file() {
+    let cluster = create_builder().signer_count(1).start();
+    revoke_operator(&cluster);
+    let replica = cluster.get_ledger(2);
+    let path = replica.data_dir.join("tls/revocations.toml");
+    let saved = wait_until("the revocation is saved", || std::fs::read_to_string(&path).ok());
+    let mut invalid_text = saved.clone().into_bytes();
+    invalid_text[0] ^= 0x80;
+    // The second file is valid TOML, and revokes every certificate.
+    for bytes in [invalid_text, saved.replace("generation = 0", "generation = 8").into_bytes()] {
+        replica.kill();
+        std::fs::write(&path, bytes).unwrap();
+        run_shell(&cluster, "cp revoked/operator/ca.pem ledger-2");
+        replica.start();
+        cluster.wait_until_ready();
+        wait_until_refused(&cluster, "revoked");
+        wait_until("the file is repaired", || {
+            (std::fs::read(&path).ok()? == saved.as_bytes()).then_some(())
+        });
+    }
+}
+
+#[test]
+fn backup_keeps_a_revocation_that_only_one_follower_had_in_its_files() {
+    let cluster = create_builder().signer_count(1).start();
+    let follower = cluster.get_ledger((cluster.wait_for_leader() + 1) % 3);
+    save_operator(&cluster, "revoked");
+    run_shell(&cluster, "mkdir output && cp -Rp authority operator operator.toml output");
+    run_shell(&cluster, &format!("{REPLACE} --operator-config output/operator.toml"));
+    run_shell(
+        &cluster,
+        &format!("cp -Rp output/operator . && cp output/operator/ca.pem {}", follower.name),
+    );
+    wait_until_refused(&cluster, "revoked");
+
+    run_shell(&cluster, "leafsign cluster backup --output backup");
+    run_shell(&cluster, &format!("cp revoked/operator/ca.pem {}", follower.name));
+    for replica in &cluster.ledgers {
+        replica.kill();
+    }
+    for replica in &cluster.ledgers {
+        let data_dir = replica.data_dir.display();
+        run_shell(
+            &cluster,
+            &format!(
+                "rm -r {data_dir} && env -u LEAFSIGN_OPERATOR_CONFIG \"$0\" cluster restore --backup backup --data-dir {data_dir}"
+            ),
+        );
+    }
+    cluster.ledgers.iter().for_each(Node::start);
+    wait_until_refused(&cluster, "revoked");
+}
+
+#[test]
+fn files_that_revoke_the_other_replicas_cut_off_only_the_replica_that_has_them() {
+    let cluster = create_builder().signer_count(1).start();
+    let leader = cluster.get_ledger(cluster.wait_for_leader());
+    run_shell(&cluster, &format!("mkdir restored && cp -Rp authority restored && {INIT} restored"));
+    run_shell(&cluster, &format!("cp -Rp restored/{} .", leader.name));
+    wait_for_reload(leader, 0);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
+}
+
+/// Leaves the operator's revoked files in the directory `revoked`.
+fn revoke_operator(cluster: &Cluster) {
+    save_operator(cluster, "revoked");
+    run_shell(cluster, REPLACE);
+    wait_until_refused(cluster, "revoked");
+}
+
 fn count_reloads(node: &Node) -> usize {
     node.read_log().matches("reloaded the TLS files").count()
 }
@@ -146,7 +237,7 @@ fn wait_for_reload(node: &Node, previous_count: usize) {
     wait_until("the node reloads", || (count_reloads(node) > previous_count).then_some(()));
 }
 
-pub fn run_shell(cluster: &Cluster, script: &str) -> String {
+fn run_shell(cluster: &Cluster, script: &str) -> String {
     let mut command = Command::new("bash");
     command.args(["-ec", &format!("leafsign() {{ \"$0\" \"$@\"; }}; {script}")]);
     cluster.set_environment(command.arg(cluster.binary()));
@@ -154,7 +245,7 @@ pub fn run_shell(cluster: &Cluster, script: &str) -> String {
 }
 
 /// Copies the operator's current certificate and files to the directory `name`.
-pub fn save_operator(cluster: &Cluster, name: &str) {
+fn save_operator(cluster: &Cluster, name: &str) {
     run_shell(cluster, &format!("mkdir {name} && cp -Rp operator operator.toml {name}"));
 }
 
@@ -167,7 +258,7 @@ fn list_status_errors(cluster: &Cluster, name: &str) -> Vec<String> {
     replicas.filter(|row| row["status"].is_null()).map(ToString::to_string).collect()
 }
 
-pub fn wait_until_refused(cluster: &Cluster, name: &str) {
+fn wait_until_refused(cluster: &Cluster, name: &str) {
     wait_until("every replica refuses the certificate as revoked", || {
         let errors = list_status_errors(cluster, name);
         let refusals = errors.iter().filter(|error| error.to_lowercase().contains("revoked"));

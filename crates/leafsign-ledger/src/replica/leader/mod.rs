@@ -38,6 +38,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::{Ballot, is_mutant};
 
 pub use self::admin::check_key_request;
@@ -48,6 +49,7 @@ use self::leases::Leases;
 use self::maintenance::KeySweep;
 use self::refusals::RecentRefusals;
 use self::reserving::Reserving;
+pub use self::revocations::REVOKED_CERTIFICATE;
 use self::revocations::Revocations;
 pub use self::routing::ClusterView;
 use self::sealing::Sealing;
@@ -81,6 +83,8 @@ pub struct Context<'a> {
     pub summary: &'a AppliedSummary,
     pub stores: &'a mut Stores,
     pub proposal_queue: &'a mut ProposalQueue,
+    /// Those that this replica's transport refuses.
+    pub revoked_certificates: &'a std::sync::Arc<RevokedCertificates>,
     pub actions: &'a mut Vec<Action>,
 }
 
@@ -289,6 +293,15 @@ impl Leader {
             }
             byte_count += proposal_bytes;
             match proposal.request {
+                request
+                    if revocations::is_sender_revoked(
+                        self.get_state(),
+                        context.revoked_certificates,
+                        &request,
+                    ) =>
+                {
+                    revocations::refuse_sender(&mut self.entry, origin)
+                }
                 request if request.get_sign_requests().is_some() => {
                     sign_inputs.push((origin, request))
                 }

@@ -1,4 +1,4 @@
-//! Revokes all admin tokens, or those of revoked operator certificates, in steps.
+//! Revokes certificates, and in steps all admin tokens, or those of revoked operator certificates.
 //!
 //! One admin token can create any number of others. Each step therefore visits a bounded count, so
 //! that its entry fits a log record, and the leader misses no heartbeat.
@@ -12,8 +12,11 @@ use leafsign_protocol::{Refusal, TokenHash};
 use super::entry::EntryBuilder;
 use super::operations::{find_outcome, record_outcome};
 use super::tokens::parse_operator_login;
+use crate::replica::messages::Request;
 use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, OperationKey, Origin, Token};
 
+pub const REVOKED_CERTIFICATE: &str =
+    "this certificate is revoked; use the files of the latest `leafsign cluster init` or `replace`";
 pub(super) const STEP_TOKEN_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, Default)]
@@ -55,11 +58,6 @@ impl Revocations {
         for scan in self.requests.values_mut().map(|(_, scan)| scan).chain(certificate_scan) {
             scan.created_hashes.push(token_hash);
         }
-    }
-
-    /// Makes the next step start the scan for the tokens of revoked certificates again.
-    pub fn restart_certificate_scan(&mut self) {
-        self.certificates = None;
     }
 
     pub fn run_step(&mut self, entry: &mut EntryBuilder, revoked: &Arc<RevokedCertificates>) {
@@ -118,6 +116,37 @@ impl TokenScan {
         });
         token_hashes
     }
+}
+
+pub(super) fn is_sender_revoked(
+    state: &LedgerState,
+    local: &RevokedCertificates,
+    request: &Request,
+) -> bool {
+    request.get_certificate().is_some_and(|id| state.extension_4.revocations.is_revoked(local, id))
+}
+
+/// The origin passes this answer to an operator, and declines a signer's submission.
+pub(super) fn refuse_sender(entry: &mut EntryBuilder, origin: Origin) {
+    entry.answer(origin, Answer::Operator(Err(REVOKED_CERTIFICATE.into())));
+}
+
+pub(super) fn decide_certificate_revocation(
+    entry: &mut EntryBuilder,
+    origin: Origin,
+    revoked: &RevokedCertificates,
+) {
+    if let Some(missing) = entry.get_state().extension_4.revocations.find_missing(revoked) {
+        let RevokedCertificates { generation, serial_numbers, .. } = &missing;
+        let mut description =
+            format!("revoke {} serial numbers of certificates", serial_numbers.len());
+        if *generation > 0 {
+            description += &format!(", and every certificate before generation {generation}");
+        }
+        let event = (AdminEvent::RevokeCertificates(missing), description);
+        entry.decide_change(entry.get_now().entropy.into(), None, event);
+    }
+    entry.answer(origin, Answer::Operator(Ok(())));
 }
 
 fn decide_step(entry: &mut EntryBuilder, token_hashes: Vec<TokenHash>, cause: &str) {

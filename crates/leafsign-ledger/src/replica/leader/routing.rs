@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leafsign_flow::StageMetrics;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::operator::{AdminTokenChange, RevokedCertificates};
+use leafsign_protocol::operator::AdminTokenChange;
 use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
 use leafsign_protocol::{SessionId, Slot, TreeId};
 
@@ -34,7 +34,6 @@ pub struct ClusterView {
     pub settled_slots: Vec<Slot>,
     /// Where the heads are, once the cluster can switch to them.
     pub switch_layout: Option<StoreLayout>,
-    pub revoked_certificates: Arc<RevokedCertificates>,
 }
 
 impl Leader {
@@ -48,7 +47,7 @@ impl Leader {
         let entry = &mut self.entry;
         store_commands::record_moved_heads(entry, summary, &cluster.settled_slots);
         tokens::revoke_tokens_with_shared_ids(entry);
-        self.revocations.run_step(entry, &cluster.revoked_certificates);
+        self.revocations.run_step(entry, context.revoked_certificates);
         self.trees.plan_tree_jobs(entry.get_now().monotonic, entry.get_state(), summary);
         self.sessions.expire_sessions(entry, config.timing.get_session_timeout());
         if !entry.is_full() {
@@ -186,6 +185,9 @@ impl Leader {
                 self.checkpoints.request_checkpoint();
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
+            Request::RevokeCertificates(revoked) => {
+                super::revocations::decide_certificate_revocation(entry, origin, &revoked)
+            }
             Request::CreateKey(creation) => self.uploads.add_key(origin, creation),
             Request::SkipLeaves { tree_id, leaves } => {
                 trees::skip_leaves(entry, tree_id, leaves);
@@ -205,8 +207,6 @@ impl Leader {
                 tokens::decide_admin_token_change(entry, origin, operation_id, change, None)
             }
             Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
-                // The operator's replica may not know yet that `certificate` is revoked.
-                self.revocations.restart_certificate_scan();
                 tokens::decide_admin_token_change(
                     entry,
                     origin,

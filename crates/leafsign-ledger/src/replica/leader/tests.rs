@@ -53,6 +53,7 @@ impl Harness {
             rates: Default::default(),
             placement: None,
             timeline: Default::default(),
+            revocations: Default::default(),
             store_commands: Default::default(),
         };
         let now = Now { wall_time_ms: applied.wall_time_ms, ..Now::default() };
@@ -197,6 +198,7 @@ fn with_context<T>(
         summary,
         stores: &mut Stores::new(&config),
         proposal_queue: &mut ProposalQueue::default(),
+        revoked_certificates: &Default::default(),
         actions: &mut Vec::new(),
     };
     access(&mut context)

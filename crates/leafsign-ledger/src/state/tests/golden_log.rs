@@ -171,6 +171,13 @@ fn create_log() -> Vec<Entry> {
         Decision::RemoveTokens { token_hashes: vec![token_hash] },
         Decision::RaiseVersion { cluster_version: CLUSTER_VERSION },
         Decision::PlaceStores(Box::default()),
+        create_change(AdminEvent::RevokeCertificates(
+            leafsign_protocol::operator::RevokedCertificates {
+                authority: "0a".into(),
+                generation: 2,
+                serial_numbers: ["0b".into()].into(),
+            },
+        )),
         Decision::SetStoreCommands(Box::new(crate::reservations::StoreCommandState {
             answered_count: 1,
             unretired_urls: vec!["s3://lost".into()],

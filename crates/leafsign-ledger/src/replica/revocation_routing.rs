@@ -1,0 +1,59 @@
+//! Puts the revocations of this replica's files into the log, and applies those of the log.
+//!
+//! A replica on an old disk lacks both, until it has caught up. So a request names its sender's
+//! certificate, and the leader checks that again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
+
+use super::messages::Request;
+use super::requests::Proposer;
+use super::{Phase, Replica};
+
+/// Exceeds the time in which the transport closes the links of revoked peers. Files that revoke the
+/// other replicas therefore cut off only the replica that got them too early, and stay out of the log.
+const PROPOSAL_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub struct LocalRevocations {
+    pub revoked: Arc<RevokedCertificates>,
+    /// They are compared with the log after the first commit from this time on.
+    compare_at: Duration,
+}
+
+impl LocalRevocations {
+    pub fn new(revoked: Arc<RevokedCertificates>, now: Duration) -> Self {
+        Self { revoked, compare_at: now + PROPOSAL_DELAY }
+    }
+}
+
+impl Replica {
+    /// Returns the revocations of the applied state, one element per authority.
+    pub fn get_logged_revocations(&self) -> &Arc<[RevokedCertificates]> {
+        &self.summary.revocations.0
+    }
+
+    pub(super) fn is_revoked(&self, id: &CertificateId) -> bool {
+        let logged = match &self.phase {
+            Phase::Leading(leader) => &leader.get_state().extension_4.revocations,
+            _ => &self.summary.revocations,
+        };
+        logged.is_revoked(&self.revocations.revoked, id)
+    }
+
+    pub(super) fn propose_revocations(&mut self) {
+        if self.committed_at >= Some(self.revocations.compare_at)
+            && self.summary.header.has_version_4()
+            && self.is_serving()
+        {
+            self.revocations.compare_at = self.now.monotonic + PROPOSAL_DELAY;
+            if let Some(missing) = self.summary.revocations.find_missing(&self.revocations.revoked)
+            {
+                let request = Request::RevokeCertificates(Box::new(missing));
+                self.propose(Proposer::Replica, request, None, PROPOSAL_DELAY);
+            }
+        }
+    }
+}

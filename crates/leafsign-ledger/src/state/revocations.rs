@@ -1,0 +1,66 @@
+//! The revoked certificates that the log has recorded.
+
+use std::sync::Arc;
+
+use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
+use serde::{Deserialize, Serialize};
+
+/// Bounds the size of one entry.
+const MAX_ADDED_COUNT: usize = 1024;
+
+/// One element per authority, since a restored ledger can run under a new one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LoggedRevocations(pub Arc<[RevokedCertificates]>);
+
+impl LoggedRevocations {
+    /// Returns whether `local`, or the log for the authority of `local`, revokes `id`.
+    pub fn is_revoked(&self, local: &RevokedCertificates, id: &CertificateId) -> bool {
+        local.contains(id) || self.find_authority(local).is_some_and(|logged| logged.contains(id))
+    }
+
+    /// Returns the next part of `local` that the log lacks.
+    pub fn find_missing(&self, local: &RevokedCertificates) -> Option<RevokedCertificates> {
+        let empty = RevokedCertificates::default();
+        let logged = self.find_authority(local).unwrap_or(&empty);
+        let serial_numbers = local.serial_numbers.difference(&logged.serial_numbers);
+        let missing = RevokedCertificates {
+            authority: local.authority.clone(),
+            generation: if local.generation > logged.generation { local.generation } else { 0 },
+            serial_numbers: serial_numbers.take(MAX_ADDED_COUNT).cloned().collect(),
+        };
+        (!missing.is_empty()).then_some(missing)
+    }
+
+    pub(super) fn add_revocations(&mut self, added: RevokedCertificates) {
+        let mut authorities = self.0.to_vec();
+        if !authorities.iter_mut().any(|logged| logged.merge(&added)) {
+            authorities.push(added);
+        }
+        self.0 = authorities.into();
+    }
+
+    fn find_authority(&self, local: &RevokedCertificates) -> Option<&RevokedCertificates> {
+        self.0.iter().find(|logged| logged.authority == local.authority)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn takes_a_long_list_in_parts_and_keeps_it_from_other_authorities() {
+        let serial_numbers = (0..=2 * MAX_ADDED_COUNT).map(|index| index.to_string()).collect();
+        let local = RevokedCertificates { authority: "old".into(), generation: 5, serial_numbers };
+        let (mut logged, mut part_count) = (LoggedRevocations::default(), 0);
+        while let Some(missing) = logged.find_missing(&local) {
+            logged.add_revocations(missing);
+            part_count += 1;
+        }
+        assert_eq!((part_count, &*logged.0), (3, &[local][..]));
+        for (authority, expected) in [("old", true), ("new", false)] {
+            let local = RevokedCertificates { authority: authority.into(), ..Default::default() };
+            assert_eq!(logged.is_revoked(&local, &CertificateId::default()), expected);
+        }
+    }
+}
