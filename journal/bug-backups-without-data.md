@@ -11,6 +11,12 @@ Found by model-made tests of the restore tools and of the operator's tools, on r
 | After one ENOSPC, every later run failed. | Temporary files were removed only after a successful run. | A run removes the leftovers in a directory before it writes. |
 | A single backup ended the continuous one. | A held lock was a fatal error. | A continuous backup waits for the lock. |
 
+A model-made test of these fixes found two more cases:
+
+- In such a copy, a missing or damaged manifest of the later backup selected the earlier history in silence, because those two checks still compared numbers.
+  They now compare the mark in the checkpoint, and a rebuilt generation prefers records that no earlier epoch lists (`does_not_select_the_earlier_history_if_the_later_manifest_is_damaged_or_missing`).
+- A run that read a damaged object, to merge it with new records, left it to the weekly scrub. It now retries, and repairs it first (`reports_the_damaged_piece_that_an_append_has_read`).
+
 Failing on a checkpoint without a manifest was rejected: an interrupted run or a live copy leaves the same files, and both must restore.
 
 **Still open.** A stalled upload is retried only after 10 s plus its length at 60 kB/s, because the HTTP client does not report an upload's progress.

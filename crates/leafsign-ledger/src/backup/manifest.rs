@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use leafsign_protocol::{Mark, decode, encode};
+use leafsign_protocol::{LogPosition, Mark, decode, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -42,6 +42,12 @@ pub struct Piece {
 }
 
 impl Generation {
+    /// Returns the key by which readers sort generations. A copy can hold the backups from before and
+    /// after a restore, whose numbers both start at 1.
+    pub fn get_order(&self) -> (LogPosition, u64) {
+        (self.mark.position, self.number)
+    }
+
     pub(super) fn decode_manifest(name: &str, bytes: &[u8]) -> Result<Self> {
         decode(decode_document(name, FORMAT_VERSION, bytes)?)
             .map_err(|error| StorageError::from_corruption(name, error))

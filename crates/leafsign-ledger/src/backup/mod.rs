@@ -53,6 +53,8 @@ pub struct Backup {
     /// The archive of the next generation: `pieces`, then `buffer`.
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
+    /// What the appends have found in the pieces that they read.
+    damage: Damage,
 }
 
 /// Manifests that `Backup::open_store` need not read again.
@@ -76,6 +78,7 @@ impl Backup {
             unreadable_manifest_name: None,
             pieces: Vec::new(),
             buffer: Vec::new(),
+            damage: Damage::default(),
         };
         if backup.names.contains(METADATA_FILE) {
             return Err(refuse("this is a replica's data directory, not a backup"));
@@ -279,9 +282,11 @@ impl Backup {
         while !start.is_multiple_of(self.segment_len)
             && let previous = self.pieces[kept_count - 1]
             && (completes_segment || previous.get_range().count() <= 2 * bytes.len())
-            // A damaged piece stays, for the scrub to repair.
-            && let Some(prefix) = self.read_intact_object(&previous.get_name())?
         {
+            let Some(prefix) = self.read_intact_object(&previous.get_name())? else {
+                self.damage.pieces.insert(previous);
+                break;
+            };
             bytes.splice(..0, prefix);
             (start, kept_count) = (previous.get_range().start, kept_count - 1);
         }

@@ -1,49 +1,91 @@
 //! Generations whose manifest is missing. A checkpoint is written after its records, and the names
 //! of those state their ranges, so a reader can do without the manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use leafsign_protocol::LogPosition;
 
 use super::checkpoint::decode_checkpoint;
 use super::manifest::{CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, parse_number};
 use super::{Backup, Generation, Piece, Result};
 
 impl Backup {
-    /// Adds the generation of each checkpoint after the last manifest, and returns the names of the
-    /// checkpoints for which that is impossible. Only for a backup that is not written afterwards.
+    /// Adds the generation of each checkpoint that is later than all manifests, and returns the names
+    /// of the checkpoints for which that is impossible. Only for a backup that is not written afterwards.
     pub fn reconstruct_generations(&mut self) -> Result<Vec<String>> {
-        let numbers = self.names.iter().filter_map(|name| parse_number(MANIFEST_PREFIX, name));
-        let (last_number, mut unusable_names) = (numbers.max().unwrap_or(0), Vec::new());
-        for name in &self.names {
-            let number = parse_number(CHECKPOINT_PREFIX, name);
-            let Some(number) = number.filter(|number| *number > last_number) else { continue };
-            match self.reconstruct_generation(name, number)? {
-                Some(generation) => {
-                    _ = self.generations.insert(generation.encode_manifest().0, generation)
+        let latest = self.list_generations().map(Generation::get_order).max();
+        let mut unusable_names = Vec::new();
+        for (name, number) in self.list_unlisted_checkpoints() {
+            if self.list_damaged_manifests().any(|(_, other)| other == number) {
+                continue;
+            }
+            let Some(generation) = self.read_generation_header(&name, number)? else {
+                unusable_names.push(name);
+                continue;
+            };
+            match self.find_pieces(&generation) {
+                _ if Some(generation.get_order()) <= latest => {}
+                Some(pieces) => {
+                    let generation = Generation { pieces, ..generation };
+                    self.generations.insert(generation.encode_manifest().0, generation);
                 }
-                None => unusable_names.push(name.clone()),
+                None => unusable_names.push(name),
             }
         }
         Ok(unusable_names)
     }
 
-    fn reconstruct_generation(&self, name: &str, number: u64) -> Result<Option<Generation>> {
+    /// Returns the names and the numbers of the manifests that cannot be read.
+    pub(super) fn list_damaged_manifests(&self) -> impl Iterator<Item = (&String, u64)> {
+        let names = self.names.iter().filter(|name| !self.generations.contains_key(*name));
+        names.filter_map(|name| Some((name, parse_number(MANIFEST_PREFIX, name)?)))
+    }
+
+    /// Returns the latest order that a damaged manifest of `number` can have, if its checkpoint shows that.
+    pub(super) fn find_damaged_order(&self, number: u64) -> Result<Option<(LogPosition, u64)>> {
+        let mut order = None;
+        for (name, _) in self.list_unlisted_checkpoints().iter().filter(|it| it.1 == number) {
+            let Some(generation) = self.read_generation_header(name, number)? else {
+                return Ok(None);
+            };
+            order = order.max(Some(generation.get_order()));
+        }
+        Ok(order)
+    }
+
+    /// Returns the names and the numbers of the checkpoints that no intact manifest lists.
+    fn list_unlisted_checkpoints(&self) -> Vec<(String, u64)> {
+        let names = (&self.names - &self.list_needed_names()).into_iter();
+        names
+            .filter_map(|name| parse_number(CHECKPOINT_PREFIX, &name).map(|it| (name, it)))
+            .collect()
+    }
+
+    /// Returns the generation of the checkpoint `name` without its pieces, unless that is damaged.
+    fn read_generation_header(&self, name: &str, number: u64) -> Result<Option<Generation>> {
         let Some(bytes) = self.read_intact_object(name)? else { return Ok(None) };
         let checkpoint_hash = compute_hash(&bytes);
-        let Some(checkpoint) = decode_checkpoint(bytes)? else { return Ok(None) };
-        Ok(self.find_pieces(checkpoint.archive_len).map(|pieces| Generation {
+        Ok(decode_checkpoint(bytes)?.map(|checkpoint| Generation {
             number,
             mark: checkpoint.mark,
             wall_time_ms: checkpoint.wall_time_ms,
             archive_len: checkpoint.archive_len,
             checkpoint_hash,
-            pieces,
+            pieces: Vec::new(),
         }))
     }
 
-    /// Returns pieces that cover exactly `archive_len` bytes, unless some are of different histories.
-    fn find_pieces(&self, archive_len: u64) -> Option<Vec<Piece>> {
+    /// Returns pieces that cover exactly the archive of `generation`, unless their history is unknown.
+    fn find_pieces(&self, generation: &Generation) -> Option<Vec<Piece>> {
+        // A restore may have discarded the records of an earlier epoch, so those are the last choice.
+        let earlier =
+            self.list_generations().filter(|it| it.mark.epoch() < generation.mark.epoch());
+        let earlier_pieces = BTreeSet::from_iter(earlier.flat_map(|it| &it.pieces));
         let pieces = Vec::from_iter(self.names.iter().filter_map(|name| Piece::parse_name(name)));
-        if pieces.windows(2).any(|pair| pair[0].get_range() == pair[1].get_range()) {
+        let mut keys = BTreeSet::new();
+        let get_key =
+            |it: &Piece| (it.get_range().start, it.get_range().end, earlier_pieces.contains(it));
+        if !pieces.iter().all(|piece| keys.insert(get_key(piece))) {
             return None;
         }
         // By its end, a piece that a chain from offset 0 reaches. Names sort by the start.
@@ -51,9 +93,13 @@ impl Backup {
         for piece in pieces {
             let range = piece.get_range();
             if !range.is_empty() && (range.start == 0 || reached.contains_key(&range.start)) {
-                reached.entry(range.end).or_insert(piece);
+                let chosen = reached.entry(range.end).or_insert(piece);
+                if earlier_pieces.contains(chosen) && !earlier_pieces.contains(&piece) {
+                    *chosen = piece;
+                }
             }
         }
+        let archive_len = generation.archive_len;
         let get_previous = |piece: &Piece| reached.get(&piece.get_range().start).copied();
         let mut chain =
             Vec::from_iter(std::iter::successors(Some(*reached.get(&archive_len)?), get_previous));

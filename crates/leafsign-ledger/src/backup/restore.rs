@@ -7,7 +7,6 @@ use leafsign_protocol::operator::Checkpoint;
 
 use super::checkpoint::decode_checkpoint;
 use super::keys::list_keys;
-use super::manifest::{MANIFEST_PREFIX, parse_number};
 use super::{Backup, Generation, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::disk::{Metadata, write_checkpoint, write_metadata};
 use crate::storage::{
@@ -34,22 +33,20 @@ impl Backup {
         let is_named =
             |generation: &&Generation| number.is_none_or(|number| number == generation.number);
         let mut candidates = Vec::from_iter(self.list_generations().filter(is_named));
-        // A copy can hold the backups from before and after a restore, whose numbers both start at 1.
-        candidates.sort_by_key(|generation| generation.mark.position);
+        candidates.sort_by_key(|generation| generation.get_order());
         let latest = candidates.last().copied();
         let is_complete = |generation: &&Generation| self.find_missing_object(generation).is_none();
         let selected = candidates.into_iter().rfind(is_complete);
-        let is_relevant = |other| match number {
-            Some(number) => other == number,
-            None => selected.is_none_or(|selected| other > selected.number),
-        };
-        if let Some(name) = self.list_manifest_names().find(|name| {
-            !self.generations.contains_key(*name)
-                && parse_number(MANIFEST_PREFIX, name).is_some_and(is_relevant)
-        }) {
-            return Err(
-                StorageError::from_corruption(name, "its hash differs from its name").into()
-            );
+        for (name, damaged_number) in self.list_damaged_manifests() {
+            let is_relevant = match number {
+                Some(number) => damaged_number == number,
+                None => (self.find_damaged_order(damaged_number)?)
+                    .is_none_or(|order| Some(order) > selected.map(Generation::get_order)),
+            };
+            if is_relevant {
+                let cause = "its hash differs from its name";
+                return Err(StorageError::from_corruption(name, cause).into());
+            }
         }
         selected.ok_or_else(|| {
             match (latest.and_then(|generation| self.find_missing_object(generation)), number) {

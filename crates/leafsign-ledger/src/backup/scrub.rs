@@ -32,7 +32,7 @@ impl ScrubPass {
 }
 
 /// Objects that are missing, or differ from their hashes.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Damage {
     /// The ledger has these bytes too: see [`Backup::repair_piece`].
     pub pieces: BTreeSet<Piece>,
@@ -85,6 +85,11 @@ impl Backup {
         damage.pieces.extend(pieces.filter(|piece| damaged.remove(&piece.get_name())));
         damage.other_names.extend(damaged);
         Ok(())
+    }
+
+    /// Returns the damage that writing a generation has found, which that generation needs repaired.
+    pub fn take_damage(&mut self) -> Damage {
+        std::mem::take(&mut self.damage)
     }
 
     /// Replaces `piece` with `bytes` of the ledger's archive. Returns false, and changes nothing,

@@ -242,8 +242,8 @@ fn reconstructs_a_generation_whose_manifest_is_missing() {
     assert_eq!(unusable_names, [expected.get_checkpoint_name()]);
 }
 
-#[test]
-fn selects_the_later_history_in_a_copy_of_two_backups() {
+/// Returns the copy, and the name of the manifest and the mark of the later backup's only generation.
+fn create_copy_of_two_backups() -> (MemoryFileSystem, String, Mark) {
     let (copy, later_disk) = (create_backup_disk(3), MemoryFileSystem::new());
     let mut checkpoint = decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap();
     checkpoint.mark.position.term.epoch.number += 1;
@@ -253,7 +253,60 @@ fn selects_the_later_history_in_a_copy_of_two_backups() {
     for name in &later.names {
         copy.create_file(name).unwrap().write_at(0, &later.read_object(name).unwrap()).unwrap();
     }
-    assert_eq!(open_backup(&copy).unwrap().select_generation(None).unwrap().mark, checkpoint.mark);
+    (copy, later.generations.pop_last().unwrap().0, checkpoint.mark)
+}
+
+fn select_latest_mark(disk: &MemoryFileSystem) -> Result<Mark> {
+    let mut backup = open_backup(disk)?;
+    assert_eq!(backup.reconstruct_generations()?, [""; 0]);
+    Ok(backup.select_generation(None)?.mark)
+}
+
+#[test]
+fn selects_the_later_history_in_a_copy_of_two_backups() {
+    let (copy, _, expected) = create_copy_of_two_backups();
+    assert_eq!(select_latest_mark(&copy).unwrap(), expected);
+    copy.flip_bit(&open_backup(&copy).unwrap().generations.pop_last().unwrap().0, 0);
+    assert_eq!(select_latest_mark(&copy).unwrap(), expected);
+}
+
+#[test]
+fn does_not_select_the_earlier_history_if_the_later_manifest_is_damaged_or_missing() {
+    let (copy, name, expected) = create_copy_of_two_backups();
+    copy.flip_bit(&name, 0);
+    assert!(select_latest_mark(&copy).unwrap_err().to_string().contains(&name));
+    copy.remove_file(&name).unwrap();
+    assert_eq!(select_latest_mark(&copy).unwrap(), expected);
+}
+
+#[test]
+fn reconstructs_the_later_history_from_its_own_pieces() {
+    let (copy, name, _) = create_copy_of_two_backups();
+    let mut backup = open_backup(&copy).unwrap();
+    let mut generation = backup.generations.remove(&name).unwrap();
+    // In the later history, the last piece has other bytes.
+    let range = generation.pieces.pop().unwrap().get_range();
+    let bytes = vec![0; range.clone().count()];
+    let expected = Piece::new(range.start, &bytes);
+    backup.write_object(expected.get_name(), bytes).unwrap();
+    backup.names.remove(&name);
+    let earlier_names = backup.list_needed_names();
+    let own_names =
+        BTreeSet::from_iter(generation.list_object_names().chain([expected.get_name()]));
+    backup.names.retain(|name| earlier_names.contains(name) || own_names.contains(name));
+    assert_eq!(backup.reconstruct_generations().unwrap(), [""; 0]);
+    assert_eq!(backup.select_generation(None).unwrap().pieces.last(), Some(&expected));
+}
+
+#[test]
+fn reports_the_damaged_piece_that_an_append_has_read() {
+    let disk = MemoryFileSystem::new();
+    let len = add_generation(&disk, 9000, 0).unwrap();
+    let mut backup = open_backup(&disk).unwrap();
+    let piece = *backup.pieces.last().unwrap();
+    disk.flip_bit(&piece.get_name(), 0);
+    backup.append_archive(&STREAM[len as usize..]).unwrap();
+    assert_eq!(backup.take_damage().pieces, [piece].into());
 }
 
 proptest! {

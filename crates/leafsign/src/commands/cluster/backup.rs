@@ -75,6 +75,8 @@ struct BackupJob<'a> {
     backup: Arc<Mutex<Option<Backup>>>,
     manifest_cache: ManifestCache,
     scrub_position: ScrubPass,
+    /// What the last attempt has found outside the scrub.
+    known_damage: Damage,
     failed_slot: Option<Slot>,
 }
 
@@ -87,6 +89,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         backup: Arc::default(),
         manifest_cache: ManifestCache::default(),
         scrub_position: ScrubPass::default(),
+        known_damage: Damage::default(),
         failed_slot: None,
     };
     // A request to a bucket blocks this task, so another task cancels it.
@@ -197,6 +200,11 @@ impl BackupJob<'_> {
         };
         result.map_err(|error| self.convert_transfer_error(source, error))?;
         let number = self.access_backup(|backup| backup.commit_checkpoint(&checkpoint))?;
+        self.known_damage = self.access_backup(|backup| Ok(backup.take_damage()))?;
+        if let Some(piece) = self.known_damage.pieces.first() {
+            let name = piece.get_name();
+            return Err(BackupError::Transient(anyhow!("{name} is damaged, and needs a repair")));
+        }
         // The generation is complete, so a retry would only add another.
         let removal = self
             .access_backup(|backup| Ok(backup.remove_expired_generations(self.args.keep_days)))?;
@@ -228,7 +236,7 @@ impl BackupJob<'_> {
 
     /// Verifies all stored objects, or for a continuous backup the next few.
     async fn scrub_backup(&self) -> Result<(Damage, ScrubPass), BackupError> {
-        let (mut damage, mut position) = (Damage::default(), self.scrub_position.clone());
+        let (mut damage, mut position) = (self.known_damage.clone(), self.scrub_position.clone());
         loop {
             let seconds =
                 if self.args.continuous { self.args.interval.into() } else { SCRUB_STEP_SECONDS };

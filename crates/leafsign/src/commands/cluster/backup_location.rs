@@ -109,9 +109,9 @@ impl SourceOptions {
             .map_err(|error| suggest_generation(&backup, error))
             .with_context(describe_failure)?
             .clone();
-        for later in backup.list_generations().filter(|later| {
-            (later.mark.position, later.number) > (generation.mark.position, generation.number)
-        }) {
+        for later in
+            backup.list_generations().filter(|later| later.get_order() > generation.get_order())
+        {
             if let (None, Some(name)) = (self.generation, backup.find_missing_object(later)) {
                 let (number, time) = (later.number, format_time(later.wall_time_ms));
                 eprintln!("warning: skipping generation {number} of {time}, which lacks {name}");
