@@ -88,7 +88,7 @@ Each test counts the record and a head up, shuts an ext4 image down without flus
 | PostgreSQL | 0 | an update with `fsync = off` |
 | MinIO with `dirsync` | 0 | the default mount options, as the 0.2.0 manual had them |
 
-Since `dirsync` suffices, MinIO evidently syncs an object's data but not the rename that publishes it. No client can detect that, so it is a step in the manual and the changelog.
+Since `dirsync` suffices, MinIO evidently syncs an object's data but not the rename that publishes it. No client can detect that, so it is a step in the manual; [a second write](bug-minio-loses-writes.md) now guards against its omission.
 At first every cut came during writes, and the MinIO control lost nothing in 2 of 12 runs: the next write's sync commits the journal.
 Three of the cuts now follow the last write.
 The loop device does not model a drive's volatile cache: the tests find a missing sync, not a drive that ignores one.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,6 +17,11 @@ use crate::postgres::DatabaseClient;
 use crate::probe::{self, PROBE_NAME};
 use crate::store_url::{Location, StoreUrl};
 
+/// Damage to the record keeps its version, so its cached copy expires after this time, or later if
+/// its transfers would exceed [`MAX_SCRUB_BYTES_PER_SECOND`]. A head is rewritten more often.
+const MIN_CACHE_DURATION: Duration = Duration::from_secs(5);
+const MAX_SCRUB_BYTES_PER_SECOND: u64 = 4096;
+
 /// One store. Clones share their connections and their cached copies of the objects.
 ///
 /// Every call is cancel-safe. After a call that is dropped or times out, the next one uses a new
@@ -27,6 +33,8 @@ struct Shared {
     url: StoreUrl,
     backend: Backend,
     objects: Mutex<HashMap<ObjectName, Arc<dyn Object>>>,
+    /// When the cached copy of the record expires.
+    record_expiry: Mutex<Option<Instant>>,
 }
 
 enum Backend {
@@ -47,13 +55,28 @@ impl ReservationStore {
             Location::Database(database) => Backend::Database(DatabaseClient::new(database)),
             Location::Directory(directory) => Backend::Directory(directory.clone()),
         };
-        Ok(Self(Arc::new(Shared { url, backend, objects: Mutex::default() })))
+        Ok(Self(Arc::new(Shared {
+            url,
+            backend,
+            objects: Mutex::default(),
+            record_expiry: None.into(),
+        })))
     }
 
     /// Returns the object as of some time during this call, or `None` if it is absent.
-    /// Every call asks the store; only a changed object is transferred.
+    /// Every call asks the store; only a changed object, or an expired record, is transferred.
     pub async fn read(&self, name: ObjectName) -> Result<Option<Versioned>, StoreError> {
-        self.convert_result(self.get_object(name).read().await)
+        let (now, is_record) = (Instant::now(), name == ObjectName::Record);
+        if is_record && self.0.record_expiry.lock().take_if(|expiry| *expiry <= now).is_some() {
+            self.0.objects.lock().remove(&name);
+        }
+        let object = self.convert_result(self.get_object(name).read().await)?;
+        if let Some(record) = object.as_ref().filter(|_| is_record) {
+            let scrub_seconds = record.bytes.len() as u64 / MAX_SCRUB_BYTES_PER_SECOND;
+            let duration = Duration::from_secs(scrub_seconds).max(MIN_CACHE_DURATION);
+            self.0.record_expiry.lock().get_or_insert(now + duration);
+        }
+        Ok(object)
     }
 
     /// Replaces the object if its version is `expected_version`; `None` expects it to be absent.

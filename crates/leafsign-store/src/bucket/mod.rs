@@ -29,6 +29,7 @@ pub(crate) struct BucketClient {
     store: Arc<dyn ObjectStore>,
     provider: Provider,
     prefix: Path,
+    /// `false` identifies MinIO.
     checks_existence: OnceCell<bool>,
 }
 
@@ -64,15 +65,12 @@ impl BucketClient {
     async fn probe_existence_check(&self) -> Result<bool> {
         let path = self.prefix.clone().join(ABSENT_PROBE_NAME);
         let version = format!("\"{}\"", generate_id());
-        match self.put_object(&path, Bytes::from_static(b"created"), Some(&version)).await {
-            // The policy of release 0.2.0 names only `record` and `probe`.
-            Ok(Some(_)) | Err(Error::PermissionDenied { .. }) => return Ok(false),
-            result => result?,
-        };
+        if self.put_object(&path, Bytes::from_static(b"created"), Some(&version)).await?.is_some() {
+            return Ok(false);
+        }
         match self.store.get_opts(&path, GetOptions::default()).await {
             Err(error) if is_object_absent(&error) => Ok(true),
-            Ok(_) | Err(Error::PermissionDenied { .. }) => Ok(false),
-            Err(error) => Err(error),
+            result => result.map(|_| false),
         }
     }
 
@@ -110,9 +108,15 @@ impl Object for BucketObject {
         let client = &self.client;
         // The additional reads would hide from the probe that the server ignores a condition.
         let is_probe = self.path.filename() == Some(PROBE_NAME);
+        let probe = client.checks_existence.get_or_try_init(|| client.probe_existence_check());
+        let checks_existence = match probe.await {
+            // The policy of release 0.2.0 names only `record` and `probe`. The next write asks again.
+            Err(Error::PermissionDenied { .. }) => false,
+            result => *result?,
+        };
         // This leaves only a deletion between the read and the write; see journal/store-backends.md.
         if let Some(expected_version) = expected_version
-            && !*client.checks_existence.get_or_try_init(|| client.probe_existence_check()).await?
+            && !checks_existence
             && !is_probe
             && self.clone().read().await?.is_none_or(|object| object.version != expected_version)
         {
@@ -125,7 +129,7 @@ impl Object for BucketObject {
             return Ok(WriteOutcome::Conflict);
         };
         let object = if is_probe || response.e_tag == Some(compute_content_etag(&bytes)) {
-            self.cache_copy(bytes, response.e_tag, response.version)?
+            self.cache_copy(bytes, response.e_tag, response.version).await?
         } else {
             // Only a response with a body names the bytes, so this read has no condition.
             let stored = self.fetch_object(None).await?.filter(|object| object.bytes == bytes);
@@ -144,7 +148,7 @@ impl BucketObject {
             (Ok(response), _) => {
                 let (etag, generation) =
                     (response.meta.e_tag.clone(), response.meta.version.clone());
-                self.cache_copy(response.bytes().await?, etag, generation).map(Some)
+                self.cache_copy(response.bytes().await?, etag, generation).await.map(Some)
             }
             (Err(Error::NotModified { .. }), Some(copy)) => Ok(Some(copy.object)),
             (Err(error), _) if is_object_absent(&error) => Ok(None),
@@ -152,7 +156,19 @@ impl BucketObject {
         }
     }
 
-    fn cache_copy(
+    /// MinIO syncs an object's data, but not the rename that publishes it. The sync of a later object
+    /// commits the file system's journal, and so the rename of the version `etag`.
+    async fn write_barrier(&self, etag: &str) -> BackendResult<()> {
+        let (store, path) = (&self.client.store, Path::parse(format!("{}-barrier", self.path))?);
+        let write = store.put_opts(&path, etag.to_owned().into(), PutMode::Overwrite.into());
+        let Err(error) = write.await else { return Ok(()) };
+        // Only the response may be lost, or another process may have written the barrier.
+        let read = async { store.get_opts(&path, GetOptions::default()).await?.bytes().await };
+        read.await.is_ok_and(|bytes| bytes == etag).then_some(()).ok_or(error.into())
+    }
+
+    /// Returns the object once it is durable.
+    async fn cache_copy(
         &self,
         bytes: Bytes,
         etag: Option<String>,
@@ -161,6 +177,11 @@ impl BucketObject {
         let version =
             if self.client.provider == Provider::Google { generation } else { etag.clone() };
         let (etag, version) = etag.zip(version).ok_or("the response has no ETag or generation")?;
+        if self.client.checks_existence.get() == Some(&false)
+            && self.path.filename() != Some(PROBE_NAME)
+        {
+            self.write_barrier(&etag).await?;
+        }
         let object = Versioned { bytes, version };
         *self.cache.lock() = Some(CachedCopy { etag, object: object.clone() });
         Ok(object)

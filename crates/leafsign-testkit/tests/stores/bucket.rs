@@ -57,6 +57,7 @@ async fn unreachable_store_fails_instead_of_returning_the_cached_copy() {
     let proxy = FaultProxy::start(&server);
     let store = open_store(&proxy.get_store_url("store"));
     let record = write_record(&store, "first", None).await;
+    let earlier_count = proxy.get_counters().request_count;
     proxy.set_fault(StoreFault::Unreachable);
     let (read_result, write_result) = tokio::join!(
         store.read(ObjectName::Record),
@@ -65,7 +66,7 @@ async fn unreachable_store_fails_instead_of_returning_the_cached_copy() {
     for error in [read_result.unwrap_err(), write_result.unwrap_err()] {
         assert!(error.to_string().contains("timed out"), "{error}");
     }
-    assert_eq!(proxy.get_counters().request_count, 3, "a timeout was retried");
+    assert_eq!(proxy.get_counters().request_count - earlier_count, 2, "a timeout was retried");
     proxy.set_fault(StoreFault::None);
     assert_eq!(store.read(ObjectName::Record).await, Ok(Some(record)));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use leafsign_store::{ObjectName, WriteOutcome};
+use leafsign_store::{ObjectName, Versioned, WriteOutcome};
 use leafsign_testkit::firewall::Firewall;
 
 use crate::{HEAD, assert_conflict, assert_read_error, open_store, write_object};
@@ -87,4 +87,15 @@ pub async fn check_concurrent_probes(url: &str) {
         assert_eq!(results, vec![Ok(()); WRITER_COUNT]);
     }
     assert_eq!(stores[0].read(ObjectName::Record).await, Ok(None));
+}
+
+/// `damage_record` must replace the record's bytes by "damage", and keep its version.
+pub async fn check_damaged_record(url: &str, damage_record: impl FnOnce()) {
+    let store = open_store(url);
+    let record = write_object(&store, ObjectName::Record, "intact", None).await;
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(record.clone())));
+    damage_record();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let damaged = Versioned { bytes: "damage".into(), ..record };
+    assert_eq!(store.read(ObjectName::Record).await, Ok(Some(damaged)));
 }

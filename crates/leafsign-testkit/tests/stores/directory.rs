@@ -101,3 +101,14 @@ async fn head_ignores_a_torn_write_and_reports_other_damage() {
     assert_conflict(&store, HEAD, Some(&third)).await;
     assert_eq!(store.read(HEAD).await, Ok(Some(first)));
 }
+
+#[tokio::test]
+async fn cached_copy_does_not_hide_damage_to_the_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("record");
+    let damage_record = || {
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, text.replace("intact", "damage")).unwrap();
+    };
+    contract::check_damaged_record(&format_url(directory.path()), damage_record).await;
+}

@@ -169,3 +169,11 @@ async fn verifies_certificates_and_passwords_as_libpq_does() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_copy_does_not_hide_damage_to_the_record() {
+    let server = PostgresServer::start();
+    let damage_record =
+        || _ = server.run_sql("store", &["UPDATE leafsign_objects SET bytes = 'damage'"]);
+    contract::check_damaged_record(&server.create_store("store"), damage_record).await;
+}

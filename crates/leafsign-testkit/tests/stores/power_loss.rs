@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use leafsign_store::{ObjectName, ReservationStore, WriteOutcome};
+use leafsign_store::object_store::ObjectStoreExt;
+use leafsign_store::{ObjectName, ReservationStore, WriteOutcome, open_bucket};
 use leafsign_testkit::loop_disk::LoopDisk;
 use leafsign_testkit::postgres::PostgresServer;
 use leafsign_testkit::s3::S3Server;
@@ -131,19 +132,17 @@ async fn postgres_keeps_its_writes_and_loses_one_without_fsync() {
 #[ignore = "needs root, for a loop device"]
 async fn minio_keeps_its_writes_with_dirsync() {
     assert!(MANUAL.contains(&format!("ext4 {MINIO_MOUNT_OPTIONS} ")));
-    assert_eq!(count_lost_minio_writes(MINIO_MOUNT_OPTIONS).await, 0);
+    assert_eq!(count_lost_minio_writes(MINIO_MOUNT_OPTIONS).await, (0, 0));
 }
 
-/// Also the control of the test above.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs root, for a loop device"]
-#[should_panic(expected = "known issue: MinIO without dirsync loses confirmed writes")]
-async fn known_issue_minio_without_dirsync_confirms_only_durable_writes() {
-    let lost_count = count_lost_minio_writes("defaults").await;
-    assert_eq!(lost_count, 0, "known issue: MinIO without dirsync loses confirmed writes");
+async fn minio_without_dirsync_keeps_its_writes_and_loses_one_without_a_barrier() {
+    assert_eq!(count_lost_minio_writes("defaults").await, (0, 1));
 }
 
-async fn count_lost_minio_writes(mount_options: &str) -> u64 {
+/// Returns how many writes of the store are lost, and how many of one plain PUT.
+async fn count_lost_minio_writes(mount_options: &str) -> (u64, u64) {
     let disk = LoopDisk::create(mount_options);
     let server = S3Server::start_in(Some(&disk.mount_point));
     let restart = || {
@@ -151,5 +150,14 @@ async fn count_lost_minio_writes(mount_options: &str) -> u64 {
         disk.restore_power();
         server.restart();
     };
-    count_lost_writes(&server.get_store_url("store"), &disk, restart).await
+    let url = server.get_store_url("store");
+    let lost_count = count_lost_writes(&url, &disk, restart).await;
+
+    let (client, prefix) = open_bucket(&url).unwrap();
+    let value = read_counter(&url, HEAD).await + 1;
+    disk.sync_all();
+    client.put(&prefix.join(HEAD.to_string()), value.to_string().into()).await.unwrap();
+    disk.cut_power();
+    restart();
+    (lost_count, value - read_counter(&url, HEAD).await)
 }
