@@ -68,7 +68,6 @@ The mutant in which a claim ignored the record's generation survived, because ra
 ## What remains
 | limit | test |
 |---|---|
-| Between the retirement of the old stores and the fill of most new ones, a restore needs `--stores-lost`. | `shows_limit_of_restore_during_move` |
 | A reverted leader forks its two followers, and its own head's mark is on no disk. No log passes a majority, so only a restore resumes. | `shows_limit_of_mark_on_no_disk` |
 | The code still compares the logs' ends (3), which protects a commit that one store has lost. If that prevents an election, the status asks for a restore. | `ComparesLogEnds` |
 | A snapshot holds a request that creates a head or a record, and resumes after that object was lost again. The code creates a record without a new commit (9). | `catches_counted_recreated_head`, `catches_fill_from_snapshot` show the effect |

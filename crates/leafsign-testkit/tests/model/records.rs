@@ -21,6 +21,8 @@ const MOVE_AND_LOSS: Bounds = Bounds { moves: 1, ..REFILL };
 
 /// Moves from one store to three, two of which are then filled and claimed by a restore.
 const RESTORE_DURING_FILL: &[Action] = &[
+    Action::WritePlaceholder { epoch: 0, store: 1 },
+    Action::WritePlaceholder { epoch: 0, store: 2 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
     Action::WriteRecord { write: 0, store: 0 },
     Action::FinishWrite { write: 0 },
@@ -31,6 +33,8 @@ const RESTORE_DURING_FILL: &[Action] = &[
     Action::Claim { epoch: 1, store: 1 },
 ];
 const FINISH_MOVE: &[Action] = &[
+    Action::WritePlaceholder { epoch: 0, store: 1 },
+    Action::WritePlaceholder { epoch: 0, store: 2 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
     Action::WriteRecord { write: 0, store: 0 },
     Action::FinishWrite { write: 0 },
@@ -41,6 +45,17 @@ const FINISH_MOVE: &[Action] = &[
     Action::WriteRecord { write: 2, store: 0 },
     Action::WriteRecord { write: 2, store: 1 },
     Action::WriteRecord { write: 2, store: 2 },
+    Action::FinishWrite { write: 2 },
+];
+const FILL_ONE_STORE: &[Action] = &[
+    Action::WritePlaceholder { epoch: 0, store: 3 },
+    Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
+    Action::WriteRecord { write: 0, store: 0 },
+    Action::WriteRecord { write: 0, store: 1 },
+    Action::FinishWrite { write: 0 },
+    Action::WriteRecord { write: 1, store: 3 },
+    Action::FinishWrite { write: 1 },
+    Action::WriteRecord { write: 2, store: 3 },
     Action::FinishWrite { write: 2 },
 ];
 const RESTORE_SECOND_EPOCH: &[Action] = &[
@@ -74,8 +89,12 @@ define_model_tests! {
         (create_config(THREE_STORES, Bounds { restores: 2, ..REFILL })),
     ]
     counterexamples: [
-        shows_limit_of_restore_during_move:
-            (create_config(ALL_REPLACED, MOVE), RestoresDuringMove) => RESTORABLE,
+        catches_move_without_placeholders:
+            (create_config(ALL_REPLACED, MOVE), OmitsPlaceholders) => RESTORABLE,
+        catches_inheritance_without_retirement:
+            (create_config(TO_ONE_STORE, MOVE), InheritsWithoutRetirement) => LOWER_LEAVES,
+        catches_inheritance_into_empty_store:
+            (create_config(TO_ONE_STORE, MOVE_AND_LOSS), InheritsIntoEmptyStore; FILL_ONE_STORE) => LOWER_LEAVES,
         catches_minority_write:
             (create_config(THREE_STORES, RESTORE), AcceptsMinorityWrite) => LOWER_LEAVES,
         catches_ignored_owner: (create_config(THREE_STORES, RESTORE), IgnoresOwner) => LOWER_LEAVES,

@@ -133,3 +133,51 @@ define_model_tests! {
             (create_config(Bounds { upgrades: 1, ..TWO_KEYS }), TrustsAbsentCeiling) => LOWER_LEAVES,
     ]
 }
+
+mod kept_history {
+    use leafsign_testkit::model::LOWER_LEAVES;
+    use leafsign_testkit::model::restore::kept_history::Mutant::*;
+    use leafsign_testkit::model::restore::kept_history::{
+        Config, KEEPS_BINDINGS, KeptHistoryModel,
+    };
+
+    const ONE_BALLOT: Config =
+        Config { entry_count: 3, election_count: 0, requires_overtaken_bindings: false };
+
+    crate::define_model_tests! {
+        KeptHistoryModel;
+        safe: [(ONE_BALLOT), (Config { entry_count: 2, election_count: 1, ..ONE_BALLOT })]
+        deep: [(Config { election_count: 1, ..ONE_BALLOT })]
+        counterexamples: [
+            shows_limit_of_overtaken_log:
+                (Config { requires_overtaken_bindings: true, ..ONE_BALLOT }) => KEEPS_BINDINGS,
+            catches_whole_log_kept: (ONE_BALLOT, KeepsWholeLog) => LOWER_LEAVES,
+            catches_ignored_heads: (ONE_BALLOT, IgnoresHeads) => KEEPS_BINDINGS,
+            catches_one_head_counted: (ONE_BALLOT, CountsOneHead) => LOWER_LEAVES,
+            catches_mark_beyond_log: (ONE_BALLOT, CountsMarkBeyondLog) => LOWER_LEAVES,
+        ]
+    }
+}
+
+mod timeline {
+    use leafsign_testkit::model::LOWER_LEAVES;
+    use leafsign_testkit::model::restore::timeline::Mutant::*;
+    use leafsign_testkit::model::restore::timeline::{Config, SEALS, SPARES, TimelineModel};
+
+    const TWO_RESTORES: Config =
+        Config { entry_count: 3, restore_count: 2, restores_below_lost_mark: false };
+    const NO_RESTORE: Config = Config { entry_count: 5, restore_count: 0, ..TWO_RESTORES };
+
+    crate::define_model_tests! {
+        TimelineModel;
+        safe: [(TWO_RESTORES), (NO_RESTORE)]
+        counterexamples: [
+            shows_limit_of_restore_below_a_lost_mark:
+                (Config { restores_below_lost_mark: true, ..TWO_RESTORES }) => SEALS,
+            catches_coverage_without_lower_end: (TWO_RESTORES, OmitsLowerEnd) => SEALS,
+            catches_forgotten_coverage: (TWO_RESTORES, KeepsOnlyLatestCoverage) => SPARES,
+            catches_skip_from_log_end: (NO_RESTORE, SkipsFromLogEnd) => LOWER_LEAVES,
+            catches_branch_located_by_ballot: (NO_RESTORE, LocatesByBallotAlone) => LOWER_LEAVES,
+        ]
+    }
+}

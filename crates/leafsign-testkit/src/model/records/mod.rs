@@ -10,7 +10,7 @@ mod state;
 pub use self::state::State;
 use super::Model;
 
-pub const RESTORABLE: &str = "outside a move, some list of intact stores allows a restore";
+pub const RESTORABLE: &str = "some list of intact stores allows a restore";
 pub const MOVE_FINISHES: &str = "an interrupted move finishes, unless a restore or a loss stops it";
 
 pub type RecordsModel = Model<State>;
@@ -70,8 +70,12 @@ pub enum Mutant {
     RaisesWhileFilling,
     /// A snapshot from the move creates a record that was lost after the move.
     FillsFromSnapshot,
-    /// Not a removed rule: [`RESTORABLE`] is also required during a move.
-    RestoresDuringMove,
+    /// A move retires the old records before each new store has a placeholder.
+    OmitsPlaceholders,
+    /// A restore inherits the ceilings of old records of which no majority is retired.
+    InheritsWithoutRetirement,
+    /// A restore inherits ceilings although a new store has no record.
+    InheritsIntoEmptyStore,
 }
 
 /// What a leader writes to the records.
@@ -90,6 +94,11 @@ pub enum Purpose {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Action {
+    /// Writes a placeholder to a store that only the next generation has.
+    WritePlaceholder {
+        epoch: u8,
+        store: usize,
+    },
     /// For `Retire`, this commits the start of a move.
     BeginWrite {
         epoch: u8,
@@ -108,6 +117,10 @@ pub enum Action {
     BeginRestore {
         epoch: u8,
         generation: u8,
+    },
+    /// The restore reads the ceilings that an unfinished fill would have written.
+    InheritCeilings {
+        epoch: u8,
     },
     Claim {
         epoch: u8,

@@ -30,6 +30,8 @@ struct Record {
     owner: u8,
     ceiling: u8,
     is_retired: bool,
+    /// It belongs to no generation's stores, and shows that its store has held no later one.
+    is_placeholder: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -37,6 +39,8 @@ struct History {
     generation: u8,
     ceiling: u8,
     phase: Phase,
+    /// Whether its claim also takes the records of earlier generations.
+    has_inherited: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -82,7 +86,8 @@ impl Protocol for State {
             match self.histories[usize::from(epoch)] {
                 // Clock error can order the epochs of two restores either way.
                 None => {
-                    let generations = self.records.iter().flatten().map(|record| record.generation);
+                    let records = self.records.iter().flatten();
+                    let generations = records.map(|it| it.generation + u8::from(it.is_retired));
                     let generations = 0..=generations.max().unwrap_or(0);
                     actions.extend(
                         generations.map(|generation| Action::BeginRestore { epoch, generation }),
@@ -110,16 +115,37 @@ impl Protocol for State {
 
     fn apply_action(&mut self, model: &RecordsModel, action: Action) {
         match action {
+            Action::WritePlaceholder { epoch, store } => {
+                let generation = self.get_history_mut(epoch).generation;
+                self.records[store] = Some(Record {
+                    generation,
+                    owner: epoch,
+                    ceiling: 0,
+                    is_retired: true,
+                    is_placeholder: true,
+                });
+            }
             Action::BeginWrite { epoch, purpose } => self.begin_write(model, epoch, purpose),
             Action::WriteRecord { write, store } => self.write_record(model, write, store),
             Action::FinishWrite { write } => self.finish_write(model, write),
             Action::BeginRestore { epoch, generation } => {
                 let phase = Phase::Claiming { claimed_stores: 0, confirmed_stores: 0 };
                 self.histories[usize::from(epoch)] =
-                    Some(History { generation, ceiling: 0, phase });
+                    Some(History { generation, phase, ..History::default() });
+            }
+            Action::InheritCeilings { epoch } => {
+                let generation = self.get_history_mut(epoch).generation;
+                let ceiling = self.find_inherited_ceiling(model, generation).unwrap_or_default();
+                let own = self.get_history_mut(epoch);
+                (own.ceiling, own.has_inherited) = (ceiling, true);
             }
             Action::Claim { epoch, store } => {
+                let History { generation, ceiling, has_inherited, .. } =
+                    *self.get_history_mut(epoch);
                 let record = self.records[store].get_or_insert_default();
+                if has_inherited && record.generation < generation {
+                    *record = Record { generation, ceiling, ..Record::default() };
+                }
                 if !model.has_mutant(Mutant::OmitsClaim) {
                     record.owner = epoch;
                 }
@@ -160,8 +186,10 @@ impl Protocol for State {
             Property::always(RESTORABLE, |model, state: &State| {
                 let mut generations = 0..model.config.store_lists.len() as u8;
                 state.has_lost_record(model)
-                    || (state.is_moving() && !model.has_mutant(Mutant::RestoresDuringMove))
-                    || generations.any(|generation| state.has_claimable_majority(model, generation))
+                    || generations.any(|generation| {
+                        state.has_claimable_majority(model, generation)
+                            || state.find_inherited_ceiling(model, generation).is_some()
+                    })
             }),
             Property::always(MOVE_FINISHES, |model, state: &State| {
                 let has_restore = state.histories[1..].iter().any(Option::is_some);
@@ -172,6 +200,10 @@ impl Protocol for State {
             }),
             Property::sometimes("a record is refilled", |_, state: &State| {
                 state.writes.iter().any(|write| write.empty_stores & write.written_stores != 0)
+            }),
+            Property::sometimes("a restore signs with inherited ceilings", |_, state: &State| {
+                state.spending_epochs == 0b11
+                    && state.histories[1].is_some_and(|it| it.has_inherited)
             }),
             Property::sometimes("a restore signs after a move", |_, state: &State| {
                 state.spending_epochs == 0b11
@@ -192,6 +224,13 @@ impl State {
         let Phase::Claiming { claimed_stores, confirmed_stores } = own.phase else { return };
         let is_claimed = model.has_majority(own.generation, claimed_stores)
             || (claimed_stores != 0 && model.has_mutant(Mutant::ClaimsMinority));
+        if claimed_stores == 0
+            && !own.has_inherited
+            && !self.has_claimable_majority(model, own.generation)
+            && self.find_inherited_ceiling(model, own.generation).is_some()
+        {
+            actions.push(Action::InheritCeilings { epoch });
+        }
         // The confirmation can only stop a restore, and only a lost record makes it necessary.
         let needs_confirmation = model.config.bounds.store_losses > 0
             && !model.has_mutant(Mutant::OmitsClaimConfirmation);
@@ -200,6 +239,8 @@ impl State {
         {
             actions.push(Action::FinishRestore { epoch });
         }
+        let claims_absent_record = model.has_mutant(Mutant::ClaimsAbsentRecord)
+            || (own.has_inherited && model.has_mutant(Mutant::InheritsIntoEmptyStore));
         for store in list_bits(model.get_stores(own.generation) & !confirmed_stores) {
             let record = self.records[store];
             if claimed_stores & 1 << store != 0 {
@@ -207,8 +248,10 @@ impl State {
                     actions.push(Action::ConfirmClaim { epoch, store });
                 }
             } else if confirmed_stores == 0
-                && record.map_or(model.has_mutant(Mutant::ClaimsAbsentRecord), |record| {
-                    record.owner < epoch && record.is_claimable(model, own.generation)
+                && record.map_or(claims_absent_record, |record| {
+                    record.owner < epoch
+                        && (record.is_claimable(model, own.generation)
+                            || (own.has_inherited && record.generation < own.generation))
                 })
             {
                 actions.push(Action::Claim { epoch, store });
@@ -230,10 +273,24 @@ impl State {
             Phase::Filling => model.has_mutant(Mutant::RaisesWhileFilling),
         };
         let is_next_list_known = usize::from(own.generation) + 1 < model.config.store_lists.len();
+        let mut may_retire = is_serving && self.remaining.moves > 0 && is_next_list_known;
+        if may_retire && !model.has_mutant(Mutant::OmitsPlaceholders) {
+            let stores = model.get_stores(own.generation + 1) & !model.get_stores(own.generation);
+            // The order of the writes does not matter, since nothing reads a part of them.
+            if let Some(store) = list_bits(stores).find(|store| {
+                self.records[*store].is_none_or(|it| !it.is_placeholder || it.owner != epoch)
+            }) {
+                may_retire = false;
+                let mut records = list_bits(stores).filter_map(|store| self.records[store]);
+                if records.all(|it| it.owner <= epoch && it.generation <= own.generation) {
+                    actions.push(Action::WritePlaceholder { epoch, store });
+                }
+            }
+        }
         let purposes = [
             (Purpose::Raise, may_raise && self.remaining.raises > 0),
             (Purpose::Refill, is_serving && self.remaining_refill_count > 0),
-            (Purpose::Retire, is_serving && self.remaining.moves > 0 && is_next_list_known),
+            (Purpose::Retire, may_retire),
         ];
         let purposes = purposes.into_iter().filter(|(_, is_enabled)| *is_enabled);
         actions.extend(purposes.map(|(purpose, _)| Action::BeginWrite { epoch, purpose }));
@@ -400,15 +457,32 @@ impl State {
         model.has_majority(generation, stores.map(|store| 1 << store).sum())
     }
 
-    fn has_lost_record(&self, model: &RecordsModel) -> bool {
-        self.remaining.store_losses < model.config.bounds.store_losses
+    /// Returns the ceiling with which a restore may finish the fill of `generation`.
+    fn find_inherited_ceiling(&self, model: &RecordsModel, generation: u8) -> Option<u8> {
+        let earlier = generation.checked_sub(1)?;
+        let records = list_bits(model.get_stores(generation)).map(|store| self.records[store]);
+        let is_usable = |record: Option<Record>| {
+            record.map_or(model.has_mutant(Mutant::InheritsIntoEmptyStore), |record| {
+                record.generation < generation || record.is_claimable(model, generation)
+            })
+        };
+        let records = Vec::from_iter(records);
+        let filled = records.iter().flatten().filter(|record| record.generation == generation);
+        let retired_stores = Vec::from_iter(list_bits(model.get_stores(earlier)).filter(|store| {
+            self.records[*store].is_some_and(|record| {
+                (record.generation, record.is_placeholder) == (earlier, false)
+                    && (record.is_retired || model.has_mutant(Mutant::InheritsWithoutRetirement))
+            })
+        }));
+        let is_retired = model.has_majority(earlier, retired_stores.iter().map(|it| 1 << it).sum());
+        let retired = retired_stores.iter().filter_map(|store| self.records[*store]);
+        let ceiling = filled.map(|record| record.ceiling).max();
+        let ceiling = ceiling.or(retired.map(|record| record.ceiling).max().filter(|_| is_retired));
+        ceiling.filter(|_| records.into_iter().all(is_usable))
     }
 
-    fn is_moving(&self) -> bool {
-        self.histories
-            .iter()
-            .flatten()
-            .any(|own| matches!(own.phase, Phase::Retiring | Phase::Filling))
+    fn has_lost_record(&self, model: &RecordsModel) -> bool {
+        self.remaining.store_losses < model.config.bounds.store_losses
     }
 
     fn get_history_mut(&mut self, epoch: u8) -> &mut History {
