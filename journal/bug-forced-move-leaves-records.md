@@ -12,6 +12,11 @@ A replica that resumed from a snapshot could also repeat an answered move, which
 
 Retiring only the stores that answer was rejected, since the others can return. The generation as the precondition was rejected, since a refill or a refusal does not change it.
 
+A model-made test of this fix found two more cases:
+
+- A refill or a restore on other stores retired nothing, with the same result. Every cold start now logs the stores that it leaves, and its first leader raises no ceiling before it has tried them. Data from before cluster version 4 cannot log them.
+- `--stores-lost` was ignored once a plain move to the same stores had stalled in its retirement, and signing stopped. It now forces that move.
+
 ## Cost
 
 A forced move needs cluster version 4, and waits for one failed request to each lost store. The leader polls a store that never returns for ever.

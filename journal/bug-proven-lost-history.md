@@ -30,7 +30,8 @@ Rejected:
 - **Counting every mark from before the last entry's time as proof.** Simulator seed 7149 then refused intact stores, after a signer resumed with an old clock. A time now counts only for a mark beyond the heads.
 - **Older marks in each signer, at growing intervals.** They prove a shared prefix, but overstate its age by the ratio of the intervals, and a clone's new signer has none.
 
-The restore model has one history at a time and no seals, so it was not extended.
+The model `restore::timeline` checks the coverage and the branch. Writing it showed that a rollback can repeat a ballot, so that a later outage in that ballot passed for the branch.
+The gap must now contain the mark's time, and without that time the branch is the epoch's first gap. The model also shows that a restore can cover a mark that an earlier rollback lost, since it compares positions.
 
 ## Cost
 

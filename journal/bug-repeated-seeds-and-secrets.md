@@ -26,12 +26,16 @@ Refusing repeats in the ledger alone was rejected: it forgets ended tokens, and 
 Requiring a VM generation ID was rejected, because nothing can check that the hypervisor changes it.
 
 **What remains.** Two secrets for the same caller, team, role and lifetime coincide if the clock repeats to the nanosecond too. The ledger then refuses the second, unless the first has ended.
-A model-made test of this fix found that a backup with only one of two keys that 0.3.0 made from one seed restores that key unfrozen. If their heights differ, it then repeats the other's leaves.
-The stores hold only a hash of the lost key, so a fix needs each key's identifier in the record. `known_issue_restore_keeps_a_key_frozen_whose_twin_it_loses` shows it.
 TLS draws its keys and nonces inside its library.
 
-**Cost.** None measured; each derivation is one hash.
+**A lost twin.** A model-made test of this fix found that a backup with only one of two keys that 0.3.0 made from one seed restored that key unfrozen. If their heights differed, it repeated the other's leaves.
+The record now ends with the start of each key's `I`, which 0.3.0 ignores. A restore of data from before cluster version 4 freezes each key whose `I` a lost or kept key has too.
+If only 0.3.0 recorded a lost key, its `I` is unknown, and the restore freezes every key. Recomputing the lost key from each kept seed was rejected: the record lacks its parameters, and a tall tree takes hours.
 
-**Tests.** `repeated_random` runs real processes with a `getrandom` that always returns the same bytes, also 0.3.0, which creates two keys with one seed before its upgrade.
+If the stores are lost too, or 0.3.0 did the restore, nothing is frozen. In the first case, the backup and the empty stores are the same bytes whether or not the twin was ever created.
+
+**Cost.** None measured; each derivation is one hash. The record grows by 9 bytes a key.
+
+**Tests.** `repeated_random` runs real processes with a `getrandom` that always returns the same bytes, also 0.3.0, which creates two keys with one seed before its upgrade, or before a restore that loses one.
 `shares_nothing_between_keys_whose_origin_or_random_bytes_differ` varies each input. In the simulator, every key build of a process draws the same bytes,
 a resumed replica repeats its entropy, and the checker refuses two names for one public key.

@@ -12,6 +12,16 @@ Keeping whatever most heads are at or beyond was rejected. A mark beyond the log
 The kept binding would then be uncommitted, and its retry would sign with a leaf that the other history has used.
 
 So one case is open: a binding in a snapshot's last entries is dropped if the heads have moved on and no node's mark names it. Its retry gets a new leaf, and none is reused.
+No restore can do better, since these two histories leave the same log and heads that differ only in a hash:
+
+1. The snapshot is taken after the entry is committed and answered. The ledger runs on.
+2. The snapshot is taken after every disk has the entry, and before any head does. All replicas return to an earlier memory snapshot, and bind that leaf to another request in the same ballot. The ledger runs on.
+
+A head has a fixed size, so it cannot prove every earlier entry. Logging each commit before its reply would not do either: the disk that survives can hold the entry without that record.
+The model `restore::kept_history` has both results, as `shows_limit_of_overtaken_log` and `catches_mark_beyond_log`.
+
+Likewise, a backup and the stores are the same whether or not a token was created and revoked after it. So the restored ledger accepts that secret as new, if an admin submits it.
+Keeping every revocation in the record was rejected: each raise of a ceiling rewrites the record, and revocations never expire.
 
 A restore also trusts the ceilings only if every store answers with the record, or with `--stores-intact`. A majority of one stale and one rolled-back store lacks a ceiling.
 
@@ -21,4 +31,4 @@ A restore without every replica, or without every record, needs one more option.
 
 ## Tests
 
-`tests/simulator/kept_entries.rs`, with `known_issue_restore_keeps_the_last_binding_of_a_snapshot` for the open case.
+`tests/simulator/kept_entries.rs`, with `known_issue_restore_keeps_the_last_binding_of_a_snapshot` and `known_issue_restore_refuses_a_secret_that_the_lost_history_revoked` for the open cases.

@@ -183,6 +183,8 @@ pub struct RecoveryPlan {
     /// The start of the skip by time, if that is an epoch's start because the log does not show
     /// when another history branched off.
     pub assumed_branch_time_ms: Appended<Option<u64>>,
+    /// The keys that a restore freezes, because they may share their seed with another key.
+    pub frozen_keys: Appended<Vec<String>>,
 }
 
 impl RecoveryPlan {

@@ -45,8 +45,23 @@ pub enum MoveStep {
 pub struct StoreCommandState {
     /// A command names this count, so a copy of an answered one is refused.
     pub answered_count: u64,
-    /// The stores that a move with `--stores-lost` has left, and whose record does not say so yet.
+    /// The stores that a cold start or a move with `--stores-lost` has left, and whose record does not say so yet.
     pub unretired_urls: Vec<String>,
+}
+
+impl StoreCommandState {
+    /// Adds every store of `placement`. A restore could inherit into an abandoned destination too.
+    pub fn leave_stores(&mut self, placement: &StorePlacement) {
+        let StoreLayout { record_urls, head_urls } = &placement.layout;
+        let abandoned = placement.pending_move.iter().flat_map(|it| &it.destination.record_urls);
+        self.unretired_urls.extend(record_urls.iter().chain(head_urls).chain(abandoned).cloned());
+    }
+
+    /// Removes duplicates, and the stores in which `layout` has its records.
+    pub fn enter_stores(&mut self, layout: &StoreLayout) {
+        let mut store_ids = compute_store_ids(&layout.record_urls);
+        self.unretired_urls.retain(|url| store_ids.insert(compute_store_id(url)));
+    }
 }
 
 impl StorePlacement {

@@ -8,13 +8,15 @@ use std::collections::BTreeSet;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use compact_str::CompactString;
-use leafsign_protocol::{Ballot, Epoch, Mark, decode, encode};
+use leafsign_protocol::{Appended, Ballot, Epoch, Mark, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::ceiling_id::CeilingId;
+use super::ceiling_id::{CeilingId, SeedId};
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
+use super::placement::StorePlacement;
+use crate::state::KeyIdentity;
 
 const HEADER_BYTES: usize = 640;
 
@@ -24,7 +26,7 @@ pub struct Record {
     pub origin: Epoch,
     /// The store that this copy was written to, so that a copied bucket counts as empty.
     pub store_id: u64,
-    /// The stores of which a majority must accept a write.
+    /// The stores of which a majority must accept a write. Empty in a placeholder.
     pub store_ids: BTreeSet<u64>,
     /// No earlier epoch writes the record.
     pub owner: Epoch,
@@ -62,6 +64,9 @@ pub struct RecordedKey {
     pub ceiling: u64,
     /// Empty if it is unknown.
     pub name: CompactString,
+    /// Appended to the record. Release 0.3.0 ignores it, and removes it with its next write.
+    #[serde(skip)]
+    pub seed_id: Option<SeedId>,
 }
 
 /// A committed entry, with the ledger's clocks after it.
@@ -80,6 +85,19 @@ pub struct RecordedTerm {
 }
 
 impl RecordedKey {
+    pub fn new(identity: &KeyIdentity, ceiling: u64) -> Self {
+        Self { name: identity.name.clone(), ..Self::from_public_key(&identity.public_key, ceiling) }
+    }
+
+    pub fn from_public_key(public_key: &[u8], ceiling: u64) -> Self {
+        let seed_id = SeedId::from_public_key(public_key);
+        Self { seed_id, ..Self::from_ceiling(CeilingId::from_public_key(public_key), ceiling) }
+    }
+
+    pub fn from_ceiling(id: CeilingId, ceiling: u64) -> Self {
+        Self { id, ceiling, name: "".into(), seed_id: None }
+    }
+
     /// Returns the name by which an operator refers to the key.
     pub fn format_name(&self) -> String {
         if self.name.is_empty() { hex::encode(self.id.0) } else { self.name.to_string() }
@@ -90,6 +108,20 @@ impl Record {
     pub fn find_ceiling(&self, id: CeilingId) -> Option<u64> {
         let index = self.keys.binary_search_by_key(&id, |key| key.id).ok()?;
         Some(self.keys[index].ceiling)
+    }
+
+    /// Returns this record as a *placeholder*, which belongs to no set, and whose ceilings may be stale.
+    /// It sends a restore to the stores of `placement`, and shows that its store held no later record.
+    pub fn into_placeholder(self, owner: Epoch, placement: &StorePlacement) -> Self {
+        Self {
+            owner,
+            store_ids: BTreeSet::new(),
+            generation: placement.generation,
+            successor_urls: Some(placement.layout.record_urls.clone()),
+            head_urls: placement.layout.head_urls.clone(),
+            is_format_1: false,
+            ..self
+        }
     }
 
     /// Returns the latest epoch that a history must have reached to rely on this record.
@@ -118,6 +150,10 @@ impl Record {
                 is_changed |= !self.is_format_1;
                 kept.name = std::mem::take(&mut added.name);
             }
+            if kept.seed_id.is_none() && added.seed_id.is_some() {
+                is_changed |= !self.is_format_1;
+                kept.seed_id = added.seed_id;
+            }
             true
         });
         is_changed || self.keys.len() > key_count
@@ -132,7 +168,8 @@ impl Record {
             true => encode(&Vec::from_iter(self.keys.iter().map(|key| (key.id, key.ceiling)))),
             false => {
                 let Self { keys, generation, successor_urls, resumed_epoch, head_urls, .. } = self;
-                encode(&(keys, generation, successor_urls, resumed_epoch, head_urls))
+                let seed_ids = Vec::from_iter(keys.iter().map(|key| key.seed_id));
+                encode(&(keys, generation, successor_urls, resumed_epoch, head_urls, seed_ids))
             }
         });
         append_tag(&mut bytes, key);
@@ -145,12 +182,14 @@ impl Record {
             .ok_or(FormatError::Unauthentic)?;
         match split_version(header)? {
             (1, fields) => {
-                let create_key = |(id, ceiling)| RecordedKey { id, ceiling, name: "".into() };
+                let create_key = |(id, ceiling)| RecordedKey::from_ceiling(id, ceiling);
                 let keys = decode::<Vec<_>>(body)?.into_iter().map(create_key).collect();
                 Ok(Self { is_format_1: true, keys, ..decode(fields)? })
             }
             (2, fields) => {
-                let (keys, generation, successor_urls, resumed_epoch, head_urls) = decode(body)?;
+                let (mut keys, generation, successor_urls, resumed_epoch, head_urls, seed_ids) =
+                    decode::<(Vec<RecordedKey>, _, _, _, _, Appended<Vec<_>>)>(body)?;
+                keys.iter_mut().zip(seed_ids.0).for_each(|(key, seed_id)| key.seed_id = seed_id);
                 Ok(Self {
                     keys,
                     generation,

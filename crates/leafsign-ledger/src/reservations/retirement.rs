@@ -1,7 +1,7 @@
 //! Retires the records that a move with `--stores-lost` has left behind (S9).
 //!
-//! Such a move cannot wait for a majority of them. So each one that answers gets the new generation,
-//! which alone refuses a restore, and the others are tried again without a time limit.
+//! Such a move cannot wait for a majority of them. So each one that answers becomes a placeholder of the
+//! new generation, which alone refuses a restore, and the others are tried again without a time limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -67,14 +67,7 @@ impl Retirement {
                     if stored.generation >= generation {
                         return true;
                     }
-                    let successor_urls = Some(placement.layout.record_urls.clone());
-                    let record = Record {
-                        owner,
-                        generation,
-                        successor_urls,
-                        is_format_1: false,
-                        ..Record::clone(stored)
-                    };
+                    let record = Record::clone(stored).into_placeholder(owner, placement);
                     objects.write_record(now, &address, record);
                     return false;
                 }

@@ -254,7 +254,7 @@ impl LedgerState {
     /// Returns [`Self::absent_ceilings`] as the record holds them.
     pub fn list_absent_keys(&self) -> impl Iterator<Item = RecordedKey> {
         let ceilings = self.absent_ceilings.iter();
-        ceilings.map(|(id, ceiling)| RecordedKey { id: *id, ceiling: *ceiling, name: "".into() })
+        ceilings.map(|(id, ceiling)| RecordedKey::from_ceiling(*id, *ceiling))
     }
 
     /// Returns this state after the unapplied entries among the first `entry_count` of `log`, without

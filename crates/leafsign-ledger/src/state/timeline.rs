@@ -102,7 +102,7 @@ impl Timeline {
     }
 
     /// Returns when the other history branched off. It ran in a gap of this one if it continued the
-    /// ballot that the gap interrupts, and had answered by the gap's end, give or take `margin_ms`.
+    /// ballot that the gap interrupts, and answered during the gap, give or take `margin_ms`.
     /// Any other history, such as a clone, is known to share only the first entry of its epoch.
     pub fn find_branch(
         &self,
@@ -111,13 +111,20 @@ impl Timeline {
         answer_time_ms: u64,
         margin_ms: u64,
     ) -> Branch {
-        let mut gaps = self.gaps.iter().filter(|gap| {
-            gap.last_batch.ballot() == position.ballot() && gap.last_batch < position
+        let gaps = self.gaps.iter().filter(|gap| {
+            gap.last_batch.term.epoch == position.term.epoch && gap.last_batch < position
         });
-        if let Some(first) = gaps.clone().next()
-            && gaps.any(|gap| answer_time_ms <= gap.end_ms + margin_ms)
+        let is_in_ballot = |gap: &Gap| gap.last_batch.ballot() == position.ballot();
+        let has_answer = |gap: &Gap| {
+            let times_ms = gap.start_ms.saturating_sub(margin_ms)..=gap.end_ms + margin_ms;
+            answer_time_ms == 0 || times_ms.contains(&answer_time_ms)
+        };
+        // A rollback can repeat a ballot, so the other history may have run in an earlier gap.
+        if gaps.clone().any(|gap| is_in_ballot(gap) && has_answer(gap))
+            && let Some(first) = gaps.clone().find(|gap| is_in_ballot(gap) || has_answer(gap))
         {
-            return Branch { time_ms: first.start_ms, is_located: true };
+            let is_located = answer_time_ms > 0 || is_in_ballot(first);
+            return Branch { time_ms: first.start_ms, is_located };
         }
         let unrecorded = self.list_unrecorded_epochs(header, None);
         let mut epochs = self.epochs.iter().chain(&unrecorded);
@@ -157,3 +164,33 @@ impl Timeline {
 }
 
 const _: () = assert!(crate::timing::IDLE_ENTRY_INTERVAL.as_millis() < MIN_GAP_MS as u128);
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::Term;
+
+    use super::*;
+
+    /// Both histories elect the same leader in term 1, and this one has a second outage.
+    #[test]
+    fn does_not_locate_a_branch_by_a_ballot_that_a_rollback_repeated() {
+        let create_position = |number, index| LogPosition {
+            term: Term { number, ..Term::default() },
+            index,
+            ..LogPosition::default()
+        };
+        let mut timeline = Timeline::default();
+        timeline.record_batch(create_position(0, 1), 10_000, 10_000);
+        timeline.record_batch(create_position(1, 2), 10_000, 100_000);
+        timeline.record_batch(create_position(2, 3), 100_000, 200_000);
+        for answer_time_ms in [0, 50_000, 99_900] {
+            let branch = timeline.find_branch(
+                &Header::default(),
+                create_position(1, 9),
+                answer_time_ms,
+                1000,
+            );
+            assert!(branch.time_ms <= 10_000, "answer_time_ms {answer_time_ms}: {branch:?}");
+        }
+    }
+}

@@ -335,7 +335,7 @@ impl World {
     }
 
     /// Sends `request` to a replica, follows redirections, retries as the command does, and returns who replied.
-    pub(super) fn call_coordinator(
+    pub fn call_coordinator(
         &mut self,
         request: OperatorRequest,
     ) -> Result<(Slot, Reply), Violation> {

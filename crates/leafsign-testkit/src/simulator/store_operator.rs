@@ -1,7 +1,7 @@
 //! What the operator does about the stores: refills, moves, and the configuration for a restore.
 
 use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::compute_store_ids;
+use leafsign_ledger::reservations::{ObjectName, Record, compute_store_ids};
 use leafsign_protocol::operator::{
     MoveOptions, OperatorError, OperatorRequest, ReplicaStatus, StoreState,
 };
@@ -37,6 +37,16 @@ impl World {
     /// Copies every object to a store that is not in use, as a dump and a restore of it would.
     pub fn copy_store(&mut self, source_index: usize, destination_index: usize) {
         self.stores[destination_index].objects = self.stores[source_index].objects.clone();
+    }
+
+    pub fn is_record_retired(&self, store_index: usize) -> bool {
+        self.stores[store_index].read_record().is_some_and(|record| record.successor_urls.is_some())
+    }
+
+    pub fn delete_object(&mut self, store: NodeId, name: ObjectName) {
+        let NodeId::Store(index) = store else { panic!("{store:?} is not a store") };
+        self.stores[index].objects.remove(&name);
+        self.checker.stores.reload_store(self.now_ms, index, &self.stores[index]);
     }
 
     /// Runs `refill-stores --stores-lost`, if what it asserts is true.
@@ -142,8 +152,19 @@ impl World {
     /// Stores of it with an earlier record, or one of another set, are replaced by empty ones.
     fn prepare_successor_set(&mut self) -> usize {
         let records = self.stores.iter().filter_map(|store| store.read_record());
-        let latest =
-            records.max_by_key(|record| (record.generation, record.successor_urls.is_some()));
+        // A placeholder, or the record of an earlier move, can name a set that is itself retired.
+        let records = Vec::from_iter(records);
+        let is_successor_retired = |record: &Record| {
+            let ids = record.successor_urls.as_deref().map(compute_store_ids);
+            records.iter().any(|other| {
+                Some(&other.store_ids) == ids.as_ref()
+                    && other.successor_urls.is_some()
+                    && other.generation >= record.generation
+            })
+        };
+        let latest = records.iter().max_by_key(|record| {
+            (record.generation, !is_successor_retired(record), record.successor_urls.is_some())
+        });
         let generation = latest.as_ref().map(|record| record.generation);
         let ids = latest.map(|record| {
             record.successor_urls.as_deref().map_or(record.store_ids.clone(), compute_store_ids)

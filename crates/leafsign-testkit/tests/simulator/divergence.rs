@@ -180,3 +180,19 @@ fn skips_from_the_asserted_time_if_the_log_does_not_locate_the_branch() {
     assert_eq!(plan.assumed_branch_time_ms.0, None);
     assert_starts_at_snapshot(excess_ms);
 }
+
+#[test]
+fn refuses_an_asserted_time_after_the_histories_had_parted() {
+    run_to_result(|world| {
+        diverge(world, true)?;
+        wait_for_seal(world)?;
+        let wall_time_ms = world.list_statuses().next().unwrap().wall_time_ms;
+        // The second time is within this log, but after the other history's last answer.
+        for time_ms in [wall_time_ms + 3_600_000, wall_time_ms - 3000] {
+            let mut request = create_time_skip_request(world);
+            request.diverged_at_ms.0 = Some(time_ms);
+            assert_refused(world.recover_restored(request)?, "had already parted");
+        }
+        Ok(())
+    });
+}

@@ -1,9 +1,13 @@
 //! No restore trusts the records that a move with `--stores-lost` has left, and no move is repeated.
 
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, World, run_scenario};
+use leafsign_testkit::simulator::{
+    Fault, MAIN_KEY, NodeId, Property, Settings, World, run_scenario,
+};
 
+use crate::interrupted_moves::stall_fill;
 use crate::script::*;
 
 /// Asserts that `scenario` returns true, and that with `mutant` it returns false or skips too few leaves.
@@ -74,9 +78,7 @@ fn later_leader_retires_the_old_stores_when_they_return() {
 
 /// Stalls a move with two of its three records written, cuts those off, and returns to the first stores.
 fn abandon_unreachable_destination(world: &mut World) -> Outcome {
-    refuse_writes(world, vec![5], 60_000);
-    world.inject_fault(Fault::MoveStores(2));
-    world.run_for(1000)?;
+    stall_fill(world, 2, vec![5], 60_000)?;
     isolate(world, (3..6).map(NodeId::Store).collect(), 60_000);
     force_move(world, 0)
 }
@@ -114,4 +116,73 @@ fn resumed_replica_does_not_repeat_an_answered_move() {
         world.run_for(5000)?;
         Ok(world.get_counters()["move.Retiring"] == move_count)
     });
+}
+
+#[test]
+fn forces_a_move_that_has_stalled_in_its_retirement() {
+    let mut settings = create_settings();
+    settings.timing.max_pause_ms = 5000;
+    assert_passes(&settings, |world| {
+        // The heads stay writable, and the records are not.
+        for index in [1, 2] {
+            world.delete_object(NodeId::Store(index), ObjectName::Record);
+        }
+        world.inject_fault(Fault::MoveStores(2));
+        world.run_for(2000)?;
+        let counters = world.get_counters();
+        assert!(counters.contains_key("move.Retiring") && !counters.contains_key("move.Filling"));
+        force_move(world, 2)
+    });
+}
+
+fn refill_stores(world: &mut World) -> Outcome {
+    let request = OperatorRequest::RefillStores { are_stores_lost: true };
+    world.call_coordinator(request)?.1.expect("the disks are intact");
+    Ok(())
+}
+
+fn skip_by_time(world: &mut World) -> Outcome {
+    let request =
+        RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
+    world.recover_restored(request)?.expect("the skip by time is allowed");
+    Ok(())
+}
+
+/// Runs `start_epoch` on new stores while two old ones fail, and returns whether the third is then retired.
+fn leave_failed_stores(world: &mut World, start_epoch: Scenario) -> Outcome<bool> {
+    sign(world, MAIN_KEY)?;
+    isolate(world, vec![NodeId::Store(1), NodeId::Store(2)], 60_000);
+    world.configure_stores(2);
+    kill(world, list_replicas(world), 0);
+    world.run_for(8000)?;
+    start_epoch(world)?;
+    world.run_for(UNSEAL_NOTICE_MS)?;
+    keep_signing(world, 4000)?;
+    Ok(world.is_record_retired(0))
+}
+
+#[test]
+fn cold_start_on_other_stores_retires_the_earlier_ones() {
+    for start_epoch in [refill_stores, skip_by_time] {
+        let mut is_refused = false;
+        let report = run_scenario(0, create_settings(), |world| {
+            assert!(leave_failed_stores(world, start_epoch)?);
+            is_restore_refused(world, 0).map(|it| is_refused = it)
+        });
+        assert_eq!((is_refused, report.violation), (true, None));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cold start before cluster version 4 retires no store")]
+fn known_issue_cold_start_of_older_data_retires_the_stores_that_it_leaves() {
+    let (settings, mut is_retired) = (Settings { first_version: 3, ..create_settings() }, None);
+    let report = run_scenario(0, settings, |world| {
+        leave_failed_stores(world, refill_stores).map(|it| is_retired = Some(it))
+    });
+    assert_eq!(report.violation, None);
+    assert!(
+        is_retired.unwrap(),
+        "known issue: a cold start before cluster version 4 retires no store"
+    );
 }

@@ -61,14 +61,7 @@ fn repeats_the_protective_change_in_the_last_entry() {
     };
     for (change_index, create_change) in changes.into_iter().enumerate() {
         let report = run_scenario(0, create_settings(), |world| {
-            let (team, token_hash) = (TEAM.into(), TEAM_TOKEN);
-            let creation = AdminRequest::CreateToken {
-                team,
-                token_hash,
-                expires_in_seconds: None,
-                role: None,
-            };
-            let AdminReply::Token(token) = call_admin(world, creation)? else {
+            let Some(Answer::Admin(AdminReply::Token(token), _)) = create_token(world)? else {
                 panic!("expected a token")
             };
             call_admin(world, create_change(token.id))?;
@@ -199,4 +192,29 @@ fn trusts_the_ceilings_without_every_record_only_on_an_assertion() {
         assert_refused(world.recover_restored(RestoreRequest::default())?, "--stores-intact");
         recover_restored(world).map(drop)
     });
+}
+
+fn create_token(world: &mut World) -> Outcome<Option<Answer>> {
+    let (team, token_hash) = (TEAM.into(), TEAM_TOKEN);
+    let request =
+        AdminRequest::CreateToken { team, token_hash, expires_in_seconds: None, role: None };
+    world.call_signer(0, Request::Admin(request), 5000)
+}
+
+/// No disk and no store has held that secret's hash.
+#[test]
+#[should_panic(expected = "known issue: a revoked secret is registered again after a restore")]
+fn known_issue_restore_refuses_a_secret_that_the_lost_history_revoked() {
+    let answer = crate::divergence::run_to_result(|world| {
+        let Some(Answer::Admin(AdminReply::Token(token), _)) = create_token(world)? else {
+            panic!("expected a token")
+        };
+        call_admin(world, AdminRequest::RevokeToken { team: TEAM.into(), id: token.id })?;
+        restore_backup(world, 0)?;
+        create_token(world)
+    });
+    assert!(
+        matches!(answer, Some(Answer::Refusal(_))),
+        "known issue: a revoked secret is registered again after a restore"
+    );
 }

@@ -7,6 +7,7 @@ mod delayed_copies;
 mod divergence;
 mod failover;
 mod forced_moves;
+mod interrupted_moves;
 mod kept_entries;
 mod known_issues;
 mod limits;

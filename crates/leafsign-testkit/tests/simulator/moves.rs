@@ -7,6 +7,7 @@ use leafsign_testkit::simulator::{
 };
 use rayon::prelude::*;
 
+use crate::interrupted_moves::stall_fill;
 use crate::rollbacks::start_drill;
 use crate::script::*;
 
@@ -231,9 +232,8 @@ fn starts_an_epoch_whose_followers_still_have_heads_in_the_old_stores() {
         keep_signing(world, 1500)?;
         take_backup(world)?;
         // The move retires the old stores, and cannot fill the new ones.
-        refuse_writes(world, vec![3, 4, 5], 2000);
-        world.inject_fault(Fault::MoveStores(DESTINATIONS[0]));
-        world.run_for(1900)?;
+        stall_fill(world, DESTINATIONS[0], vec![3, 4, 5], 2000)?;
+        world.run_for(900)?;
         drop_frames_in_flight(world)?;
         world.inject_fault(Fault::EraseDisks(world.list_nodes()));
         world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });

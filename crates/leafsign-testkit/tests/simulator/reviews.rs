@@ -1,6 +1,7 @@
 //! Copied stores, configurations that differ from the log, and false assertions about the stores.
 //! journal/heads-review.md describes each case.
 
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest};
 use leafsign_testkit::simulator::{
@@ -56,6 +57,11 @@ fn counts_no_old_head_after_a_move_to_copies_of_the_stores() {
     assert_passes(&create_settings(), |world| {
         sign(world, MAIN_KEY)?;
         (0..3).for_each(|index| world.copy_store(index, index + 3));
+        // A copied record is refused, since its store could be the original under another URL.
+        world.inject_fault(Fault::MoveStores(DESTINATION_SET));
+        world.run_for(1000)?;
+        assert!(!world.get_counters().contains_key("move.Retiring"));
+        (3..6).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
         world.inject_fault(Fault::MoveStores(DESTINATION_SET));
         world.wait_for_recovery()?;
         keep_signing(world, 2000)?;

@@ -1,7 +1,8 @@
 //! What a skip by time asks of the operator, and when it is needed.
 
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, NodeId, World, run_scenario};
+use leafsign_testkit::simulator::{Fault, NodeId, World};
 
 use crate::divergence::run_to_result;
 use crate::script::*;
@@ -92,33 +93,6 @@ fn known_issue_refuses_a_false_stop_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restore during a move needs the skip by time")]
-fn known_issue_restores_with_intact_stores_between_retirement_and_fill() {
-    const DESTINATION: usize = 2;
-    let mut is_accepted = false;
-    let report = run_scenario(0, create_settings(), |world| {
-        world.inject_fault(Fault::MoveStores(DESTINATION));
-        assert!(world.run_until(3000, |world| world.get_counters().contains_key("move.Retiring"))?);
-        refuse_writes(world, vec![4, 5], 2000);
-        world.run_for(1000)?;
-        assert!(world.get_counters().contains_key("move.Filling"));
-        for store_set in [0, DESTINATION] {
-            world.configure_stores(store_set);
-            world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
-            wait_for_seal(world)?;
-            let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
-            is_accepted = world.recover_restored(request)?.is_ok();
-            if is_accepted {
-                break;
-            }
-        }
-        Ok(())
-    });
-    assert_eq!(report.violation, None);
-    assert!(is_accepted, "known issue: a restore during a move needs the skip by time");
-}
-
-#[test]
 fn refuses_a_stop_time_before_the_last_write_of_a_head() {
     assert_passes(&create_settings(), |world| {
         let stopped_at_ms = Some(get_wall_time_ms(world) + 500);
@@ -166,4 +140,55 @@ fn known_issue_refuses_nothing_lost_after_everything_went_back() {
         Ok(world.recover_nothing_lost()?.is_ok())
     });
     assert!(!is_accepted, "known issue: a false --nothing-lost is accepted");
+}
+
+#[test]
+fn stale_receipt_does_not_replace_the_line_of_a_lost_key() {
+    assert_passes(&create_settings(), |world| {
+        let restore_receipt = |world: &mut World, backup, earlier_receipt| -> Outcome<_> {
+            world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+            wait_for_seal(world)?;
+            let request = RestoreRequest { earlier_receipt, ..world.create_restore_request() };
+            let plan = world.recover_restored(request)?.expect("the stores are intact");
+            world.wait_for_recovery()?;
+            take_backup(world).map(|()| plan.receipt.unwrap())
+        };
+        create_key(world, "second", "h10w2/h5w2")?;
+        take_backup(world)?;
+        let first = restore_receipt(world, 1, None)?;
+        let second = restore_receipt(world, 2, Some(first.clone()))?;
+        restore_receipt(world, 0, Some(second.clone()))?;
+        let latest = restore_receipt(world, 4, Some(first))?;
+        for expected in second.keys {
+            let line = latest.keys.iter().find(|line| line.public_key == expected.public_key);
+            assert!(line.unwrap().wall_time_ms >= expected.wall_time_ms, "{line:?}");
+        }
+        Ok(())
+    });
+}
+
+/// Only the head of the replica that was down is left, and it shows nothing of the last 8 s.
+#[test]
+fn restore_without_most_heads_covers_a_signer_that_returns() {
+    let seal = run_to_result(|world| {
+        let [leader, follower, stopped] = rank_replicas(world)[..] else { unreachable!() };
+        kill(world, vec![stopped], 60_000);
+        keep_signing(world, 8000)?;
+        kill(world, vec![NodeId::Signer(1)], 20_000);
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::EraseDisks(
+            [list_replicas(world), vec![NodeId::Signer(0)]].concat(),
+        ));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        for replica in [leader, follower] {
+            let name = ObjectName::Head(replica.get_slot().unwrap().0);
+            world.delete_object(get_head_store(replica), name);
+        }
+        wait_for_seal(world)?;
+        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
+        world.recover_restored(request)?.expect("the records are intact");
+        world.run_for(25_000)?;
+        Ok(world.find_seal().map(String::from))
+    });
+    assert_eq!(seal, None);
 }

@@ -17,7 +17,7 @@ use crate::commands::cluster::status::{ClusterStatus, State};
 use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
-use crate::receipt_file::{load_receipt, save_receipt};
+use crate::receipt_file::{find_latest_receipt, load_receipt, save_receipt};
 use crate::secrets::generate_token;
 use crate::time::format_time;
 
@@ -162,6 +162,9 @@ async fn recover_restored(
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
+    if args.stores_lost {
+        check_receipt_is_latest(args, &request, &shown_plan)?;
+    }
     if args.dry_run {
         return print_result(options, &describe_plan(&shown_plan), |_| format_plan(&shown_plan));
     }
@@ -228,6 +231,26 @@ async fn check_highest_log(operator: &Operator) -> anyhow::Result<()> {
     }
 }
 
+/// The receipts on this machine outlive every node that knows of their restores.
+fn check_receipt_is_latest(
+    args: &Args,
+    request: &RestoreRequest,
+    plan: &RecoveryPlan,
+) -> anyhow::Result<()> {
+    let origin = plan.receipt.as_ref().context("the restore has no receipt")?.origin;
+    let paths = args.receipt.iter().chain([&args.operator.operator_config]);
+    let receipts = paths.filter_map(|path| find_latest_receipt(get_parent_directory(path), origin));
+    let presented_epoch = request.earlier_receipt.as_ref().map(|receipt| receipt.epoch);
+    match receipts.max().filter(|(epoch, _)| Some(*epoch) > presented_epoch) {
+        Some((epoch, path)) => bail!(
+            "nothing was changed: the restore of epoch {epoch} is later than this command asserts; \
+             pass --receipt {}",
+            quote_path(&path)
+        ),
+        None => Ok(()),
+    }
+}
+
 /// Fails before the stores are claimed if the receipt could not be saved.
 fn check_receipt_output(args: &Args) -> anyhow::Result<()> {
     anyhow::ensure!(
@@ -263,6 +286,7 @@ fn describe_plan(plan: &RecoveryPlan) -> Value {
         "assumed_branch_time_ms": plan.assumed_branch_time_ms,
         "losses": plan.losses,
         "missing_keys": plan.missing_keys,
+        "frozen_keys": plan.frozen_keys,
         "lost_keys": Vec::from_iter(plan.list_key_losses()),
     })
 }
@@ -307,6 +331,14 @@ pub fn format_plan(plan: &RecoveryPlan) -> String {
             false => "the skip exhausts it",
         };
         text += &format!("Key {} can never sign again: {cause}.\n", name.escape_debug());
+    }
+    if !plan.frozen_keys.0.is_empty() {
+        text += &format!(
+            "These keys become frozen, because an earlier release may have generated another key from \
+             the same seed: {}. Unfreeze one only if bytes 12 to 27 of its public key differ from \
+             those of every other key, lost ones included.\n",
+            plan.frozen_keys.0.join(", ").escape_debug()
+        );
     }
     text
 }

@@ -78,3 +78,25 @@ fn resubmitted_key_creation_waits_for_the_records() {
     recorded.run_shell("leafsign cluster refill-stores --stores-lost");
     assert!(creation.wait_for_exit().success(), "{}", creation.read_log());
 }
+
+#[test]
+fn skip_by_time_refuses_to_ignore_a_receipt_beside_the_operator_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorded = RecordedCluster::start_with_directories(directory.path());
+    let cluster = &recorded.fixture.cluster;
+    recorded.copy_all_data("old");
+    let lose_everything = || {
+        cluster.list_nodes().for_each(Node::kill);
+        recorded.run_shell(&format!("rm '{}'/*/*", directory.path().display()));
+        recorded.restore_all_nodes("old");
+        recorded.wait_for_status("sealed", "");
+    };
+    let restore = "leafsign recover --restored --stores-lost --yes";
+    lose_everything();
+    recorded.run_shell(&format!("{restore} --no-earlier-restore && cp receipt-*.json first.json"));
+    lose_everything();
+    recorded.assert_failure(&format!("{restore} --no-earlier-restore"), "pass --receipt");
+    recorded.run_shell(&format!("{restore} --receipt first.json"));
+    lose_everything();
+    recorded.assert_failure(&format!("{restore} --receipt first.json"), "pass --receipt");
+}

@@ -80,7 +80,12 @@ fn move_does_not_finish_before_the_old_stores_are_retired() {
     for _ in 0..2 {
         recorded.assert_failure(&format!("{MOVE} --timeout 3"), "run the command again");
     }
-    assert!((0..3).all(|index| !directory.path().join(format!("{index}/record")).exists()));
+    assert_eq!(recorded.fixture.cluster.get_cluster_status()["stores"][0]["url"], stores.urls[0]);
+    // A filled record would name the key.
+    for index in 0..3 {
+        let record = std::fs::read(directory.path().join(format!("{index}/record"))).unwrap();
+        assert!(!record.windows(4).any(|bytes| bytes == b"\x03key"));
+    }
 
     set_faults(&stores.proxies, StoreFault::None);
     recorded.run_shell(MOVE);
@@ -159,6 +164,23 @@ fn moves_back_to_retired_stores_and_refuses_those_of_another_cluster() {
     recorded.assert_rolled_back();
     recorded.recover_restored();
     recorded.assert_restored(1);
+}
+
+#[test]
+fn refuses_a_move_to_a_second_url_of_a_new_or_current_store() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [current, new] = [0, 1].map(|index| directories[index].path());
+    let mut recorded = RecordedCluster::start_with_directories(current);
+    set_spec_stores(&mut recorded, &list_directory_stores(new));
+    std::fs::create_dir(new.join("1")).unwrap();
+    for target in [current.join("0"), new.join("1")] {
+        std::os::unix::fs::symlink(target, new.join("2")).unwrap();
+        recorded.assert_failure(MOVE, "both URLs may name one store");
+        std::fs::remove_file(new.join("2")).unwrap();
+    }
+    std::fs::remove_dir_all(new.join("1")).unwrap();
+    recorded.run_shell(MOVE);
+    recorded.assert_nothing_lost();
 }
 
 #[test]

@@ -37,37 +37,64 @@ fn upgrade_freezes_the_keys_that_share_a_seed() {
     expect_status(api.sign("intact", "message"), 200);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a restored key shares its seed with a lost one")]
-fn known_issue_restore_keeps_a_key_frozen_whose_twin_it_loses() {
+/// Lets release 0.3.0 generate `second` from the seed of `first`, after a backup. Runs `change_cluster`,
+/// restores the backup with `options`, and returns whether `first` and `intact` are frozen.
+fn restore_without_twin(change_cluster: fn(&mut Cluster), options: &str) -> [bool; 2] {
     let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).start();
     let api = Api::connect(&cluster, Version::HTTP_2);
+    create_key(&api, "intact");
     restart_with_repeated_bytes(&cluster, &cluster.ledgers);
-    create_key(&api, "first");
+    let public_key = create_key(&api, "first");
     cluster.run_command(["cluster", "backup", "--output", "backup"]);
     api.create_key(json!({ "name": "second", "params": "h10w2" }));
-    let sign_message = |key, message: u8| {
-        wait_until("the ledger decides", || {
-            let reply =
-                api.sign(key, [message]).header("accept", "application/json").send().unwrap();
-            let is_decided = [200, 409].contains(&reply.status().as_u16());
-            is_decided.then(|| reply.json::<serde_json::Value>().unwrap()["leaf_index"].as_u64())
-        })
-    };
-    let spent_leaves =
-        Vec::from_iter((0..32).map(|message| sign_message("second", message).unwrap()));
+    assert_eq!(api.get_public_key("second")[12..28], public_key[12..28]);
+    expect_status(api.sign("second", "message"), 200);
+    change_cluster(&mut cluster);
 
     cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
     cluster.ledgers.iter().for_each(Node::kill);
     cluster.ledgers.iter().for_each(Node::wipe_data);
     cluster.run_command("cluster restore --backup backup --data-dir data/ledger-0".split(' '));
     cluster.ledgers.iter().for_each(Node::start);
-    cluster.run_command("recover --restored --yes --accept-key-loss second".split(' '));
+    cluster.run_command(format!("recover --restored --yes {options}").split(' '));
     cluster.wait_until_ready();
-    assert!(
-        sign_message("first", u8::MAX).is_none_or(|leaf| !spent_leaves.contains(&leaf)),
-        "known issue: a restored key shares its seed with a lost one"
+    ["first", "intact"]
+        .map(|name| expect_json(api.get(&format!("/v1/keys/{name}")), 200)["state"] == "frozen")
+}
+
+#[test]
+fn restore_freezes_every_key_if_the_seed_of_a_lost_one_is_unknown() {
+    assert_eq!(restore_without_twin(|_| {}, "--accept-key-loss second"), [true, true]);
+}
+
+#[test]
+fn restore_after_an_upgrade_freezes_only_the_twin_of_a_lost_key() {
+    let upgrade_cluster = |cluster: &mut Cluster| {
+        cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+        // The reply waits for a write of the record.
+        create_key(&Api::connect(cluster, Version::HTTP_2), "third");
+    };
+    assert_eq!(
+        restore_without_twin(upgrade_cluster, "--accept-key-loss second,third"),
+        [true, false]
     );
+}
+
+/// The backup and the stores are as they would be if `second` had never been created.
+#[test]
+#[should_panic(expected = "known issue: a restored key shares its seed with a lost one")]
+fn known_issue_skip_by_time_freezes_the_twin_of_a_key_that_nothing_records() {
+    let empty_stores = |cluster: &mut Cluster| {
+        cluster.ledgers.iter().for_each(Node::kill);
+        for url in &cluster.reservation_stores {
+            std::fs::remove_dir_all(url.strip_prefix("file://").unwrap()).unwrap();
+        }
+    };
+    let [is_frozen, _] = restore_without_twin(
+        empty_stores,
+        "--stores-lost --no-earlier-restore --accept-key-loss first,intact",
+    );
+    assert!(is_frozen, "known issue: a restored key shares its seed with a lost one");
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod entry;
 mod leases;
 mod logins;
 mod maintenance;
+mod move_destination;
 mod operations;
 #[cfg(test)]
 mod operations_tests;

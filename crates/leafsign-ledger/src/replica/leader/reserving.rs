@@ -297,10 +297,10 @@ impl Reserving {
         let Self { record, ceiling_ids, active_keys, .. } = self;
         let new_keys = state.list_keys().skip(ceiling_ids.len());
         let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
-            let id = CeilingId::from_public_key(&key.identity.public_key);
-            ceiling_ids.push(id);
+            let recorded_key = RecordedKey::new(&key.identity, key.leaves.ceiling);
+            ceiling_ids.push(recorded_key.id);
             active_keys.insert(key_index);
-            RecordedKey { id, ceiling: key.leaves.ceiling, name: key.identity.name.clone() }
+            recorded_key
         }));
         if !new_keys.is_empty() {
             record.merge_keys(new_keys);
@@ -319,10 +319,8 @@ impl Reserving {
             .filter(|(key_index, ceiling)| *ceiling > state.get_key(*key_index).leaves.ceiling)
             .collect();
         let Self { record, ceiling_ids, waiting_ids, requested_counts, .. } = self;
-        record.merge_keys(ceilings.iter().map(|(key_index, ceiling)| RecordedKey {
-            id: ceiling_ids[key_index.0 as usize],
-            ceiling: *ceiling,
-            name: "".into(),
+        record.merge_keys(ceilings.iter().map(|(key_index, ceiling)| {
+            RecordedKey::from_ceiling(ceiling_ids[key_index.0 as usize], *ceiling)
         }));
         waiting_ids.clear();
         requested_counts.clear();

@@ -8,10 +8,11 @@ use leafsign_protocol::{Slot, is_mutant};
 
 use super::Context;
 use super::entry::EntryBuilder;
+use super::move_destination::prepare_destination;
 use super::reserving::Reserving;
 use crate::reservations::{
-    Content, CreationRule, MoveStep, RecordSet, Retirement, StoreCommandState, StoreLayout,
-    StoreMove, StorePlacement, compute_store_id, compute_store_ids, resolve_url,
+    CreationRule, MoveStep, RecordSet, Retirement, StoreCommandState, StoreLayout, StoreMove,
+    StorePlacement, resolve_url,
 };
 use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
@@ -39,7 +40,7 @@ struct StoreCommand {
 #[derive(Clone, Debug)]
 enum CommandKind {
     Refill,
-    /// The move starts once every store of the destination has been read.
+    /// The move starts once every store of the destination has a record or a placeholder.
     Move {
         destination: StoreLayout,
         records: RecordSet,
@@ -78,7 +79,8 @@ impl StoreCommands {
         };
         let pending_move = placement.pending_move.as_ref();
         let goal = pending_move.map_or(&placement.layout, |pending| &pending.destination);
-        if goal.is_equivalent(&destination) {
+        let is_retiring = pending_move.is_some_and(|pending| pending.step == MoveStep::Retiring);
+        if goal.is_equivalent(&destination) && !(are_stores_lost && is_retiring) {
             return answer_command(entry, origin, Ok(()));
         }
         if are_stores_lost && !entry.get_state().header.has_version_4() {
@@ -120,7 +122,7 @@ impl StoreCommands {
             _ if entry.get_now().monotonic > command.deadline => return reserving.restart_write(),
             CommandKind::Refill => reserving.is_complete().then_some(Ok(())),
             CommandKind::Move { destination, records, are_stores_lost } => {
-                let result = check_destination(entry, context, records, command.read_sequence);
+                let result = prepare_destination(entry, context, records, command.read_sequence);
                 result
                     .map(|result| result.map(|()| start_move(entry, destination, *are_stores_lost)))
             }
@@ -131,8 +133,8 @@ impl StoreCommands {
         }
     }
 
-    /// Advances the [`Retirement`], and returns whether the record may be written: a destination is
-    /// filled only once each store that a forced move has left is retired or has failed.
+    /// Advances the [`Retirement`], and returns whether the record may be written: the stores of a
+    /// forced move or of a cold start are used only once each store that it left is retired or has failed.
     pub fn retire_records(&mut self, entry: &mut EntryBuilder, context: &mut Context<'_>) -> bool {
         let AppliedSummary { header, placement, store_commands, .. } = context.summary;
         let Some((placement, origin)) = placement.as_ref().zip(header.origin) else { return true };
@@ -146,7 +148,9 @@ impl StoreCommands {
                 is_settled &= self.retirement.has_failed(url);
             }
         }
-        is_settled || placement.pending_move.as_ref().is_none_or(|it| it.step != MoveStep::Filling)
+        let is_filling =
+            placement.pending_move.as_ref().is_some_and(|it| it.step == MoveStep::Filling);
+        is_settled || !(is_filling || context.raft.get_vote().term.number == 0)
     }
 
     fn start_command(
@@ -224,45 +228,10 @@ fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandS
     }
 }
 
-/// Returns `None` until every store has answered. Nothing is retired for a destination that
-/// could not be filled.
-fn check_destination(
-    entry: &EntryBuilder,
-    context: &mut Context<'_>,
-    records: &RecordSet,
-    read_sequence: u64,
-) -> Option<Result<(), String>> {
-    let (objects, header) = (context.stores.get_objects(), &entry.get_state().header);
-    let generation = entry.get_state().extension.placement.as_ref()?.generation;
-    records.refresh_records(entry.get_now().monotonic, objects, read_sequence, Duration::MAX);
-    for (store_id, address) in records.list_stores() {
-        let object = objects.find_object(address)?;
-        let problem = match object.find_content_since(read_sequence) {
-            Some(Content::Record(record)) if record.store_id != store_id => continue,
-            Some(Content::Record(record)) if Some(record.origin) != header.origin => {
-                format!("it holds the record of cluster {}", record.origin)
-            }
-            Some(Content::Record(record))
-                if record.owner > header.epoch || record.generation > generation =>
-            {
-                "another history of this ledger has used it. Name another store; only if that history has stopped permanently, empty this one".into()
-            }
-            Some(Content::Record(_) | Content::Missing) => continue,
-            _ => object.get_error()?.into(),
-        };
-        let (slot, url) = (context.config.slot, &address.url);
-        return Some(Err(format!("nothing was moved, because {slot} cannot use {url}: {problem}")));
-    }
-    Some(Ok(()))
-}
-
 fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout, are_stores_lost: bool) {
     let placement = entry.get_state().extension.placement.as_deref().cloned().unwrap_or_default();
     if are_stores_lost && !is_mutant!(SkipsRetirement) {
-        update_state(entry, |state| {
-            let StoreLayout { record_urls, head_urls } = &placement.layout;
-            state.unretired_urls.extend(record_urls.iter().chain(head_urls).cloned());
-        });
+        update_state(entry, |state| state.leave_stores(&placement));
     }
     if are_stores_lost || is_mutant!(SkipsRetirement) {
         return start_filling(entry, placement, destination.clone());
@@ -276,11 +245,7 @@ fn start_filling(
     mut placement: StorePlacement,
     destination: StoreLayout,
 ) {
-    // This removes duplicates, and the stores whose record the fill replaces.
-    let mut store_ids = compute_store_ids(&destination.record_urls);
-    update_state(entry, |state| {
-        state.unretired_urls.retain(|url| store_ids.insert(compute_store_id(url)))
-    });
+    update_state(entry, |state| state.enter_stores(&destination));
     placement.layout.record_urls.clone_from(&destination.record_urls);
     placement.generation += 1;
     placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });

@@ -9,6 +9,7 @@ use std::time::Duration;
 use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot, Term};
 
 use super::head_claim::SlotHeads;
+use super::inheritance::{Inheritance, replace_earlier_record};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
@@ -35,6 +36,8 @@ pub struct Claim {
     pub vote: Ballot,
     /// Its keys are merged into each record, and its other fields replace the record's.
     pub record: Record,
+    /// See [`StoresReport::inherited_record`].
+    pub inherited_record: Option<Record>,
     /// Whether a store without a record gets one.
     pub creates_records: bool,
     /// Whether every head and every record must be claimed, and not only those that answer.
@@ -86,7 +89,9 @@ impl ClaimedStores {
         let mut is_read = true;
         let slot_heads = self.locate_heads(objects, None, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        for address in self.records.list_stores().map(|(_, address)| address).chain(head_records) {
+        let previous_records = self.list_previous_records(objects);
+        let records = self.records.list_stores().map(|(_, address)| address);
+        for address in records.chain(head_records).chain(&previous_records) {
             let object = objects.refresh_object(now, address, min_sequence, max_age);
             is_read &=
                 object.find_content_since(min_sequence).is_some() || object.get_error().is_some();
@@ -106,29 +111,37 @@ impl ClaimedStores {
         min_sequence: u64,
         claim: Option<&Claim>,
     ) -> StoresReport {
-        let find_content = |address| objects.find_object(address)?.find_content_since(min_sequence);
-        let records = self.records.list_stores().filter_map(|(store_id, address)| {
-            let content = find_content(address)?;
-            match claim {
-                Some(claim) if is_claimed(content, claim) => {
-                    Some((store_id, self.replaced.get(&store_id)?))
-                }
-                Some(_) => None,
-                None => Some((store_id, content)),
-            }
-        });
+        let find_content = |address: &ObjectAddress| {
+            objects.find_object(address)?.find_content_since(min_sequence)
+        };
+        let inheritance = self.create_inheritance(origin, find_content).filter(|_| claim.is_none());
+        let inherited_record = inheritance.and_then(|inheritance| inheritance.find_record());
+        let records =
+            Vec::from_iter(self.records.list_stores().filter_map(|(store_id, address)| {
+                let content = find_content(address)?;
+                let content = match claim {
+                    Some(claim) if is_claimed(content, claim) => {
+                        self.replaced.get(&store_id)?.clone()
+                    }
+                    Some(_) => return None,
+                    None => replace_earlier_record(store_id, content, inherited_record.as_ref()),
+                };
+                Some((store_id, content))
+            }));
+        let previous_records = self.list_previous_records(objects);
         let slot_heads = self.locate_heads(objects, origin, min_sequence);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
         let addresses = self.records.list_stores().map(|(_, address)| address).chain(head_records);
-        let own_records = addresses.filter_map(|address| match find_content(address)? {
-            Content::Record(record)
-                if Some(record.origin) == origin
-                    && record.store_id == compute_store_id(&address.url) =>
-            {
-                Some(record)
-            }
-            _ => None,
-        });
+        let own_records =
+            addresses.chain(&previous_records).filter_map(|address| match find_content(address)? {
+                Content::Record(record)
+                    if Some(record.origin) == origin
+                        && record.store_id == compute_store_id(&address.url) =>
+                {
+                    Some(record)
+                }
+                _ => None,
+            });
         let latest_record = own_records.max_by_key(|record| record.generation).cloned();
         // A head outside the configured stores counts only with the record beside it.
         let heads = slot_heads.iter().filter(|heads| {
@@ -137,9 +150,16 @@ impl ClaimedStores {
         let heads = heads.filter_map(|heads| heads.find_head()).filter(|head| {
             claim.is_none_or(|claim| head.is_some_and(|head| head.vote == claim.vote))
         });
-        let report = StoresReport::new(&self.records, origin, records);
+        let report =
+            StoresReport::new(&self.records, origin, records.iter().map(|(id, it)| (*id, it)));
         let generation = claim.map(|claim| claim.record.generation).or(report.generation);
-        StoresReport { heads: heads.collect(), generation, latest_record, ..report }
+        StoresReport {
+            heads: heads.collect(),
+            generation,
+            latest_record,
+            inherited_record,
+            ..report
+        }
     }
 
     /// Returns the ballot under which `slot` leads `epoch`, or `None` if its head cannot be read.
@@ -189,10 +209,12 @@ impl ClaimedStores {
         let mut addresses = Vec::new();
         for (store_id, address) in self.records.list_stores() {
             let object = objects.refresh_object(now, address, 0, Duration::MAX);
-            let Some(content) = object.find_content_since(0).cloned() else {
+            let Some(content) = object.find_content_since(0) else {
                 addresses.push(Some(address));
                 continue;
             };
+            let content =
+                replace_earlier_record(store_id, content, claim.inherited_record.as_ref());
             let origin = Some(value.origin).filter(|_| !is_bootstrap);
             let state =
                 classify_for_claim(&self.records, store_id, &content, origin, value.generation);
@@ -257,7 +279,30 @@ impl ClaimedStores {
         let heads = slot_heads.iter().flat_map(SlotHeads::list_addresses);
         let records = self.records.list_stores().map(|(_, address)| address);
         let head_records = slot_heads.iter().flat_map(|heads| self.list_head_records(heads));
-        heads.chain(records).chain(head_records).filter_map(find_error).collect()
+        let previous_records = self.list_previous_records(objects);
+        let addresses = heads.chain(records).chain(head_records).chain(&previous_records);
+        addresses.filter_map(find_error).collect()
+    }
+
+    /// Only a restore that trusts the stores inherits.
+    fn create_inheritance<F>(
+        &self,
+        origin: Option<Epoch>,
+        find_content: F,
+    ) -> Option<Inheritance<'_, F>> {
+        let (set, configured_urls) = (&self.records, &self.urls[..]);
+        self.needs_previous_stores.then_some(Inheritance {
+            set,
+            configured_urls,
+            origin,
+            find_content,
+        })
+    }
+
+    fn list_previous_records(&self, objects: &Objects) -> Vec<ObjectAddress> {
+        let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
+        let inheritance = self.create_inheritance(None, find_content);
+        inheritance.map(|it| it.list_previous_addresses()).unwrap_or_default()
     }
 
     /// Returns the records outside the configured stores that a restore must read to rely on `heads`.
@@ -277,8 +322,13 @@ impl ClaimedStores {
         origin: Option<Epoch>,
         min_sequence: u64,
     ) -> Vec<SlotHeads<'_>> {
-        let contents = self.records.list_objects(objects);
-        let contents = contents.filter_map(|(id, object)| Some((id, object.get_content()?)));
+        let find_content = |address: &ObjectAddress| objects.find_object(address)?.get_content();
+        let inherited =
+            self.create_inheritance(origin, find_content).and_then(|it| it.find_record());
+        let contents = Vec::from_iter(self.records.list_stores().filter_map(|(id, address)| {
+            Some((id, replace_earlier_record(id, find_content(address)?, inherited.as_ref())))
+        }));
+        let contents = contents.iter().map(|(id, content)| (*id, content));
         let records = StoresReport::new(&self.records, origin, contents).records;
         let list_starts = |record: &Record| {
             let create_address = |(url, configured): (&String, &ObjectAddress)| ObjectAddress {

@@ -254,7 +254,7 @@ impl ColdStart {
                         return Ok(Some(ColdStartEvent::Answer(attempt.caller, Ok(reply))));
                     }
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
-                    Step::ClaimingHeads(self.create_claim(context, plan)?)
+                    Step::ClaimingHeads(self.create_claim(context, plan, report.stores)?)
                 }
                 Step::ClaimingHeads(claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
@@ -368,12 +368,13 @@ impl ColdStart {
         &self,
         context: &ColdStartContext<'_>,
         plan: Plan,
+        StoresReport { inherited_record, .. }: StoresReport,
     ) -> Result<Claim, AttemptError> {
         let (slot, entropy) = (context.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
         let vote = vote.ok_or_else(|| create_own_head_error(slot))?;
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
-        Ok(Claim { vote, record, creates_records, needs_all_stores, entropy })
+        Ok(Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy })
     }
 
     fn finish_attempt(

@@ -6,6 +6,7 @@
 use leafsign_protocol::Mark;
 
 use super::kept_history::KeptHistory;
+use super::receipt::TimeSkipError;
 use super::report::{ClusterReport, NodeReport};
 use crate::replica::messages::AnsweredMark;
 use crate::replica::seal_cause::{create_seal_decision, list_suspect_keys};
@@ -24,10 +25,10 @@ pub fn find_divergence(
     ClusterReport { nodes, stores }: &ClusterReport,
     kept: &KeptHistory,
     diverged_at_ms: Option<u64>,
-) -> Option<Divergence> {
+) -> Result<Option<Divergence>, TimeSkipError> {
     let (header, timeline) = (&kept.state.header, &kept.state.extension_4.timeline);
     if !header.has_heads() {
-        return None;
+        return Ok(None);
     }
     let margin_ms = nodes.timing.get_answer_margin_ms();
     let sealing_mark = match kept.get_seal() {
@@ -46,16 +47,24 @@ pub fn find_divergence(
     let locate_branch = |AnsweredMark { mark, wall_time_ms }| {
         let mut branch = timeline.find_branch(header, mark.position, wall_time_ms, margin_ms);
         if let Some(time_ms) = diverged_at_ms.filter(|_| !branch.is_located) {
+            // Each history has logged an entry since the branch.
+            let answer_time_ms = if wall_time_ms > 0 { wall_time_ms + margin_ms } else { u64::MAX };
+            let max_time_ms = answer_time_ms.min(header.clock.wall_time_ms);
+            if time_ms > max_time_ms {
+                return Err(TimeSkipError::LateDivergence(time_ms - max_time_ms));
+            }
             branch = Branch { time_ms: branch.time_ms.max(time_ms), is_located: true };
         }
         if wall_time_ms > 0 {
             branch.time_ms = branch.time_ms.min(wall_time_ms);
         }
-        Divergence { mark, branch }
+        Ok(Divergence { mark, branch })
     };
-    let proofs = list_uncovered_marks(nodes, kept).filter(is_proof);
-    let proofs = proofs.chain(sealing_mark.map(|mark| AnsweredMark { mark, wall_time_ms: 0 }));
-    proofs.map(locate_branch).min_by_key(|divergence| divergence.branch.time_ms)
+    let mut proofs = Vec::from_iter(list_uncovered_marks(nodes, kept).filter(is_proof));
+    let untimed_mark = sealing_mark.filter(|mark| proofs.iter().all(|proof| proof.mark != *mark));
+    proofs.extend(untimed_mark.map(|mark| AnsweredMark { mark, wall_time_ms: 0 }));
+    let divergences = proofs.into_iter().map(locate_branch).collect::<Result<Vec<_>, _>>()?;
+    Ok(divergences.into_iter().min_by_key(|divergence| divergence.branch.time_ms))
 }
 
 /// Returns the wall time from which a lost history can have leased leaves.

@@ -9,7 +9,9 @@ mod diagnosis_tests;
 mod divergence;
 mod gate;
 mod head_claim;
+mod inheritance;
 mod kept_history;
+mod missing_keys;
 mod plan;
 #[cfg(test)]
 mod plan_tests;

@@ -8,15 +8,21 @@ use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
 use super::divergence::{compute_skip_start_ms, create_missing_seal, find_divergence};
 use super::kept_history::KeptHistory;
-use super::receipt::{TimeSkip, TimeSkipError, create_receipt, list_key_ids};
+use super::missing_keys::{
+    create_freeze, format_missing_keys, list_missing_keys, list_seed_sharing_keys,
+};
+use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
 use super::report::{ClusterReport, HeadsAssessment, NodeReport, StoresReport};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Record, RecordedKey, StorePlacement};
+use crate::reservations::{
+    Record, RecordedKey, StoreCommandState, StorePlacement, compute_store_ids,
+};
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{
-    CeilingId, Coverage, Decision, EpochCause, EpochRecord, EpochStart, HEADS_VERSION, LedgerState,
+    CeilingId, Coverage, Decision, EpochCause, EpochRecord, EpochStart, HEADS_VERSION, KeyIndex,
+    LedgerState,
 };
 
 #[derive(Clone, Debug)]
@@ -105,6 +111,11 @@ pub enum RecoveryError {
     )]
     NeedsEveryRecord,
     #[error(
+        "a move to these stores was interrupted, and they lack the record. Pass --stores-intact if neither \
+         they nor the previous stores were restored or rolled back"
+    )]
+    InterruptedMove,
+    #[error(
         "the new epoch's first entry, which lists every key, has {0} bytes; the log takes up to {MAX_DECISION_BYTES}"
     )]
     EntryTooLong(usize),
@@ -183,7 +194,7 @@ pub fn plan_recovery(
     };
     let is_time_skip = restore.is_some() && !trusts_stores;
     let diverged_at_ms = restore.and_then(|request| request.diverged_at_ms.0);
-    let divergence = find_divergence(report, kept, diverged_at_ms);
+    let divergence = find_divergence(report, kept, diverged_at_ms)?;
     if divergence.is_some() && !is_time_skip {
         return Err(SealCause::StoresRolledBack.into());
     }
@@ -204,22 +215,11 @@ pub fn plan_recovery(
     let absent_keys = add_state_keys(&mut record, state, &bounds);
     let absent_ceilings: BTreeMap<_, _> =
         absent_keys.iter().map(|key| (key.id, key.ceiling)).collect();
-    let missing_keys = absent_keys
-        .iter()
-        .filter(|key| restore.is_some() && !state.absent_ceilings.contains_key(&key.id));
-    // Accepting the loss of one key must not accept that of another with its name.
-    let format_name = |key: &RecordedKey| match state.find_key(&key.name) {
-        Ok(_) => format!("{}@{}", key.name, hex::encode(key.id.0)),
-        Err(_) => key.format_name(),
-    };
-    let mut missing_keys = Vec::from_iter(missing_keys.map(format_name));
-    if let Some(request) = restore {
-        // The stores cannot name these keys, and no earlier restore of this history has given them up.
-        let mut known_ids = list_key_ids(state.receipt.as_deref());
-        known_ids.extend(record.keys.iter().map(|key| hex::encode(key.id.0)));
-        missing_keys.extend(&list_key_ids(request.earlier_receipt.as_ref()) - &known_ids);
-    }
-    missing_keys.sort_unstable();
+    let missing_keys = restore.map(|request| list_missing_keys(state, request, absent_keys));
+    let missing_keys = missing_keys.unwrap_or_default();
+    let frozen_keys = restore.map(|_| list_seed_sharing_keys(state, &missing_keys));
+    let frozen_keys = frozen_keys.unwrap_or_default();
+    let get_name = |key_index: &KeyIndex| state.get_key(*key_index).identity.name.to_string();
     let description = RecoveryPlan {
         epoch,
         chosen_slot: nodes.slot,
@@ -230,10 +230,11 @@ pub fn plan_recovery(
         receipt: restore
             .map(|request| create_receipt(nodes, state, request, epoch, &bounds, &absent_ceilings))
             .transpose()?,
-        missing_keys: Appended(missing_keys),
+        missing_keys: Appended(format_missing_keys(state, &missing_keys)),
         assumed_branch_time_ms: Appended(
             divergence.filter(|it| !it.branch.is_located).map(|it| it.branch.time_ms),
         ),
+        frozen_keys: Appended(frozen_keys.iter().map(get_name).collect()),
     };
     check_key_losses(&description, recovery)?;
 
@@ -254,28 +255,38 @@ pub fn plan_recovery(
         actor: "operator".into(),
         description: format!("{action} (epoch {epoch})"),
     };
-    let generation = match stores.generation {
-        Some(generation) => generation,
+    let (layout, earlier) = (config.get_store_layout(), state.extension.placement.as_deref());
+    // Only a higher generation retires the stores that this start leaves.
+    let is_outranked = |generation: &u64| {
+        let earlier = earlier.filter(|it| !trusts_stores && it.generation >= *generation);
+        earlier.is_some_and(|it| {
+            compute_store_ids(&it.layout.record_urls) != compute_store_ids(&layout.record_urls)
+        })
+    };
+    let generation = match (stores.generation.filter(|it| !is_outranked(it)), earlier) {
+        (Some(generation), _) => generation,
         // The lost history may have moved on, and a move overwrites only lower generations.
-        None if let Some(placement) = &state.extension.placement => {
-            epoch.number.max(placement.generation + 1)
-        }
-        None => 0,
+        (None, Some(placement)) => epoch.number.max(placement.generation + 1),
+        (None, None) => 0,
     };
     let mut decisions = Vec::from_iter(create_missing_seal(nodes, kept, divergence));
     decisions.push(Decision::StartEpoch(Box::new(start)));
-    let changes = kept.protective_changes.iter().cloned();
+    let freezes = frozen_keys.into_iter().map(|key_index| create_freeze(state, key_index));
+    let changes = kept.protective_changes.iter().cloned().chain(freezes);
     decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
     let version = header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
     if version >= HEADS_VERSION {
-        let placement =
-            StorePlacement { layout: config.get_store_layout(), generation, pending_move: None };
+        let placement = StorePlacement { layout: layout.clone(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
         decisions.push(Decision::PlaceStores(Box::new(placement)));
         let covered_position = stores.find_covered_position().filter(|_| trusts_stores);
         decisions.extend(restore.map(|_| Decision::SetCoveredPosition(covered_position)));
     }
     if header.has_version_4() {
+        let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
+        earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
+        store_commands.enter_stores(&layout);
+        decisions.push(Decision::SetStoreCommands(Box::new(store_commands)));
         let coverage = restore.map(|request| {
             compute_coverage(report, kept, request, is_time_skip.then_some(skip_start_ms))
         });
@@ -295,7 +306,7 @@ pub fn plan_recovery(
         pending_restore: restore.map(|_| epoch),
         lost_epoch: is_time_skip.then_some(epoch).or(header.stores_lost_epoch),
         generation,
-        head_urls: config.get_store_layout().head_urls,
+        head_urls: layout.head_urls,
         resumed_epoch: (restore.is_none() && !is_bootstrap).then_some(header.epoch),
         ..record
     };
@@ -339,6 +350,9 @@ fn check_recovery(
         Recovery::Restore { request, .. } => {
             let is_proven = stores.loss.is_some() || nodes.has_continuous_uptime;
             if trusts_stores && request.stores == StoresAssertion::Unstated {
+                if stores.inherited_record.is_some() {
+                    return Err(RecoveryError::InterruptedMove);
+                }
                 if !is_proven {
                     return Err(RecoveryError::NeedsStoresAssertion);
                 }
@@ -471,7 +485,10 @@ fn check_stores(
             is_overtaken || nodes.assess_heads(&heads) == HeadsAssessment::Behind
         }
     };
-    match trusts_stores && (are_stores_behind || lost_epoch > Some(header.epoch)) {
+    // No head leaves the previous stores before the fill, so a destination without them went back.
+    let lacks_heads = stores.inherited_record.is_some()
+        && !is_majority(stores.list_heads().count(), nodes.replica_count);
+    match trusts_stores && (are_stores_behind || lacks_heads || lost_epoch > Some(header.epoch)) {
         true => Err(SealCause::StoresRolledBack.into()),
         false => Ok(()),
     }
@@ -520,12 +537,19 @@ fn compute_coverage(
     let has_ceilings = skip_start_ms.is_none() || stores.records.len() == stores.store_count;
     let highest_position = stores.find_highest_mark().filter(|_| has_ceilings);
     let written_time_ms = stores.find_written_time_ms().unwrap_or(0);
+    let marked_count = stores.list_heads().filter(|head| head.mark.is_some()).count();
     let times_ms = match skip_start_ms {
         Some(start_ms) => {
             let stop_time_ms = request.stopped_at_ms.unwrap_or(u64::MAX).min(nodes.wall_time_ms);
             Some((start_ms, stop_time_ms.max(written_time_ms)))
         }
         None if stores.find_covered_position().is_some() => None,
+        // Without the marks of a majority, the heads do not show when the lost history stopped.
+        None if !is_majority(marked_count, nodes.replica_count)
+            && kept.state.header.has_heads() =>
+        {
+            Some((kept.state.header.clock.wall_time_ms, nodes.wall_time_ms))
+        }
         None => Some((kept.state.header.clock.wall_time_ms, written_time_ms)),
     };
     let margin_ms = nodes.timing.get_answer_margin_ms();
@@ -539,10 +563,9 @@ fn compute_coverage(
 /// Adds the keys of `state` to `record`, and returns the keys that only `record` has.
 fn add_state_keys(record: &mut Record, state: &LedgerState, bounds: &[u64]) -> Vec<RecordedKey> {
     let mut own = Record::default();
-    own.merge_keys(state.list_keys().map(|(key_index, key)| RecordedKey {
-        id: CeilingId::from_public_key(&key.identity.public_key),
-        ceiling: bounds.get(key_index.0 as usize).copied().unwrap_or(key.leaves.ceiling),
-        name: key.identity.name.clone(),
+    own.merge_keys(state.list_keys().map(|(key_index, key)| {
+        let ceiling = bounds.get(key_index.0 as usize).copied().unwrap_or(key.leaves.ceiling);
+        RecordedKey::new(&key.identity, ceiling)
     }));
     let absent_keys =
         record.keys.iter().filter(|key| own.find_ceiling(key.id).is_none()).cloned().collect();

@@ -66,11 +66,9 @@ fn create_report(wall_time_ms: u64, writer: Option<&Fixture>) -> ClusterReport {
         let (mark, header) = (fixture.get_mark(), state.header);
         let mut record =
             Record { origin: header.origin.unwrap(), owner: header.epoch, ..Record::default() };
-        record.merge_keys(state.list_keys().map(|(_, key)| RecordedKey {
-            id: CeilingId::from_public_key(&key.identity.public_key),
-            ceiling: key.leaves.ceiling,
-            name: key.identity.name.clone(),
-        }));
+        record.merge_keys(
+            state.keys.iter().map(|key| RecordedKey::new(&key.identity, key.leaves.ceiling)),
+        );
         let marked_at_ms = header.clock.wall_time_ms;
         if header.has_heads() {
             let vote = mark.position.ballot();
@@ -168,7 +166,7 @@ fn refuses_a_restore_whose_entry_exceeds_a_log_record() {
         let mut log = Fixture::replay(&fixture.entries);
         log.state.absent_ceilings = Arc::new(ids.map(|id| (id, u64::MAX >> 1)).collect());
         let keys = log.state.absent_ceilings.iter();
-        let keys = keys.map(|(&id, &ceiling)| RecordedKey { id, ceiling, name: "".into() });
+        let keys = keys.map(|(&id, &ceiling)| RecordedKey::from_ceiling(id, ceiling));
         Arc::make_mut(&mut report.stores.records[0]).merge_keys(keys);
         plan_restore(&report, &log, create_request(&report, StoresAssertion::Unstated, None))
             .map(drop)
@@ -232,7 +230,8 @@ fn skips_to_the_stored_ceiling_and_rounds_only_an_uncertified_tree() {
 fn tells_a_missing_key_from_a_live_one_of_its_name() {
     let log = add_heads(Fixture::new("h10w8", 1));
     let mut report = report_loss(&log);
-    let missing = RecordedKey { id: CeilingId([1; 7]), ceiling: 9, name: "firmware".into() };
+    let missing =
+        RecordedKey { id: CeilingId([1; 7]), ceiling: 9, name: "firmware".into(), seed_id: None };
     Arc::make_mut(&mut report.stores.records[0]).merge_keys([missing]);
     let request = create_request(&report, StoresAssertion::Unstated, None);
     let plan = plan_start(&report, &log, Recovery::Restore { request, is_dry_run: true }).unwrap();
@@ -316,6 +315,16 @@ fn trusts_no_stores_that_are_empty_or_behind_a_known_commit() {
         let plan = plan_without_stores(&report, &log, None).unwrap();
         assert_eq!(get_start(&plan).bounds, [10 + BURST + 100 * MARGIN_SECONDS]);
     }
+}
+
+#[test]
+fn extends_the_record_of_a_restore_that_the_operator_denies() {
+    let log = add_heads(Fixture::with_lease(10));
+    let mut report = create_report(log.wall_time_ms + 100_000, Some(&log));
+    let record = Arc::make_mut(&mut report.stores.records[0]);
+    (record.owner.number, record.keys[0].ceiling) = (log.wall_time_ms + 90_000, 15_000);
+    let plan = plan_without_stores(&report, &log, None).unwrap();
+    assert_eq!(get_start(&plan).bounds, [15_000 + 100 * (10 + MARGIN_SECONDS)]);
 }
 
 #[test]

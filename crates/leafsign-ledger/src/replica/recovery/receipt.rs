@@ -1,12 +1,13 @@
 //! The skip by time, for a restore that cannot trust the stores (S8), and the receipts that it needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use leafsign_protocol::operator::{RECEIPT_VERSION, Receipt, ReceiptLine, RestoreRequest};
 use leafsign_protocol::{Epoch, Slot, encode, is_mutant};
 use sha2::{Digest, Sha256};
 
 use super::report::{ClusterReport, NodeReport};
+use crate::reservations::{Record, RecordedKey};
 use crate::state::{CeilingId, Key, LedgerState};
 
 /// The clock margin is this many times `max_clock_error_ms`: once for the clock that stamped the
@@ -61,6 +62,11 @@ pub enum TimeSkipError {
          never took effect; pass a time after the receipt's, and after the last at which that history can have run"
     )]
     LaterReceipt(u64),
+    #[error(
+        "the time of --diverged-at is {0} ms after one at which the two histories had already parted; pass the \
+         time at which the snapshot or the clone was taken"
+    )]
+    LateDivergence(u64),
 }
 
 /// Bounds what a lost history can have leased, from each key's pacing.
@@ -69,12 +75,14 @@ pub struct TimeSkip<'a> {
     horizon_ms: u64,
     /// Of a restore that this log lacks, by public key.
     lines: BTreeMap<&'a str, &'a ReceiptLine>,
+    /// Of an epoch that ran after this log and after the receipt. Each stands for its missing receipt.
+    later_records: Vec<&'a Record>,
 }
 
 impl<'a> TimeSkip<'a> {
     /// No lost history has branched off before `start_ms`.
     pub fn new(
-        ClusterReport { nodes, stores }: &ClusterReport,
+        ClusterReport { nodes, stores }: &'a ClusterReport,
         state: &LedgerState,
         request: &'a RestoreRequest,
         start_ms: u64,
@@ -114,7 +122,12 @@ impl<'a> TimeSkip<'a> {
             && !is_mutant!(IgnoresReceipt);
         let stop_time_ms =
             request.stopped_at_ms.unwrap_or(nodes.wall_time_ms).min(nodes.wall_time_ms);
+        let known_epoch = receipt.map_or(header.epoch, |receipt| receipt.epoch.max(header.epoch));
+        let records = stores.records.iter().chain(&stores.moved_records).map(|record| &**record);
+        let later_records =
+            records.filter(|it| it.owner > known_epoch && it.pending_restore.is_none());
         Ok(Self {
+            later_records: later_records.collect(),
             start_ms,
             horizon_ms: stop_time_ms + MARGIN_FACTOR * nodes.timing.max_clock_error_ms,
             lines: lines
@@ -134,11 +147,15 @@ impl<'a> TimeSkip<'a> {
             u64::try_from(u128::from(ceiling) + growth.div_ceil(1000)).unwrap_or(u64::MAX)
         };
         let public_key = &key.identity.public_key;
-        let names =
-            [hex::encode(public_key), hex::encode(CeilingId::from_public_key(public_key).0)];
+        let id = CeilingId::from_public_key(public_key);
+        let names = [hex::encode(public_key), hex::encode(id.0)];
         let lines = names.iter().filter_map(|name| self.lines.get(name.as_str()));
+        let records = self.later_records.iter();
+        let record_bounds =
+            records.filter_map(|it| Some(extend(it.find_ceiling(id)?, it.owner.number)));
         let own_bound = extend(key.leaves.frontier + pacing.burst, self.start_ms);
-        lines.map(|line| extend(line.ceiling, line.wall_time_ms)).fold(own_bound, u64::max)
+        let line_bounds = lines.map(|line| extend(line.ceiling, line.wall_time_ms));
+        line_bounds.chain(record_bounds).fold(own_bound, u64::max)
     }
 }
 
@@ -159,8 +176,11 @@ pub fn create_receipt(
         .chain(&request.earlier_receipt)
         .flat_map(|receipt| &receipt.keys);
     let earlier_lines = earlier_lines.filter(|_| !is_mutant!(DropsAbsentKeysFromReceipt));
+    // The request's receipt can be older than the state's, and the last line of a key counts.
+    let mut earlier_lines = Vec::from_iter(earlier_lines);
+    earlier_lines.sort_by_key(|line| (line.wall_time_ms, line.ceiling));
     let mut lines: BTreeMap<_, _> =
-        earlier_lines.map(|line| (line.public_key.clone(), line.clone())).collect();
+        earlier_lines.into_iter().map(|line| (line.public_key.clone(), line.clone())).collect();
     let wall_time_ms = nodes.wall_time_ms;
     for (id, ceiling) in absent_ceilings.iter().filter(|_| !is_mutant!(DropsAbsentKeysFromReceipt))
     {
@@ -190,15 +210,16 @@ pub fn create_receipt(
     Ok(Receipt { checksum: compute_checksum(&receipt), ..receipt })
 }
 
-/// Returns the IDs of the keys in `receipt`, in hexadecimal.
-pub fn list_key_ids(receipt: Option<&Receipt>) -> BTreeSet<String> {
-    let get_id = |line: &ReceiptLine| match hex::decode(&line.public_key) {
-        Ok(public_key) if public_key.len() > size_of::<CeilingId>() => {
-            hex::encode(CeilingId::from_public_key(&public_key).0)
-        }
-        _ => line.public_key.clone(),
+/// Returns the keys of `receipt`, in which a line has either a public key or an ID.
+pub fn list_receipt_keys(receipt: Option<&Receipt>) -> impl Iterator<Item = RecordedKey> {
+    let parse_line = |line: &ReceiptLine| {
+        let bytes = hex::decode(&line.public_key).ok()?;
+        Some(match bytes[..].try_into() {
+            Ok(id) => RecordedKey::from_ceiling(CeilingId(id), line.ceiling),
+            Err(_) => RecordedKey::from_public_key(&bytes, line.ceiling),
+        })
     };
-    receipt.iter().flat_map(|receipt| &receipt.keys).map(get_id).collect()
+    receipt.into_iter().flat_map(|receipt| &receipt.keys).filter_map(parse_line)
 }
 
 fn check_receipt(state: &LedgerState, receipt: Option<&Receipt>) -> Result<(), TimeSkipError> {

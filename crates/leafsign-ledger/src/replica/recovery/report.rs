@@ -59,6 +59,8 @@ pub struct StoresReport {
     pub moved_records: Vec<Arc<Record>>,
     /// The record of the highest generation, in these stores and in those of the heads.
     pub latest_record: Option<Arc<Record>>,
+    /// What stands in `records` for those that an interrupted move has not filled.
+    pub inherited_record: Option<Record>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
     /// A mark in a head or a record that the log lacks.
@@ -167,7 +169,8 @@ impl StoresReport {
     }
 }
 
-/// A record that was retired in favour of `set` itself is still to be filled, and so is empty.
+/// A record that was retired in favour of `set` itself is still to be filled, and so is empty. So is
+/// the placeholder in a store that had no record.
 pub fn classify_for_claim<'a>(
     set: &RecordSet,
     store_id: u64,
@@ -180,6 +183,9 @@ pub fn classify_for_claim<'a>(
             if record.successor_urls.as_deref().map(compute_store_ids).as_ref()
                 == Some(set.get_store_ids()) =>
         {
+            RecordState::Empty
+        }
+        RecordState::Moved(record) if record.store_ids.is_empty() && record.keys.is_empty() => {
             RecordState::Empty
         }
         state => state,

@@ -2,6 +2,7 @@ use leafsign_protocol::{Ballot, LogPosition, Mark, ReplicaId, Slot, Term};
 
 use super::*;
 use crate::KeyEncryptionKey;
+use crate::reservations::ceiling_id::SeedId;
 use crate::reservations::envelope::{FormatError, TAG_BYTES, append_tag};
 
 /// The record that `leafsign dev` of release 0.2.0 wrote for two keys, and its key-encryption key.
@@ -38,7 +39,12 @@ fn create_record() -> Record {
         pending_restore: Some(MAX_EPOCH),
         lost_epoch: Some(MAX_EPOCH),
         is_format_1: false,
-        keys: vec![RecordedKey { id: CeilingId([1; 7]), ceiling: 7, name: "firmware".into() }],
+        keys: vec![RecordedKey {
+            id: CeilingId([1; 7]),
+            ceiling: 7,
+            name: "firmware".into(),
+            seed_id: Some(SeedId([2; 8])),
+        }],
         generation: 3,
         successor_urls: Some(vec!["s3://bucket/prefix".into()]),
         resumed_epoch: Some(ORIGIN),
@@ -120,9 +126,9 @@ fn reads_and_rewrites_a_record_of_release_0_2_0_byte_for_byte() {
 #[test]
 fn merges_keys_by_their_highest_ceiling_and_keeps_names() {
     let create_key = |id, ceiling, name: &str| RecordedKey {
-        id: CeilingId([id; 7]),
-        ceiling,
         name: name.into(),
+        seed_id: (!name.is_empty()).then_some(SeedId([id; 8])),
+        ..RecordedKey::from_ceiling(CeilingId([id; 7]), ceiling)
     };
     let mut record = Record::default();
     assert!(record.merge_keys([create_key(3, 5, "c"), create_key(1, 9, "")]));

@@ -13,7 +13,7 @@ struct Fixture {
 }
 
 fn create_record(ceiling: u64) -> Record {
-    let keys = vec![RecordedKey { id: KEY_ID, ceiling, name: "key".into() }];
+    let keys = vec![RecordedKey { id: KEY_ID, ceiling, name: "key".into(), seed_id: None }];
     Record { origin: ORIGIN, owner: OWNER, generation: 1, keys, ..Record::default() }
 }
 
@@ -100,7 +100,12 @@ fn merges_with_a_write_that_it_has_not_seen() {
     let mut fixture = Fixture::with_ceiling(10);
     fixture.write_record(create_record(10), CreationRule::Never);
     let mut other = Record { lost_epoch: Some(ORIGIN), ..create_record(30) };
-    other.merge_keys([RecordedKey { id: CeilingId([2; 7]), ceiling: 7, name: "other".into() }]);
+    other.merge_keys([RecordedKey {
+        id: CeilingId([2; 7]),
+        ceiling: 7,
+        name: "other".into(),
+        seed_id: None,
+    }]);
     fixture.set_stored(0, other.clone());
     assert!(fixture.write_record(create_record(20), CreationRule::Never).is_complete());
     assert_eq!(fixture.list_ceilings(), [Some(30), Some(20), Some(20)]);

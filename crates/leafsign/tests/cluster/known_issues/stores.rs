@@ -2,8 +2,6 @@
 
 use std::path::Path;
 
-use leafsign_testkit::cluster::wait_until;
-
 use crate::recovery_fixture::{RecordedCluster, list_directory_stores};
 
 const MOVE: &str = "leafsign cluster move-stores spec.toml";
@@ -17,21 +15,6 @@ fn prepare_move(parent: &Path) -> RecordedCluster {
     let spec = std::fs::read(cluster.directory().join("spec.toml")).unwrap();
     recorded.fixture.write_file("spec.toml", spec);
     recorded
-}
-
-#[test]
-#[should_panic(expected = "known issue: a move to two URLs of one store never ends")]
-fn known_issue_move_to_two_urls_of_one_store_is_refused_or_finishes() {
-    let directory = tempfile::tempdir().unwrap();
-    std::fs::create_dir(directory.path().join("1")).unwrap();
-    std::os::unix::fs::symlink("1", directory.path().join("2")).unwrap();
-    let fixture = prepare_move(directory.path()).fixture;
-    let error = wait_until("the move is accepted or refused", || {
-        let error = fixture.find_error(&format!("{MOVE} --timeout 10"));
-        error.as_ref().is_none_or(|error| !error.contains("gave up")).then_some(error)
-    });
-    let is_stalled = error.is_some_and(|error| error.contains("The move goes on by itself"));
-    assert!(!is_stalled, "known issue: a move to two URLs of one store never ends");
 }
 
 #[test]

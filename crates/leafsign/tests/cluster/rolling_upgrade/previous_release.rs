@@ -1,5 +1,6 @@
 //! Upgrades from the real binaries of earlier releases, returns to them, and restores of their data.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -65,6 +66,31 @@ fn release_0_3_can_return_until_the_version_rises() {
     }
     assert_retries_unchanged(&fixture, &signatures);
     fixture.cluster.ledgers.iter().for_each(assert_no_damage);
+}
+
+/// A snapshot can undo a signature that no store has seen. Only replicas of 0.2.0 take part in this one.
+#[test]
+#[should_panic(expected = "known issue: a majority of 0.2.0 signs without a store write")]
+fn known_issue_partly_upgraded_cluster_signs_only_after_a_store_write() {
+    let mut fixture = start_release(Release::V0_2, "");
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    let cluster = &fixture.cluster;
+    let upgraded = cluster.get_ledger((cluster.wait_for_leader() + 1) % 3);
+    restart_node(cluster, upgraded);
+    upgraded.pause();
+    let read_stores = || {
+        let directories = cluster.reservation_stores.iter().map(|url| &url["file://".len()..]);
+        let entries = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
+        BTreeSet::from_iter(entries.map(|entry| std::fs::read(entry.unwrap().path()).ok()))
+    };
+    for index in 0..ROUND_SIGNATURE_COUNT {
+        let contents = read_stores();
+        sign_request(&fixture, &fixture.client, &index.to_string());
+        assert!(
+            read_stores() != contents,
+            "known issue: a majority of 0.2.0 signs without a store write"
+        );
+    }
 }
 
 fn check_return_after_version_rises(release: Release) {

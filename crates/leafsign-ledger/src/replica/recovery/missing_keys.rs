@@ -1,0 +1,71 @@
+//! The keys that a restore loses, and the kept keys that can repeat their leaves (H6).
+
+use std::collections::BTreeSet;
+
+use leafsign_protocol::operator::RestoreRequest;
+
+use super::receipt::list_receipt_keys;
+use crate::reservations::{Record, RecordedKey};
+use crate::state::{AdminEvent, CeilingId, Change, KeyIndex, LedgerState};
+
+/// Returns the keys in `absent_keys` or in the request's receipt that `state` lacks, unless an earlier
+/// restore of this history has given them up.
+pub fn list_missing_keys(
+    state: &LedgerState,
+    request: &RestoreRequest,
+    absent_keys: Vec<RecordedKey>,
+) -> Vec<RecordedKey> {
+    let kept_ids =
+        state.keys.iter().map(|key| CeilingId::from_public_key(&key.identity.public_key));
+    let earlier_ids = list_receipt_keys(state.receipt.as_deref()).map(|key| key.id);
+    let known_ids = BTreeSet::from_iter(kept_ids.chain(earlier_ids));
+    let receipt_keys = list_receipt_keys(request.earlier_receipt.as_ref());
+    let mut missing = Record { keys: absent_keys, ..Record::default() };
+    missing.merge_keys(receipt_keys.filter(|key| !known_ids.contains(&key.id)));
+    missing.keys.retain(|key| !state.absent_ceilings.contains_key(&key.id));
+    missing.keys
+}
+
+/// Returns the sorted names that `--accept-key-loss` takes.
+pub fn format_missing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) -> Vec<String> {
+    // Accepting the loss of one key must not accept that of another with its name.
+    let format_name = |key: &RecordedKey| match state.find_key(&key.name) {
+        Ok(_) => format!("{}@{}", key.name, hex::encode(key.id.0)),
+        Err(_) => key.format_name(),
+    };
+    let mut names = Vec::from_iter(missing_keys.iter().map(format_name));
+    names.sort_unstable();
+    names
+}
+
+/// Returns the unfrozen keys that may have the master seed of another key, missing or kept (I10).
+///
+/// From cluster version 4 on, the ledger has frozen such keys and admits no more. Before it, a missing
+/// key without a `seed_id` can share its seed with any key.
+pub fn list_seed_sharing_keys(state: &LedgerState, missing_keys: &[RecordedKey]) -> Vec<KeyIndex> {
+    if state.header.has_version_4() {
+        return Vec::new();
+    }
+    let has_unknown_seed = missing_keys.iter().any(|key| key.seed_id.is_none());
+    let mut shared_ids = BTreeSet::from_iter(missing_keys.iter().map(|key| key.seed_id));
+    let mut kept_ids = BTreeSet::new();
+    let seed_ids =
+        Vec::from_iter(state.keys.iter().map(|key| RecordedKey::new(&key.identity, 0).seed_id));
+    shared_ids.extend(seed_ids.iter().filter(|seed_id| !kept_ids.insert(**seed_id)));
+    let keys = state.list_keys().zip(seed_ids).filter(|((_, key), seed_id)| {
+        !key.is_frozen && (has_unknown_seed || shared_ids.contains(seed_id))
+    });
+    keys.map(|((key_index, _), _)| key_index).collect()
+}
+
+pub fn create_freeze(state: &LedgerState, key_index: KeyIndex) -> Change {
+    let name = &state.get_key(key_index).identity.name;
+    Change {
+        operation_id: 0,
+        credential_id: None,
+        event: AdminEvent::SetKeyFrozen { key_index, is_frozen: true },
+        description: format!(
+            "restore: freeze key {name}, which may share its seed with another key"
+        ),
+    }
+}

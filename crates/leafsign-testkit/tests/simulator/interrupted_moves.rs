@@ -1,0 +1,128 @@
+//! A restore after an interrupted move needs no skip by time while the stores are intact.
+
+use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
+
+use crate::script::*;
+
+/// The set of stores 3 to 5.
+const DESTINATION: usize = 2;
+
+/// Retires the old stores, while `store_indexes` of the destination refuse the fill for `duration_ms`.
+pub fn stall_fill(
+    world: &mut World,
+    store_set: usize,
+    store_indexes: Vec<usize>,
+    duration_ms: u64,
+) -> Outcome {
+    let count_steps = |world: &World| {
+        ["move.Retiring", "move.Filling"].map(|step| world.get_counters().get(step).copied())
+    };
+    let earlier_counts = count_steps(world);
+    world.inject_fault(Fault::MoveStores(store_set));
+    assert!(world.run_until(3000, |world| count_steps(world) != earlier_counts)?);
+    refuse_writes(world, store_indexes, duration_ms);
+    world.run_for(1000)?;
+    assert!(count_steps(world)[1] > earlier_counts[1], "the fill has not started");
+    Ok(())
+}
+
+fn lose_disks(world: &mut World, store_set: usize) -> Outcome {
+    drop_frames_in_flight(world)?;
+    world.configure_stores(store_set);
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+    wait_for_seal(world).map(drop)
+}
+
+fn restore(
+    world: &mut World,
+    stores: StoresAssertion,
+) -> Outcome<Result<RecoveryPlan, OperatorError>> {
+    world.recover_restored(RestoreRequest { stores, ..RestoreRequest::default() })
+}
+
+fn restore_and_sign(world: &mut World, store_set: usize) -> Outcome {
+    lose_disks(world, store_set)?;
+    assert_refused(restore(world, StoresAssertion::Unstated)?, "--stores-intact");
+    restore(world, StoresAssertion::Intact)?.expect("the stores are intact");
+    world.run_for(UNSEAL_NOTICE_MS)?;
+    sign(world, MAIN_KEY)
+}
+
+#[test]
+fn restores_with_intact_stores_between_retirement_and_fill() {
+    // The last destination is a single store.
+    for (store_set, store_indexes) in
+        [(DESTINATION, vec![3, 4, 5]), (DESTINATION, vec![4, 5]), (4, vec![4])]
+    {
+        let report = run_scenario(0, create_settings(), |world| {
+            keep_signing(world, 2000)?;
+            stall_fill(world, store_set, store_indexes.clone(), 2000)?;
+            lose_disks(world, 0)?;
+            assert_refused(restore(world, StoresAssertion::Intact)?, "moved to other stores");
+            restore_and_sign(world, store_set)?;
+            // The restore has finished the fill.
+            restore_backup(world, 0)
+        });
+        assert_eq!(report.violation, None, "{store_indexes:?}");
+        assert!(!report.counters.keys().any(|name| name.starts_with("limit.")), "{report:?}");
+    }
+}
+
+#[test]
+fn restores_after_a_failed_move_back() {
+    assert_passes(&create_settings(), |world| {
+        world.inject_fault(Fault::MoveStores(DESTINATION));
+        world.wait_for_recovery()?;
+        keep_signing(world, 2000)?;
+        stall_fill(world, 0, vec![0, 1, 2], 2000)?;
+        restore_and_sign(world, 0)
+    });
+}
+
+#[test]
+fn retires_nothing_for_a_destination_that_refuses_writes() {
+    assert_passes(&create_settings(), |world| {
+        refuse_writes(world, vec![5], 4000);
+        world.inject_fault(Fault::MoveStores(DESTINATION));
+        keep_signing(world, 3000)?;
+        assert!(!world.get_counters().contains_key("move.Retiring"));
+        // The placeholders must not make the destination look like an unfilled one.
+        lose_disks(world, DESTINATION)?;
+        assert_refused(
+            restore(world, StoresAssertion::Intact)?,
+            "lost their heads or their record",
+        );
+        lose_disks(world, 0)?;
+        restore(world, StoresAssertion::Intact)?.map(drop).expect("the old stores are valid");
+        Ok(())
+    });
+}
+
+/// The old records are retired in both cases, and their ceilings are stale.
+#[test]
+fn inherits_nothing_into_a_destination_that_was_used() {
+    type Damage = fn(Vec<NodeId>) -> Fault;
+    let damages: [Damage; 2] =
+        [Fault::EraseDisks, |nodes| Fault::RestoreDisks { nodes, snapshot: 0 }];
+    for damage in damages {
+        let mut reply = None;
+        let report = run_scenario(0, create_settings(), |world| {
+            stall_fill(world, DESTINATION, vec![3, 4, 5], 2000)?;
+            world.inject_fault(Fault::TakeSnapshot);
+            assert!(world.run_until(15_000, World::is_move_finished)?);
+            keep_signing(world, 2000)?;
+            drop_frames_in_flight(world)?;
+            world.inject_fault(damage((3..6).map(NodeId::Store).collect()));
+            lose_disks(world, DESTINATION)?;
+            reply = Some(restore(world, StoresAssertion::Intact)?);
+            let request =
+                RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
+            world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+            world.recover_restored(request).map(drop)
+        });
+        assert_eq!(report.violation, None);
+        assert_refused(reply.unwrap(), "--stores-lost");
+    }
+}
