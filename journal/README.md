@@ -98,6 +98,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Bugs
 
 - [A backup reported success, and did not hold the data](bug-backups-without-data.md).
+- [A cached copy hid damage to a store's record](bug-cached-record-hides-damage.md).
 - [`dev` printed a store that it did not use](bug-dev-ignored-store.md).
 - [A signer with a snapshot's clock accepted expired ID tokens](bug-expired-id-token.md).
 - [An expired token signed again after a leader change](bug-expired-token-revives.md).
@@ -109,6 +110,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A restore dropped or exhausted keys without need](bug-keys-lost-without-need.md).
 - [A late copy of an answered request took effect](bug-late-copy-undoes-change.md).
 - [Valid records in the wrong place hid bindings](bug-misplaced-records.md).
+- [MinIO lost acknowledged writes in a power loss](bug-minio-loses-writes.md).
+- [A move to a second URL of one store never ended](bug-move-to-one-store-twice.md).
 - [An older build discarded every replica's data](bug-older-build-discards-data.md).
 - [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
 - [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
