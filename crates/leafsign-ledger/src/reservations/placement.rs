@@ -1,11 +1,12 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Epoch, Slot};
 use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
 
 use super::objects::ObjectAddress;
+use super::record::Record;
 use super::store_id::{compute_store_id, compute_store_ids};
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -65,6 +66,20 @@ impl StoreCommandState {
 }
 
 impl StorePlacement {
+    /// Returns `stored` as a *placeholder*, which belongs to no set, and whose ceilings may be stale.
+    /// It sends a restore to these stores, and shows that its own store has held no later record.
+    pub fn create_placeholder(&self, stored: &Record, owner: Epoch) -> Record {
+        Record {
+            owner,
+            store_ids: Default::default(),
+            generation: self.generation,
+            successor_urls: Some(self.layout.record_urls.clone()),
+            head_urls: self.layout.head_urls.clone(),
+            is_format_1: false,
+            ..stored.clone()
+        }
+    }
+
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.
     pub fn find_head_layout(&self) -> Option<&StoreLayout> {
         match &self.pending_move {

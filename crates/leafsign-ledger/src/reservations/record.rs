@@ -15,8 +15,6 @@ use super::ceiling_id::{CeilingId, SeedId};
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
-use super::placement::StorePlacement;
-use crate::state::KeyIdentity;
 
 const HEADER_BYTES: usize = 640;
 
@@ -85,10 +83,6 @@ pub struct RecordedTerm {
 }
 
 impl RecordedKey {
-    pub fn new(identity: &KeyIdentity, ceiling: u64) -> Self {
-        Self { name: identity.name.clone(), ..Self::from_public_key(&identity.public_key, ceiling) }
-    }
-
     pub fn from_public_key(public_key: &[u8], ceiling: u64) -> Self {
         let seed_id = SeedId::from_public_key(public_key);
         Self { seed_id, ..Self::from_ceiling(CeilingId::from_public_key(public_key), ceiling) }
@@ -108,20 +102,6 @@ impl Record {
     pub fn find_ceiling(&self, id: CeilingId) -> Option<u64> {
         let index = self.keys.binary_search_by_key(&id, |key| key.id).ok()?;
         Some(self.keys[index].ceiling)
-    }
-
-    /// Returns this record as a *placeholder*, which belongs to no set, and whose ceilings may be stale.
-    /// It sends a restore to the stores of `placement`, and shows that its store held no later record.
-    pub fn into_placeholder(self, owner: Epoch, placement: &StorePlacement) -> Self {
-        Self {
-            owner,
-            store_ids: BTreeSet::new(),
-            generation: placement.generation,
-            successor_urls: Some(placement.layout.record_urls.clone()),
-            head_urls: placement.layout.head_urls.clone(),
-            is_format_1: false,
-            ..self
-        }
     }
 
     /// Returns the latest epoch that a history must have reached to rely on this record.

@@ -11,7 +11,6 @@ use leafsign_store::ObjectName;
 
 use super::objects::{Content, ObjectAddress, Objects};
 use super::placement::StorePlacement;
-use super::record::Record;
 use super::store_id::compute_store_id;
 use crate::timing::STORE_TIMEOUT;
 
@@ -67,7 +66,7 @@ impl Retirement {
                     if stored.generation >= generation {
                         return true;
                     }
-                    let record = Record::clone(stored).into_placeholder(owner, placement);
+                    let record = placement.create_placeholder(stored, owner);
                     objects.write_record(now, &address, record);
                     return false;
                 }

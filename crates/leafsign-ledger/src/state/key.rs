@@ -19,6 +19,7 @@ use super::leaves::Leaves;
 use super::ranges::RangeSet;
 use super::rate::TokenBucket;
 use super::slice::SliceLayout;
+use crate::reservations::RecordedKey;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Key {
@@ -70,6 +71,13 @@ pub struct Tree {
     /// The entry that stored the last slice.
     pub built_index: u64,
     pub certificate_offset: Option<u64>,
+}
+
+impl KeyIdentity {
+    pub fn to_recorded_key(&self, ceiling: u64) -> RecordedKey {
+        let name = self.name.clone();
+        RecordedKey { name, ..RecordedKey::from_public_key(&self.public_key, ceiling) }
+    }
 }
 
 impl Key {

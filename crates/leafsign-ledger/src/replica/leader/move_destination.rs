@@ -48,8 +48,7 @@ pub fn prepare_destination(
             }
         };
         let empty = Record { origin: header.origin?, store_id, ..Record::default() };
-        let placeholder =
-            stored.cloned().unwrap_or(empty).into_placeholder(header.epoch, placement);
+        let placeholder = placement.create_placeholder(stored.unwrap_or(&empty), header.epoch);
         if !current_ids.contains(&store_id) && stored != Some(&placeholder) {
             writes.push((address, placeholder));
         }

@@ -297,7 +297,7 @@ impl Reserving {
         let Self { record, ceiling_ids, active_keys, .. } = self;
         let new_keys = state.list_keys().skip(ceiling_ids.len());
         let new_keys = Vec::from_iter(new_keys.map(|(key_index, key)| {
-            let recorded_key = RecordedKey::new(&key.identity, key.leaves.ceiling);
+            let recorded_key = key.identity.to_recorded_key(key.leaves.ceiling);
             ceiling_ids.push(recorded_key.id);
             active_keys.insert(key_index);
             recorded_key

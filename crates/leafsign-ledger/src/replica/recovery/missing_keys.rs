@@ -50,7 +50,7 @@ pub fn list_seed_sharing_keys(state: &LedgerState, missing_keys: &[RecordedKey])
     let mut shared_ids = BTreeSet::from_iter(missing_keys.iter().map(|key| key.seed_id));
     let mut kept_ids = BTreeSet::new();
     let seed_ids =
-        Vec::from_iter(state.keys.iter().map(|key| RecordedKey::new(&key.identity, 0).seed_id));
+        Vec::from_iter(state.keys.iter().map(|key| key.identity.to_recorded_key(0).seed_id));
     shared_ids.extend(seed_ids.iter().filter(|seed_id| !kept_ids.insert(**seed_id)));
     let keys = state.list_keys().zip(seed_ids).filter(|((_, key), seed_id)| {
         !key.is_frozen && (has_unknown_seed || shared_ids.contains(seed_id))

@@ -565,7 +565,7 @@ fn add_state_keys(record: &mut Record, state: &LedgerState, bounds: &[u64]) -> V
     let mut own = Record::default();
     own.merge_keys(state.list_keys().map(|(key_index, key)| {
         let ceiling = bounds.get(key_index.0 as usize).copied().unwrap_or(key.leaves.ceiling);
-        RecordedKey::new(&key.identity, ceiling)
+        key.identity.to_recorded_key(ceiling)
     }));
     let absent_keys =
         record.keys.iter().filter(|key| own.find_ceiling(key.id).is_none()).cloned().collect();

@@ -67,7 +67,7 @@ fn create_report(wall_time_ms: u64, writer: Option<&Fixture>) -> ClusterReport {
         let mut record =
             Record { origin: header.origin.unwrap(), owner: header.epoch, ..Record::default() };
         record.merge_keys(
-            state.keys.iter().map(|key| RecordedKey::new(&key.identity, key.leaves.ceiling)),
+            state.keys.iter().map(|key| key.identity.to_recorded_key(key.leaves.ceiling)),
         );
         let marked_at_ms = header.clock.wall_time_ms;
         if header.has_heads() {
