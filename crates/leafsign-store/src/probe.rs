@@ -3,12 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::RetryError;
+
+use crate::bucket::find_response;
 use crate::object::{BackendResult, Object, WriteOutcome, generate_id};
 
 pub(crate) const PROBE_NAME: &str = "probe";
 /// Bounds each request with its connection attempt. The sequence has no timeout of its own, or a
 /// store that is slow but usable would never pass.
 const PROBE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Google Cloud Storage allows one write per second to an object, for all replicas together.
+const THROTTLE_DELAY: Duration = Duration::from_secs(1);
+const MAX_THROTTLED_COUNT: usize = 30;
 
 /// Returns the first violation that operations on `probe` show. Other processes may write `probe`
 /// meanwhile; its contents are random, so no version recurs.
@@ -17,8 +23,9 @@ pub(crate) async fn find_violation(probe: Arc<dyn Object>) -> BackendResult<Opti
         BackendResult::Ok(run_request(probe.clone().read()).await?.map(|copy| copy.version))
     };
     let try_write = async |expected_version: Option<String>| {
-        let write = probe.clone().write(generate_id().into(), expected_version.as_deref());
-        BackendResult::Ok(run_request(write).await? != WriteOutcome::Conflict)
+        BackendResult::Ok(
+            write_probe(&probe, expected_version.as_deref()).await? != WriteOutcome::Conflict,
+        )
     };
     // A conflict also shows that the probe exists.
     try_write(None).await?;
@@ -40,6 +47,25 @@ pub(crate) async fn find_violation(probe: Arc<dyn Object>) -> BackendResult<Opti
         return Ok(Some("a write with If-Match and a replaced version was applied"));
     }
     Ok(None)
+}
+
+/// Repeats a write after status 429, since a sequence that starts over would be throttled again.
+async fn write_probe(
+    probe: &Arc<dyn Object>,
+    expected_version: Option<&str>,
+) -> BackendResult<WriteOutcome> {
+    let write = || run_request(probe.clone().write(generate_id().into(), expected_version));
+    for _ in 0..MAX_THROTTLED_COUNT {
+        match write().await {
+            Err(error)
+                if find_response(&*error).and_then(RetryError::status)
+                    == Some(http::StatusCode::TOO_MANY_REQUESTS) => {}
+            result => return result,
+        }
+        let jitter = THROTTLE_DELAY.mul_f64(f64::from(getrandom::u32()?) / f64::from(u32::MAX));
+        tokio::time::sleep(THROTTLE_DELAY + jitter).await;
+    }
+    write().await
 }
 
 async fn run_request<T>(request: impl Future<Output = BackendResult<T>>) -> BackendResult<T> {

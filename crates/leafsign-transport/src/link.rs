@@ -24,7 +24,7 @@ use crate::connection::{Connection, HANDSHAKE_TIMEOUT};
 use crate::endpoint::Endpoint;
 use crate::queue::SendQueue;
 use crate::session::ACK_TIMEOUT;
-use crate::socket::connect_link;
+use crate::socket::{Route, connect_link};
 use crate::{ConnectionStatus, Credentials, Role, versions};
 
 /// Between attempts while one is unanswered, since TCP waits 1 s to resend a SYN; after a TLS or
@@ -32,6 +32,9 @@ use crate::{ConnectionStatus, Credentials, Role, versions};
 const ATTEMPT_INTERVAL: Duration = ACK_TIMEOUT;
 /// Delay after a refused or closed connection; it bounds the time to reach a restarted peer.
 const RETRY_DELAY: Duration = ATTEMPT_INTERVAL.checked_div(10).unwrap();
+/// While attempts stay unanswered, one in this many per address uses short segments, since the
+/// handshake's long ones may be dropped. Its connection keeps them, which costs throughput.
+const SHORT_SEGMENT_PERIOD: usize = 4;
 
 /// Sends frames to one replica and receives its replies. Dropping it closes the connection.
 pub struct Link {
@@ -202,8 +205,8 @@ impl Shared {
         loop {
             tokio::select! {
                 () = sleep_until(next_attempt_time) => {
-                    let shared = self.clone();
-                    attempts.spawn(async move { timeout(HANDSHAKE_TIMEOUT, shared.dial(attempt_index)).await? });
+                    let (shared, is_unanswered) = (self.clone(), !attempts.is_empty());
+                    attempts.spawn(async move { timeout(HANDSHAKE_TIMEOUT, shared.dial(attempt_index, is_unanswered)).await? });
                     attempt_index += 1;
                     next_attempt_time = Instant::now() + ATTEMPT_INTERVAL;
                 }
@@ -221,21 +224,26 @@ impl Shared {
     }
 
     /// Each attempt starts at the next address of the host name, since one may be silent or stale.
-    async fn dial(&self, attempt_index: usize) -> io::Result<Connection> {
+    /// `is_unanswered` says that an earlier attempt still waits.
+    async fn dial(&self, attempt_index: usize, is_unanswered: bool) -> io::Result<Connection> {
         let address = self.address.lock().clone();
         let mut addresses = (resolve_address(&address).await)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let first_index = attempt_index % addresses.len().max(1);
+        let round_index = attempt_index / addresses.len().max(1);
+        let has_short_segments =
+            is_unanswered && (round_index + 1).is_multiple_of(SHORT_SEGMENT_PERIOD);
         addresses.rotate_left(first_index);
+        let route = Route { addresses, has_short_segments };
         let config = self.credentials.get_snapshot().client_config.clone();
         let handshakes = tokio::try_join!(
-            self.perform_handshake(&addresses, config.clone()),
-            self.open_control_stream(&addresses, &config)
+            self.perform_handshake(&route, config.clone()),
+            self.open_control_stream(&route, &config)
         );
         let (stream, control_stream) = match handshakes {
             Err(error) if versions::is_mismatch_alert(&error) => {
                 return Err(versions::create_mismatch_error(
-                    self.list_peer_versions(&addresses, &config).await?,
+                    self.list_peer_versions(&route, &config).await?,
                 ));
             }
             result => result?,
@@ -259,21 +267,21 @@ impl Shared {
     /// Returns `None` unless this end is a replica: only there does a late frame cause an election.
     async fn open_control_stream(
         &self,
-        addresses: &[SocketAddr],
+        route: &Route,
         config: &ClientConfig,
     ) -> io::Result<Option<TlsStream<TcpStream>>> {
         let Role::Replica(_) = self.credentials.get_role() else { return Ok(None) };
         let mut config = config.clone();
         config.alpn_protocols = vec![versions::CONTROL_PROTOCOL_NAME.into()];
-        self.perform_handshake(addresses, config.into()).await.map(Some)
+        self.perform_handshake(route, config.into()).await.map(Some)
     }
 
     async fn perform_handshake(
         &self,
-        addresses: &[SocketAddr],
+        route: &Route,
         config: Arc<ClientConfig>,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let socket = connect_link(addresses).await?;
+        let socket = connect_link(route).await?;
         let server_name = ServerName::try_from(Role::Replica(self.slot).to_dns_name())
             .expect("a role's name is a valid DNS name");
         TlsConnector::from(config).connect(server_name, socket).await
@@ -283,14 +291,14 @@ impl Shared {
     /// the one that the server takes, until it takes none.
     async fn list_peer_versions(
         &self,
-        addresses: &[SocketAddr],
+        route: &Route,
         config: &ClientConfig,
     ) -> io::Result<Vec<u32>> {
         let (mut offered, mut accepted) = (versions::DIAGNOSTIC_VERSIONS, Vec::new());
         while !offered.is_empty() {
             let mut config = config.clone();
             config.alpn_protocols = versions::list_protocol_names(offered.clone());
-            let version = match self.perform_handshake(addresses, config.into()).await {
+            let version = match self.perform_handshake(route, config.into()).await {
                 Err(error) if versions::is_mismatch_alert(&error) => None,
                 result => versions::get_negotiated_version(result?.get_ref().1),
             };

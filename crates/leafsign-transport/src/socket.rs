@@ -10,6 +10,8 @@ use tokio::net::{TcpSocket, TcpStream};
 
 /// Below BBR's 10 s, even if an idle connection handles it a keepalive late.
 pub(crate) const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(8);
+/// With the headers of IPv6 and TCP, it is IPv6's least MTU of 1,280 bytes.
+const SHORT_SEGMENT_LEN: u32 = 1220;
 const RECEIVE_BUFFER_LEN: u32 = 4 << 20;
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_LEN: u32 = 128 << 10;
@@ -52,11 +54,25 @@ pub(crate) fn restart_bbr(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-/// Connects to the first of `addresses` that accepts.
-pub(crate) async fn connect_link(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+/// Where and how one attempt connects.
+pub(crate) struct Route {
+    pub addresses: Vec<SocketAddr>,
+    /// For a path that drops long packets without an ICMP error. It applies to both directions.
+    pub has_short_segments: bool,
+}
+
+/// Connects to the first of the route's addresses that accepts.
+pub(crate) async fn connect_link(route: &Route) -> io::Result<TcpStream> {
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for &address in addresses {
-        result = async { create_link_socket(address)?.connect(address).await }.await;
+    for &address in &route.addresses {
+        result = async {
+            let socket = create_link_socket(address)?;
+            if route.has_short_segments {
+                socket2::SockRef::from(&socket).set_tcp_mss(SHORT_SEGMENT_LEN)?;
+            }
+            socket.connect(address).await
+        }
+        .await;
         if result.is_ok() {
             break;
         }
@@ -73,7 +89,8 @@ mod tests {
     async fn both_ends_have_the_link_options() {
         let listener = listen_on("127.0.0.1:0", create_link_socket).unwrap();
         let closed_address = "127.0.0.1:0".parse().unwrap();
-        let client = connect_link(&[closed_address, listener.local_addr().unwrap()]).await.unwrap();
+        let addresses = vec![closed_address, listener.local_addr().unwrap()];
+        let client = connect_link(&Route { addresses, has_short_segments: false }).await.unwrap();
         let (server, _) = listener.accept().await.unwrap();
         for stream in [client, server] {
             let socket = socket2::SockRef::from(&stream);

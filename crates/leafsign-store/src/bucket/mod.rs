@@ -213,7 +213,9 @@ fn has_error_code(error: &Error, code: &str) -> bool {
     body.is_some_and(|body| body.contains(&format!("<Code>{code}</Code>")))
 }
 
-fn find_response<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a RetryError> {
+pub(crate) fn find_response<'a>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> Option<&'a RetryError> {
     std::iter::successors(Some(error), |error| error.source())
         .find_map(|error| error.downcast_ref())
 }

@@ -43,6 +43,31 @@ async fn read_after_a_conflict_returns_the_generation_of_identical_bytes() {
 }
 
 #[tokio::test]
+async fn probes_pass_at_one_write_per_second() {
+    let directory = tempfile::tempdir().unwrap();
+    let (objects, last_write_time) = (Objects::default(), Arc::new(Mutex::new(None::<Instant>)));
+    let server = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
+        let (objects, mut last_write_time) = (objects.clone(), last_write_time.lock());
+        let is_write = request.method() == Method::PUT;
+        let is_throttled =
+            is_write && last_write_time.is_some_and(|time| time.elapsed().as_secs() < 1);
+        if is_write && !is_throttled {
+            *last_write_time = Some(Instant::now());
+        }
+        async move {
+            match is_throttled {
+                true => Ok(create_error_response(StatusCode::TOO_MANY_REQUESTS, "SlowDown")),
+                false => handle_request(objects, request).await,
+            }
+        }
+    });
+    let url = format!("gs://bucket/store?{}", format_query(directory.path(), &server));
+    let stores = [open_store(&url), open_store(&url)];
+    let results = tokio::join!(stores[0].check_conditions(), stores[1].check_conditions());
+    assert_eq!(results, (Ok(()), Ok(())));
+}
+
+#[tokio::test]
 async fn signs_with_the_current_key_of_its_credentials_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("service-account.json");
@@ -76,17 +101,21 @@ async fn signs_with_the_current_key_of_its_credentials_file() {
     }
 }
 
-/// Returns the URL parameters that select the mock, with credentials that need no token service.
 fn start_mock(directory: &Path) -> (MockServer, String) {
     let objects = Objects::default();
     let server = MockServer::serve_http(ANY_LOOPBACK_PORT, move |request| {
         handle_request(objects.clone(), request)
     });
+    let query = format_query(directory, &server);
+    (server, query)
+}
+
+/// Returns the URL parameters that select `server`, with credentials that need no token service.
+fn format_query(directory: &Path, server: &MockServer) -> String {
     let path = directory.join("service-account.json");
     let key = r#"{"disable_oauth":true,"client_email":"","private_key":"","private_key_id":""}"#;
     std::fs::write(&path, key).unwrap();
-    let query = format!("endpoint=http://{}&credentials_file={}", server.address, path.display());
-    (server, query)
+    format!("endpoint=http://{}&credentials_file={}", server.address, path.display())
 }
 
 async fn handle_request(objects: Objects, request: Request<Bytes>) -> HttpResult {

@@ -190,6 +190,28 @@ async fn refuses_a_client_of_another_cluster() {
 }
 
 #[tokio::test]
+async fn connects_over_a_path_that_drops_long_segments() {
+    let authority = TestAuthority::new();
+    let (server, _frames) = start_server(authority.load_credentials(REPLICA_0));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (link, _) =
+        start_link(listener.local_addr().unwrap(), authority.load_credentials(Role::Signer));
+    let target = server.get_local_address();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                if socket2::SockRef::from(&client).tcp_mss()? > 1220 {
+                    std::future::pending::<()>().await;
+                }
+                let mut server = tokio::net::TcpStream::connect(target).await?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    wait_until(|| link.is_connected()).await;
+}
+
+#[tokio::test]
 async fn disconnects_a_revoked_peer() {
     let authority = TestAuthority::new();
     let (server, _) = start_server(authority.load_credentials(REPLICA_0));
