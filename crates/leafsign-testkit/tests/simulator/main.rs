@@ -18,6 +18,7 @@ mod mutants;
 mod regressions;
 mod returning_replica;
 mod reviews;
+mod revocations;
 mod rollbacks;
 mod script;
 mod seals;
