@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use object_store::RetryError;
+
 /// No variant contains credentials. `store` is the store's URL.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum StoreError {
@@ -45,6 +47,14 @@ pub fn describe_error(error: &dyn std::error::Error) -> String {
     let (summary, body) = text.split_once('<').unwrap_or((&text, ""));
     let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
     summary.split_whitespace().chain(code).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns the HTTP response among the causes of a bucket's `error`.
+pub(crate) fn find_response<'a>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> Option<&'a RetryError> {
+    std::iter::successors(Some(error), |error| error.source())
+        .find_map(|error| error.downcast_ref())
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use object_store::RetryError;
 
-use crate::bucket::find_response;
+use crate::error::find_response;
 use crate::object::{BackendResult, Object, WriteOutcome, generate_id};
 
 pub(crate) const PROBE_NAME: &str = "probe";

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 pub use self::client::open_bucket;
+use crate::error::find_response;
 use crate::object::{BackendResult, Object, Versioned, WriteOutcome, generate_id};
 use crate::probe::PROBE_NAME;
 use crate::store_url::{Bucket, Provider};
@@ -211,11 +212,4 @@ fn is_failed_condition(error: &Error, expects_version: bool) -> bool {
 fn has_error_code(error: &Error, code: &str) -> bool {
     let body = find_response(error).and_then(RetryError::body);
     body.is_some_and(|body| body.contains(&format!("<Code>{code}</Code>")))
-}
-
-pub(crate) fn find_response<'a>(
-    error: &'a (dyn std::error::Error + 'static),
-) -> Option<&'a RetryError> {
-    std::iter::successors(Some(error), |error| error.source())
-        .find_map(|error| error.downcast_ref())
 }
