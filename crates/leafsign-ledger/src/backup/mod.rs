@@ -29,7 +29,9 @@ pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
 use crate::ReplicaError;
-use crate::storage::{FileSystem, StorageError, StorageOptions, verify_received_records};
+use crate::storage::{
+    FileSystem, StorageError, StorageOptions, has_placeholder, verify_received_records,
+};
 
 /// The two files of a backup of format version 1. They are read, and never changed.
 const VERSION_1_ARCHIVE: &str = "archive";
@@ -156,6 +158,10 @@ impl Backup {
     /// Verifies and appends whole records. If any is invalid, it returns `InvalidArgument`.
     pub fn append_archive(&mut self, records: &[u8]) -> Result<()> {
         verify_received_records(records, self.get_archive_len())?;
+        if has_placeholder(records, self.get_archive_len()) {
+            let cause = "the received bytes have a placeholder for a damaged record";
+            return Err(StorageError::InvalidArgument(cause.into()).into());
+        }
         self.buffer.extend_from_slice(records);
         while let free_len = self.segment_len - self.get_pieces_len() % self.segment_len
             && self.buffer.len() as u64 >= free_len

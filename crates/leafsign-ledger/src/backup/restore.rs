@@ -130,6 +130,7 @@ impl Backup {
                 verification.record_count += 1;
                 match item? {
                     (_, Record::Binding(_)) => verification.binding_count += 1,
+                    (_, Record::Placeholder(_)) => {}
                     (range, Record::Blob { bytes, .. }) => {
                         let summary = summaries.entry(offset + range.start as u64);
                         summary.and_modify(|summary| summary.extend_from_slice(bytes));

@@ -16,7 +16,10 @@ use leafsign_protocol::operator::Checkpoint;
 use leafsign_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-pub use self::quarantine::{HistoryEpochs, remove_copied_files, remove_replaced_files};
+pub use self::quarantine::{
+    HistoryEpochs, list_renamed_files, remove_copied_files, remove_replaced_files,
+    rename_discarded_segments,
+};
 use self::quarantine::{has_quarantined_files, quarantine_files, revert_quarantine};
 pub use self::replacement::replace_entries;
 use crate::ReplicaError;

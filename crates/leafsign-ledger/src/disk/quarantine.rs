@@ -1,6 +1,7 @@
 //! Renames the files of a damaged directory, and removes them once peers have supplied their history.
 //!
 //! The files of the first quarantine are `damaged-NAME`, and those of later ones `damaged-NUMBER-NAME`.
+//! The segments of a discarded history are `discarded-NAME`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use crate::ReplicaError;
 use crate::storage::{Archive, FileSystem};
 
 const PREFIX: &str = "damaged-";
+const DISCARDED_PREFIX: &str = "discarded-";
 
 /// The epochs at which a history began, and at which it last dropped entries.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +66,27 @@ pub fn revert_quarantine(file_system: &dyn FileSystem) -> Result<(), ReplicaErro
     Ok(())
 }
 
+/// Keeps the segments of a history that another has replaced. They may hold the only intact copy of
+/// a record that both share. Those of an earlier call stay instead, if no promotion has removed them.
+pub fn rename_discarded_segments(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
+    if list_discarded_segments(file_system)?.is_empty() {
+        for name in file_system.list_files()?.iter().filter(|name| Archive::is_segment_file(name)) {
+            file_system.rename_file(name, &format!("{DISCARDED_PREFIX}{name}"))?;
+        }
+    }
+    Ok(file_system.sync_directory()?)
+}
+
+/// Returns the prefix of each set of renamed files, with their original names.
+pub fn list_renamed_files(
+    file_system: &dyn FileSystem,
+) -> Result<Vec<(String, Vec<String>)>, ReplicaError> {
+    let quarantines = list_quarantines(file_system)?.into_iter();
+    let quarantines = quarantines.map(|(number, names)| (format_name(number, ""), names));
+    let discarded = (DISCARDED_PREFIX.to_owned(), list_discarded_segments(file_system)?);
+    Ok(quarantines.chain([discarded]).filter(|(_, names)| !names.is_empty()).collect())
+}
+
 /// Makes room for a copy, which has filled the segments `segment_numbers`. It removes only the
 /// quarantined indexes, and the quarantined segments that equal the copied ones.
 pub fn remove_copied_files(
@@ -72,9 +95,9 @@ pub fn remove_copied_files(
 ) -> Result<(), ReplicaError> {
     let segment_names = Vec::from_iter(segment_numbers.map(Archive::format_segment_name));
     let read_file = |name: &str| file_system.open_file(name).ok()??.read_all().ok();
-    for (number, names) in list_quarantines(file_system)? {
+    for (prefix, names) in list_renamed_files(file_system)? {
         for name in names {
-            let quarantined_name = format_name(number, &name);
+            let quarantined_name = format!("{prefix}{name}");
             let is_copied = segment_names.contains(&name)
                 && read_file(&name)
                     .is_some_and(|bytes| Some(bytes) == read_file(&quarantined_name));
@@ -92,6 +115,9 @@ pub fn remove_replaced_files(
     file_system: &dyn FileSystem,
     epochs: HistoryEpochs,
 ) -> Result<(), ReplicaError> {
+    for name in list_discarded_segments(file_system)? {
+        file_system.remove_file(&format!("{DISCARDED_PREFIX}{name}"))?;
+    }
     for (number, mut names) in list_quarantines(file_system)? {
         let checkpoint_name = format_name(number, CHECKPOINT_FILE);
         let is_replaced = match read_checkpoint_file(file_system, &checkpoint_name) {
@@ -124,6 +150,13 @@ fn list_quarantines(
         quarantines.entry(number).or_default().push(name.to_owned());
     }
     Ok(quarantines)
+}
+
+/// Returns their original names.
+fn list_discarded_segments(file_system: &dyn FileSystem) -> Result<Vec<String>, ReplicaError> {
+    let names = file_system.list_files()?;
+    let names = names.iter().filter_map(|name| name.strip_prefix(DISCARDED_PREFIX));
+    Ok(names.filter(|name| Archive::is_segment_file(name)).map(str::to_owned).collect())
 }
 
 fn is_quarantinable(name: &str) -> bool {

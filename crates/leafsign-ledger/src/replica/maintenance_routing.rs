@@ -173,7 +173,9 @@ impl Replica {
         let job = match event {
             None => return,
             Some(ScrubEvent::Verify { cursor, byte_count }) => {
-                Job::scrub_archive(self.summary.generation, cursor, byte_count)
+                let sources = self.peers.list_repair_sources(self.now.monotonic);
+                let lost_offsets = self.scrub.list_lost_offsets(&sources);
+                Job::scrub_archive(self.summary.generation, cursor, byte_count, lost_offsets)
             }
             Some(ScrubEvent::Repair { generation, cursor, offset, records }) => {
                 Job::repair_archive(generation, cursor, offset, records)

@@ -16,7 +16,7 @@ impl Replica {
         let header = &self.summary.header;
         let log_epoch = self.raft.get_log().get_last_ballot().term.epoch;
         self.stores.set_log_epoch(log_epoch);
-        let is_replaced = log_epoch > header.epoch || self.has_peer_in_later_epoch();
+        let is_replaced = log_epoch > header.epoch || self.has_peer_with_later_stores();
         self.stores.set_placement(self.summary.placement.as_ref(), is_replaced);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
         let has_spare_vote = self.has_spare_vote();
@@ -134,13 +134,17 @@ impl Replica {
         Some(layout)
     }
 
-    /// Returns whether this history has stopped, and a peer has logged a later epoch of its cluster.
-    fn has_peer_in_later_epoch(&self) -> bool {
+    /// Returns whether this history has stopped, and a peer of its cluster has logged a later epoch
+    /// or has applied a later move. The stores that this history names may then be retired and offline.
+    fn has_peer_with_later_stores(&self) -> bool {
         let header = &self.summary.header;
+        let generation =
+            self.summary.placement.as_ref().map_or(0, |placement| placement.generation);
         !(self.raft.is_leader() || self.is_committing())
             && self.peers.list_statuses(self.now.monotonic).any(|status| {
                 status.disk.origin == header.origin
-                    && status.disk.last.is_some_and(|last| last.term.epoch > header.epoch)
+                    && (status.disk.last.is_some_and(|last| last.term.epoch > header.epoch)
+                        || status.head.0.is_some_and(|head| head.generation > generation))
             })
     }
 

@@ -144,6 +144,12 @@ impl Applier {
         &mut self.state
     }
 
+    /// Lets a test see which records are damaged.
+    #[cfg(feature = "simulation")]
+    pub fn get_archive(&self) -> &Archive {
+        &self.archive
+    }
+
     pub fn get_summary(&self) -> AppliedSummary {
         AppliedSummary {
             generation: self.generation,

@@ -109,6 +109,7 @@ impl Snapshot {
                 Some(create_audit_record(binding, team_name, key_name))
             }
             Record::Blob { bytes, .. } => decode(bytes).ok(),
+            Record::Placeholder(_) => unreachable!("a search fails at a placeholder"),
         }
     }
 }

@@ -11,9 +11,13 @@ use super::Completion;
 use super::applier::Applier;
 use super::jobs::{Caller, CheckpointFile, Job, JobOutput, JobQueueKind};
 use crate::ReplicaError;
-use crate::disk::{remove_copied_files, write_checkpoint};
+use crate::disk::{
+    list_renamed_files, remove_copied_files, rename_discarded_segments, write_checkpoint,
+};
 use crate::state::{LedgerState, StateDigest};
-use crate::storage::{StorageError, verify_received_records};
+use crate::storage::{
+    Record, StorageError, has_placeholder, parse_records_at, verify_received_records,
+};
 
 const MAX_READ_BYTES: usize = 4 << 20;
 /// The free space beyond `min_free_bytes` that a copy needs for one append, its indexes and the log.
@@ -57,6 +61,8 @@ impl Applier {
             let (reader, end) = (self.archive.create_reader(), self.archive.len());
             // The scrub repairs a damaged record.
             let own = keep_io_error(reader.read_raw(offset, end, held_len))?;
+            let own = own
+                .filter(|own| !has_placeholder(own, offset) && !has_placeholder(records, offset));
             if own.is_some_and(|own| own != records[..held_len]) {
                 return Err(create_divergence_error(offset));
             }
@@ -99,10 +105,15 @@ impl Applier {
         if let Some(checkpoint) = checkpoint {
             assert!(self.archive.len() >= checkpoint.archive_len, "the copy is incomplete");
             self.state = LedgerState::decode(&checkpoint.state, self.max_version)?;
+            // The promotion removes those files.
+            for (prefix, _) in list_renamed_files(&*context.file_system)? {
+                self.archive.repair_from_renamed(&prefix)?;
+            }
             self.archive.create_sync_job()?.run()?;
             write_checkpoint(&*context.file_system, Some(checkpoint))?;
         } else {
             self.state = LedgerState::default();
+            rename_discarded_segments(&*context.file_system)?;
             write_checkpoint(&*context.file_system, None)?;
             self.truncate_archive(0)?;
         }
@@ -148,7 +159,12 @@ impl Applier {
                 (archive.read_raw(start, end, MAX_READ_BYTES))
                     .or_else(|_| archive.read_intact(start, end, MAX_READ_BYTES))
             });
-            let records = records.map(keep_io_error).transpose()?.flatten();
+            let records = records.map(keep_io_error).transpose()?.flatten().filter(|records| {
+                !matches!(
+                    parse_records_at(records, start).next(),
+                    Some(Ok((_, Record::Placeholder(_))))
+                )
+            });
             Ok(create_answer(generation, caller, records.map(OperatorReply::Archive)))
         }))
     }

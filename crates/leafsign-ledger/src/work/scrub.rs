@@ -7,9 +7,23 @@ use crate::storage::{ScrubCursor, StorageError};
 
 impl Job {
     /// Verifies about `byte_count` bytes at `cursor`, and examines the reads that have failed.
-    pub fn scrub_archive(generation: u64, mut cursor: ScrubCursor, byte_count: usize) -> Self {
+    /// The records at `lost_offsets`, which no peer has supplied, get placeholders.
+    pub fn scrub_archive(
+        generation: u64,
+        mut cursor: ScrubCursor,
+        byte_count: usize,
+        lost_offsets: Vec<u64>,
+    ) -> Self {
         Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
+            for offset in lost_offsets {
+                match archive.insert_placeholders(offset) {
+                    Err(error) if error.is_corruption() => {
+                        tracing::error!(%error, offset, "the index of a damaged record is damaged too")
+                    }
+                    result => result?,
+                }
+            }
             archive.scrub(&mut cursor, byte_count)?;
             Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets: archive.list_damage()? })
         })

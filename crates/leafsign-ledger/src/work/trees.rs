@@ -69,7 +69,13 @@ impl Applier {
     ) -> Option<Job> {
         self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
-            let leaf_hashes = tree.read_leaf_hashes(context, subtrees)?.into();
+            let leaf_hashes = match tree.read_leaf_hashes(context, subtrees.clone()) {
+                Err(StorageError::DamagedRecord { .. }) => {
+                    tree.compute_leaf_hashes(context, subtrees)?
+                }
+                result => result?,
+            };
+            let leaf_hashes = leaf_hashes.into();
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
             Ok(JobOutput::TreeData { to, message })
         })
@@ -184,6 +190,21 @@ impl StoredTree {
     ) -> Result<Vec<u8>, StorageError> {
         let layout = SliceLayout(self.key.params.bottom());
         layout.read_leaf_hashes(&context.get_archive(), &self.tree.slice_offsets, subtrees)
+    }
+
+    /// Returns what [`Self::read_leaf_hashes`] would, unless a builder was faulty.
+    fn compute_leaf_hashes(
+        &self,
+        context: &JobContext,
+        subtrees: Range<u32>,
+    ) -> Result<Vec<u8>, ReplicaError> {
+        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
+        let slice_len = SliceLayout(secret.params()).get_subtrees_per_slice();
+        let end = subtrees.end.min((subtrees.start / slice_len + 1) * slice_len);
+        let compute_subtree = |index| Subtree::compute(&secret, index, Checkpoints::None);
+        Ok((subtrees.start..end)
+            .flat_map(|index| compute_subtree(index).leaf_hashes().to_vec())
+            .collect())
     }
 
     fn read_material(&self, context: &JobContext) -> Result<TreeMaterial, ReplicaError> {

@@ -1,9 +1,11 @@
-//! Damage to chosen records, and the operator's remedy for a record that no replica has.
+//! Damage to chosen records, and the records that no replica has.
 
-use leafsign_ledger::storage::{FileSystem, StorageError};
+use leafsign_ledger::state::BlobKind;
+use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_records_at};
 use leafsign_protocol::Slot;
 
 use super::network::NodeId;
+use super::workload::MAIN_KEY;
 use super::world::World;
 
 impl World {
@@ -30,20 +32,42 @@ impl World {
         Ok(is_found)
     }
 
-    /// Erases the disks that hold the highest log, if the status of each reports a damaged record.
-    /// No other replica can then catch up (docs/storage.md).
-    pub(super) fn replace_last_damaged_copy(&mut self) -> bool {
-        let highest = self.list_statuses().filter_map(|status| status.last_log).max();
-        let holders = self.replicas.iter().filter_map(|(node, replica)| {
-            let status = replica.status.as_ref().filter(|status| status.last_log == highest)?;
-            let is_damaged = replica.truth.is_corrupted && status.damaged_archive_offset.is_some();
-            Some(is_damaged.then_some(*node))
-        });
-        let nodes = holders.collect::<Option<Vec<_>>>().unwrap_or_default();
-        for node in &nodes {
-            self.checker.count_event("last_copy_damaged");
-            self.erase_disk(*node);
+    /// Flips a bit of each blob of `blob_kind` on every replica. All must be running and intact.
+    pub fn damage_blobs(&mut self, blob_kind: BlobKind) -> Result<(), StorageError> {
+        const SEGMENT_HEADER_LEN: u64 = 32;
+        for replica in self.replicas.values_mut() {
+            let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
+            let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
+            for item in parse_records_at(&records, 0) {
+                if let (range, Record::Blob { kind, .. }) = item?
+                    && kind == blob_kind as u8
+                {
+                    let (offset, segment_len) = (range.start as u64, archive.get_segment_len());
+                    let name = Archive::format_segment_name(offset / segment_len);
+                    replica.disk.flip_bit(&name, 8 * (SEGMENT_HEADER_LEN + offset % segment_len));
+                }
+            }
+            replica.truth.is_corrupted = true;
         }
-        !nodes.is_empty()
+        Ok(())
+    }
+
+    /// Returns whether every replica lacks one summary or certificate of the main key, which then
+    /// cannot sign (docs/storage.md).
+    pub(super) fn is_tree_record_lost(&self) -> bool {
+        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
+        let appliers = Vec::from_iter(processes.map(|process| &process.workers.applier));
+        let Some(state) = appliers.first().map(|applier| applier.get_state()) else { return false };
+        let Ok(key) = state.find_key(MAIN_KEY).map(|index| state.get_key(index)) else {
+            return false;
+        };
+        let trees = key.trees.values();
+        let offsets =
+            trees.flat_map(|tree| tree.slice_offsets.iter().chain(&tree.certificate_offset));
+        offsets.chain([&key.identity.top_summary_offset]).any(|offset| {
+            appliers.iter().all(|applier| {
+                applier.get_archive().read_blob(*offset).is_err_and(|error| error.is_corruption())
+            })
+        })
     }
 }

@@ -28,14 +28,19 @@ impl World {
     /// Ends the faults, and waits until every replica is ready and every signer signs.
     pub fn wait_for_recovery(&mut self) -> Result<(), Violation> {
         self.end_faults();
-        let mut deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
+        let deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
         let mut remedy = Remedy::NoOperator;
         while !(self.are_all_replicas_ready()
             && self.is_move_finished()
             && self.can_all_signers_sign()?)
         {
-            if self.now_ms >= deadline_ms && self.replace_last_damaged_copy() {
-                deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
+            if self.now_ms >= deadline_ms
+                && self.are_all_replicas_ready()
+                && self.is_move_finished()
+                && self.is_tree_record_lost()
+            {
+                self.checker.count_event("exemption.TreeRecordLost");
+                break;
             }
             ensure(self.now_ms < deadline_ms, Property::Progress, || {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())

@@ -1,7 +1,8 @@
 //! Damage on every replica costs only the requests whose records no replica has.
 
+use leafsign_ledger::state::BlobKind;
 use leafsign_protocol::{ErrorCode, Slot};
-use leafsign_testkit::simulator::{Answer, MAIN_KEY, Request, Settings, World};
+use leafsign_testkit::simulator::{Answer, Fault, MAIN_KEY, NodeId, Request, Settings, World};
 
 use crate::script::*;
 
@@ -9,7 +10,8 @@ use crate::script::*;
 const OBSERVATION_MS: u64 = 25_000;
 
 fn create_checkpointing_settings() -> Settings {
-    let mut settings = Settings { log_segment_len: 32 << 20, ..create_settings() };
+    let mut settings =
+        Settings { log_segment_len: 32 << 20, log_retention_len: 0, ..create_settings() };
     settings.timing.checkpoint_interval_ms = 500;
     settings
 }
@@ -24,6 +26,14 @@ fn sign_requests<const COUNT: usize>(world: &mut World) -> Outcome<[Request; COU
 fn assert_signed(world: &mut World, request: &Request) -> Outcome {
     let answer = world.call_signer(0, request.clone(), 3000)?;
     assert!(matches!(answer, Some(Answer::Signature(..))), "{request}: {answer:?}");
+    Ok(())
+}
+
+fn assert_lost(world: &mut World, request: &Request) -> Outcome {
+    let answer = world.call_signer(0, request.clone(), 3000)?;
+    let Some(Answer::Refusal(problem)) = answer else { panic!("{answer:?}") };
+    assert_eq!(problem.code, ErrorCode::Unavailable);
+    assert!(problem.detail.contains("is damaged"), "{problem:?}");
     Ok(())
 }
 
@@ -59,10 +69,7 @@ fn refuses_only_the_retry_of_a_record_that_no_replica_has() {
         damage_all_copies(world, &lost);
         let end_ms = world.now_ms + OBSERVATION_MS;
         while world.now_ms < end_ms {
-            let answer = world.call_signer(0, lost.clone(), 3000)?;
-            let Some(Answer::Refusal(problem)) = answer else { panic!("{answer:?}") };
-            assert_eq!(problem.code, ErrorCode::Unavailable);
-            assert!(problem.detail.contains("is damaged"), "{problem:?}");
+            assert_lost(world, &lost)?;
             assert_signed(world, &intact)?;
             assert!(try_sign(world, 0, MAIN_KEY, 1000)?);
             world.run_for(1000)?;
@@ -86,6 +93,101 @@ fn repairs_a_record_after_one_that_no_replica_has() {
             world.run_for(2000)?;
         }
         assert_eq!(world.list_exit_errors(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn replaces_every_disk_in_turn_while_no_replica_has_a_record() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let [lost, intact] = sign_requests(world)?;
+        damage_all_copies(world, &lost);
+        kill(world, list_replicas(world), 100);
+        world.wait_for_recovery()?;
+        for node in list_replicas(world) {
+            world.inject_fault(Fault::EraseDisks(vec![node]));
+            world.run_for(2000)?;
+            world.wait_for_recovery()?;
+            assert_lost(world, &lost)?;
+            assert_signed(world, &intact)?;
+        }
+        Ok(())
+    });
+}
+
+/// Restores the old, damaged disk of slot 0 while slot 2, whose disk is whole, is down for
+/// `downtime_ms`. Returns the damaged record's request.
+fn restore_damaged_disk(world: &mut World, downtime_ms: u64) -> Outcome<Request> {
+    let [damaged, intact] = sign_requests(world)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    sign_requests::<3>(world)?;
+    let [first, second, third] = [0, 1, 2].map(|slot| NodeId::Replica(Slot(slot)));
+    kill(world, vec![third], downtime_ms);
+    world.inject_fault(Fault::EraseDisks(vec![second]));
+    world.inject_fault(Fault::RestoreDisks { nodes: vec![first], snapshot: 0 });
+    assert!(damage_record(world, Slot(0), "archive-0", &damaged));
+    wait_for_seal(world)?;
+    recover_restored(world)?;
+    sign(world, MAIN_KEY)?;
+    assert_signed(world, &intact).map(|()| damaged)
+}
+
+#[test]
+fn restores_a_disk_with_a_damaged_record_and_repairs_it_from_a_discarded_history() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let damaged = restore_damaged_disk(world, 120_000)?;
+        assert_lost(world, &damaged)?;
+        world.wait_for_recovery()?;
+        world.run_for(5000)?;
+        assert!(world.list_statuses().all(|status| status.damaged_archive_offset.is_none()));
+        assert_signed(world, &damaged)
+    });
+}
+
+#[test]
+fn signs_with_leaf_hashes_that_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let [request] = sign_requests(world)?;
+        world.damage_blobs(BlobKind::Leaves).unwrap();
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        assert_signed(world, &request)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key whose summary no replica has cannot sign")]
+fn known_issue_signs_with_a_summary_that_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        create_key(world, "other", "h5w2")?;
+        world.run_for(2000)?;
+        world.damage_blobs(BlobKind::Summary).unwrap();
+        let is_signed = try_sign(world, 0, "other", 10_000)?;
+        assert!(is_signed, "known issue: a key whose summary no replica has cannot sign");
+        Ok(())
+    });
+}
+
+#[test]
+fn replica_on_a_disk_from_before_a_move_votes_without_the_retired_stores() {
+    const OUTAGE_MS: u64 = 60_000;
+    assert_passes(&create_settings(), |world| {
+        let (nodes, old_stores) = (list_replicas(world), world.list_stores());
+        world.inject_fault(Fault::TakeSnapshot);
+        world.inject_fault(Fault::MoveStores(2));
+        keep_signing(world, 1000)?;
+        world.wait_for_recovery()?;
+        assert!(world.is_move_finished());
+        isolate(world, old_stores, OUTAGE_MS);
+        kill(world, vec![nodes[1]], OUTAGE_MS);
+        world.inject_fault(Fault::RestoreDisks { nodes: vec![nodes[0]], snapshot: 0 });
+        // Only the data directory is old.
+        world.configure_stores(2);
+        let deadline_ms = world.now_ms + 30_000;
+        while !try_sign(world, 0, MAIN_KEY, 1000)? {
+            assert!(world.now_ms < deadline_ms, "the replica needs the retired stores");
+            world.run_for(100)?;
+        }
         Ok(())
     });
 }

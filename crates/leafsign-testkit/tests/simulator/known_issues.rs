@@ -81,21 +81,3 @@ fn known_issue_failover_with_slow_stores_adds_only_their_latency() {
     });
     assert!(is_signed, "known issue: slow stores make elections time out");
 }
-
-#[test]
-#[should_panic(expected = "known issue: an old disk needs the retired stores")]
-fn known_issue_replica_on_a_disk_from_before_a_move_votes() {
-    let is_signed = observe_scenario(|world| {
-        let (nodes, old_stores) = (list_replicas(world), world.list_stores());
-        world.inject_fault(Fault::TakeSnapshot);
-        world.inject_fault(Fault::MoveStores(2));
-        keep_signing(world, 1000)?;
-        world.wait_for_recovery()?;
-        assert!(world.is_move_finished());
-        isolate(world, old_stores, FAULT_DURATION_MS);
-        kill(world, vec![nodes[1]], FAULT_DURATION_MS);
-        world.inject_fault(Fault::RestoreDisks { nodes: vec![nodes[0]], snapshot: 0 });
-        try_sign_within(world, 30_000)
-    });
-    assert!(is_signed, "known issue: an old disk needs the retired stores");
-}

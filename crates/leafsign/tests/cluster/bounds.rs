@@ -1,5 +1,7 @@
 //! Work and growth that must end: long key creations, disks that fill, and lists.
 
+use std::time::Instant;
+
 use futures_util::future::try_join_all;
 use leafsign_protocol::admin::TeamSpec;
 use leafsign_protocol::http::TeamList;
@@ -60,6 +62,19 @@ fn full_disks_refuse_new_requests_and_still_answer_retries() {
     let (status, body) = (reply.status, String::from_utf8_lossy(&reply.body));
     assert!(status == 503 && body.contains("disks are nearly full"), "{status} {body}");
     assert!(fixture.run_shell("leafsign audit search --request-id before").contains("before"));
+
+    // The archive keeps a hash of each entry, so refusals must not add entries at their own rate.
+    let get_index = || {
+        let statuses = cluster.get_statuses().into_iter().flatten();
+        statuses.filter_map(|status| Some(status.applied?.position.index)).max().unwrap()
+    };
+    let (started_at, first_index) = (Instant::now(), get_index());
+    (0..20).for_each(|_| _ = fixture.post_message(0, "key", "majority", b"majority"));
+    let (entry_count, elapsed) = (get_index() - first_index, started_at.elapsed());
+    assert!(
+        entry_count <= 5 + elapsed.as_millis() as u64 / 100,
+        "{entry_count} entries in {elapsed:?}"
+    );
 
     set_min_free_bytes(1, 0);
     fixture.sign_on(0, "majority").unwrap();

@@ -240,12 +240,13 @@ impl Leader {
                 || self.entry.is_open()
                 || self.uploads.can_send();
             let interval = match has_work {
+                true if self.is_ledger_full => super::maintenance::FULL_BATCH_INTERVAL,
                 true => BATCH_INTERVAL,
                 false if self.entry.get_state().header.has_heads() => IDLE_ENTRY_INTERVAL,
                 false => migration::IDLE_ENTRY_INTERVAL,
             };
             let due_at = self.round_started_at + interval;
-            if now < due_at && !is_full {
+            if now < due_at && (!is_full || self.is_ledger_full) {
                 return Some(due_at);
             }
             self.round_started_at = now;

@@ -8,6 +8,9 @@ use leafsign_protocol::operator::DiskSpace;
 
 use crate::consensus::is_majority;
 
+/// The least time between two entries of a full ledger. The archive keeps 8 bytes of each, so this
+/// bounds its growth under refused requests to 7 MB a day.
+pub const FULL_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The forecast uses the archive's growth over this many measurements.
 const SAMPLE_COUNT: usize = 60;
 

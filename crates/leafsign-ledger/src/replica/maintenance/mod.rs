@@ -6,7 +6,7 @@ mod exports;
 mod scrub;
 
 pub use self::checkpoints::{CheckpointEvent, Checkpoints};
-pub use self::disk_space::{DiskMonitor, is_ledger_full};
+pub use self::disk_space::{DiskMonitor, FULL_BATCH_INTERVAL, is_ledger_full};
 pub use self::exports::{Chunk, ExportEvent, Exports};
 pub use self::scrub::{Scrub, ScrubEvent};
 

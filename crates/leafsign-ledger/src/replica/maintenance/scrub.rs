@@ -83,6 +83,12 @@ impl Scrub {
         request_count.is_some_and(|count| sources.is_empty() || *count > sources.len())
     }
 
+    /// Returns the offsets for which [`Self::is_record_lost`] holds.
+    pub fn list_lost_offsets(&self, sources: &[Slot]) -> Vec<u64> {
+        let offsets = self.request_counts.keys().copied();
+        offsets.filter(|offset| self.is_record_lost(*offset, sources)).collect()
+    }
+
     pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {
         matches!(self.step, Step::Requesting { sequence, .. } if sequence == frame.sequence)
     }

@@ -4,6 +4,7 @@ use bytes::Buf;
 
 /// A CRC-32 of the rest of the frame, a 24-bit payload length and a tag.
 pub const HEADER_LEN: usize = 8;
+pub const ANCHORED_OVERHEAD_LEN: usize = HEADER_LEN + size_of::<HistoryHash>();
 /// Set in the tag of a frame that ends with a [`HistoryHash`], and whose checksum covers its offset.
 const ANCHORED_FLAG: u8 = 0x80;
 

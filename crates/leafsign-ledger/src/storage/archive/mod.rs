@@ -6,10 +6,12 @@
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
+//! | `placeholders` | what stands in for records that no peer supplies |
 
 mod frame;
 mod index;
 mod migration;
+mod placeholders;
 mod reader;
 mod record;
 mod scrub;
@@ -27,7 +29,7 @@ use self::index::{Catalog, RequestIndex};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
     Attribution, BindingRecord, EVENT_BLOB_KIND, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record,
-    parse_records_at, verify_received_records,
+    has_placeholder, parse_records_at, verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::scrub::ScrubCursor;
@@ -35,7 +37,7 @@ pub use self::search::SearchFilter;
 use self::segments::Segments;
 use self::writer::Writer;
 use super::error::ensure_argument;
-use super::{FileSystem, Result, StorageOptions, SyncJob};
+use super::{FileSystem, Result, StorageError, StorageOptions, SyncJob};
 
 /// The bytes and offsets of the records depend only on the sequence of appends.
 pub struct Archive {
@@ -72,7 +74,7 @@ impl Archive {
     }
 
     pub fn is_own_file(name: &str) -> bool {
-        [migration::FILE_NAME, migration::INDEX_FILE_NAME].contains(&name)
+        [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
             || segments::parse_file_name(name).is_some()
             || index::parse_file_name(name).is_some()
     }
@@ -80,6 +82,10 @@ impl Archive {
     /// Returns whether the file `name` is an index, which the records determine.
     pub fn is_index_file(name: &str) -> bool {
         index::parse_file_name(name).is_some()
+    }
+
+    pub fn is_segment_file(name: &str) -> bool {
+        segments::parse_file_name(name).is_some()
     }
 
     pub fn get_segment_len(&self) -> u64 {
@@ -179,6 +185,19 @@ impl Archive {
         Ok(())
     }
 
+    /// Replaces flushed placeholders with the same history's records in the segments that were
+    /// renamed with `prefix`.
+    pub fn repair_from_renamed(&mut self, prefix: &str) -> Result<()> {
+        for range in self.index.get_mut().list_placeholder_ranges() {
+            match self.reader.repair_from_renamed(prefix, range) {
+                Err(error @ StorageError::Io { .. }) => return Err(error),
+                Err(error) => tracing::warn!(%error, prefix, "the renamed archive is damaged too"),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Makes all appends visible to readers. Does not sync.
     pub fn flush(&mut self) -> Result<()> {
         self.writer.flush()?;
@@ -190,7 +209,14 @@ impl Archive {
     pub fn create_sync_job(&mut self) -> Result<SyncJob> {
         self.reader.catalog.record_checkpoint_len(self.len())?;
         self.flush()?;
-        Ok(self.writer.create_sync_job())
+        let (job, catalog) = (self.writer.create_sync_job(), self.reader.catalog.clone());
+        if let Some(tail) = self.index.get_mut().create_tail_index(&self.writer) {
+            catalog.tail_writer.set_pending(tail);
+        }
+        Ok(SyncJob::new(move || {
+            job.run()?;
+            catalog.tail_writer.write_pending(&*catalog.segments.file_system)
+        }))
     }
 
     /// Flushes, and waits until the background threads have no work left.

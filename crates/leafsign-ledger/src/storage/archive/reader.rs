@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::index::Catalog;
-use super::record::{Record, parse_records_at};
+use super::record::{Record, describe_damage, parse_records_at};
+use super::segments::PLACEHOLDER_DETAIL;
 use crate::storage::{Result, StorageError};
 
 /// Reads flushed records, and holds no lock during I/O. An `offset` must be the start of a
@@ -58,7 +59,8 @@ impl ArchiveReader {
         indices: Range<u32>,
     ) -> Result<Vec<u8>> {
         // The blobs of one entry have the same format, and so the same overhead.
-        let first_record_len = self.read_raw(offset, self.get_flushed_len(), 0)?.len();
+        let first_record = self.read_raw(offset, self.get_flushed_len(), 0)?;
+        let first_record_len = extract_blob(&first_record, offset).map(|_| first_record.len())?;
         let record_len = (first_record_len + blob_len).saturating_sub(first_len);
         let locate_blob =
             |index| offset + first_record_len as u64 + u64::from(index) * record_len as u64;
@@ -83,6 +85,7 @@ impl ArchiveReader {
 pub fn extract_blob(records: &[u8], offset: u64) -> Result<Vec<u8>> {
     match parse_records_at(records, offset).next().transpose()? {
         Some((_, Record::Blob { bytes, .. })) => Ok(bytes.to_vec()),
+        Some((_, Record::Placeholder(_))) => Err(describe_damage(offset, PLACEHOLDER_DETAIL)),
         _ => Err(StorageError::InvalidArgument(format!("no blob is at archive offset {offset}"))),
     }
 }

@@ -2,8 +2,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
 
-use super::frame::{Anchor, Frame, FrameError, append_frame};
+use super::frame::{ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, append_frame};
 use crate::storage::{Result, StorageError};
 
 pub const MAX_BLOB_LEN: usize = 2 << 20;
@@ -19,6 +20,7 @@ pub const BINDING_FIELDS_LEN: usize = 60;
 const BINDING_TAG: u8 = 1;
 const BLOB_TAG: u8 = 2;
 const ATTRIBUTED_BINDING_TAG: u8 = 3;
+const PLACEHOLDER_TAG: u8 = 4;
 
 /// A leaf that was bound to a message, under a request ID.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -43,7 +45,19 @@ pub struct Attribution {
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Record<'a> {
     Binding(BindingRecord),
-    Blob { kind: u8, bytes: &'a [u8] },
+    Blob {
+        kind: u8,
+        bytes: &'a [u8],
+    },
+    /// Takes the place of damaged records: of a binding with this request, if any, and of blobs.
+    Placeholder(Option<RequestHash>),
+}
+
+/// What an index knows of a binding's request.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct RequestHash {
+    pub hash_key: [u8; 16],
+    pub hash: u64,
 }
 
 impl Record<'_> {
@@ -54,7 +68,7 @@ impl Record<'_> {
             Self::Blob { kind: EVENT_BLOB_KIND, bytes } => {
                 Some(leafsign_protocol::decode::<(u32, u64)>(bytes).map_or(0, |prefix| prefix.1))
             }
-            Self::Blob { .. } => None,
+            Self::Blob { .. } | Self::Placeholder(_) => None,
         }
     }
 }
@@ -86,6 +100,11 @@ pub fn verify_received_records(records: &[u8], offset: u64) -> Result<()> {
     })
 }
 
+/// Returns whether the valid start of `records`, which were read at `offset`, has a placeholder.
+pub fn has_placeholder(records: &[u8], offset: u64) -> bool {
+    parse_records_at(records, offset).any(|item| matches!(item, Ok((_, Record::Placeholder(_)))))
+}
+
 pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {
     StorageError::DamagedRecord { offset, detail: detail.to_string() }
 }
@@ -114,6 +133,19 @@ pub fn encode_blob(output: &mut Vec<u8>, anchor: Option<Anchor>, kind: u8, bytes
     });
 }
 
+/// Returns a placeholder that fills `range` of the archive, unless that is too short.
+pub fn encode_placeholder(
+    range: std::ops::Range<u64>,
+    request: Option<RequestHash>,
+) -> Option<Vec<u8>> {
+    let (mut output, mut payload) = (Vec::new(), leafsign_protocol::encode(&request).to_vec());
+    let anchor = Anchor { offset: range.start, history_hash: Default::default() };
+    let payload_len = range.count().checked_sub(ANCHORED_OVERHEAD_LEN);
+    payload.resize(payload_len.filter(|len| *len >= payload.len())?, 0);
+    append_frame(&mut output, PLACEHOLDER_TAG, Some(anchor), |output| output.put_slice(&payload));
+    Some(output)
+}
+
 fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
     match frame.tag {
         BINDING_TAG | ATTRIBUTED_BINDING_TAG => {
@@ -137,6 +169,7 @@ fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
             }))
         }
         BLOB_TAG => frame.payload.split_first().map(|(&kind, bytes)| Record::Blob { kind, bytes }),
+        PLACEHOLDER_TAG => leafsign_protocol::decode(frame.payload).ok().map(Record::Placeholder),
         _ => None,
     }
 }

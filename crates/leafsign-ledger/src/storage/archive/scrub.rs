@@ -1,12 +1,13 @@
 //! Finding damaged records and index files, and repairing records from a peer's copy.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::ArchiveReader;
 use super::frame::Frame;
 use super::index::terms::ZONE_LEN;
-use super::record::{parse_records_at, verify_received_records};
+use super::record::{Record, parse_records_at, verify_received_records};
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
 
@@ -51,18 +52,19 @@ impl ArchiveReader {
         self.catalog.segments.get_first_suspect().is_some()
     }
 
-    /// Returns the offsets of the damaged records, each at or shortly before a failed read.
+    /// Returns the offsets of the damaged records and placeholders, each at or shortly before a failed read.
     /// It dismisses the reads that failed only because of their arguments.
     pub fn list_damage(&self) -> Result<BTreeSet<u64>> {
         let (segments, mut offsets) = (&self.catalog.segments, BTreeSet::new());
         for suspect in segments.list_suspects() {
             let flushed_len = segments.get_flushed_len();
-            let start = match self.catalog.find_scan_start(suspect) {
-                // The rebuild of that run may be waiting for this record.
-                Err(StorageError::Corrupt { .. }) => self.find_run_start(suspect),
-                result => result?,
-            };
-            match segments.verify_records(start..flushed_len.min(suspect + 1)) {
+            segments.remove_outdated_overlays(suspect);
+            let (start, mut placeholder_offset) = (self.find_record_start(suspect)?, None);
+            match segments.scan_records(start..flushed_len.min(suspect + 1), |range, record| {
+                placeholder_offset =
+                    matches!(record, Record::Placeholder(_)).then_some(range.start);
+                ControlFlow::Continue(())
+            }) {
                 Err(StorageError::DamagedRecord { offset, .. }) => {
                     offsets.insert(offset);
                     // No scan passes `offset`, which every peer may lack too.
@@ -72,6 +74,7 @@ impl ArchiveReader {
                     );
                 }
                 Err(error) => return Err(error),
+                Ok(_) if placeholder_offset.is_some() => offsets.extend(placeholder_offset),
                 Ok(_) if segments.is_misplaced(suspect) => _ = offsets.insert(suspect),
                 Ok(_) => {
                     segments.remove_suspects(suspect..suspect + 1);
@@ -95,9 +98,24 @@ impl ArchiveReader {
         verify_received_records(records, offset)?;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
         let mut conflict_offset = None;
-        for (range, _) in parse_records_at(records, offset).flatten() {
+        let received = parse_records_at(records, offset).flatten();
+        let received = received.filter(|(_, record)| !matches!(record, Record::Placeholder(_)));
+        let received_ranges = Vec::from_iter(received.map(|(range, _)| range));
+        // The end of the latest local placeholder, and whether the received records fill it.
+        let mut placeholder = (0, false);
+        for (index, range) in received_ranges.iter().cloned().enumerate() {
             let start = offset + range.start as u64;
-            match segments.read_unverified(start, range.len()) {
+            let result = segments.read_unverified(start, range.len());
+            if start >= placeholder.0
+                && result.as_ref().is_ok_and(|local| *local != records[range.clone()])
+                && let Ok(Some(end)) = segments.find_placeholder_end(start)
+            {
+                placeholder =
+                    (end, fills_range(&received_ranges[index..], (end - offset) as usize));
+            }
+            match result {
+                _ if start < placeholder.0 && !placeholder.1 => continue,
+                _ if start < placeholder.0 => {}
                 Ok(local) if local == records[range.clone()] => {
                     conflict_offset = None;
                     continue;
@@ -137,10 +155,17 @@ impl ArchiveReader {
         Ok(())
     }
 
-    fn find_run_start(&self, offset: u64) -> u64 {
-        let runs = self.catalog.list_runs();
-        let starts = runs.iter().map(|run| run.get_coverage().range.start);
-        starts.take_while(|&start| start <= offset).last().unwrap_or(0)
+    /// Returns the start of a record from which a scan reaches the one at `offset`.
+    pub(super) fn find_record_start(&self, offset: u64) -> Result<u64> {
+        match self.catalog.find_scan_start(offset) {
+            // The rebuild of that run may be waiting for this record.
+            Err(StorageError::Corrupt { .. }) => {
+                let runs = self.catalog.list_runs();
+                let starts = runs.iter().map(|run| run.get_coverage().range.start);
+                Ok(starts.take_while(|&start| start <= offset).last().unwrap_or(0))
+            }
+            result => result,
+        }
     }
 
     fn scrub_records(&self, cursor: &mut ScrubCursor, max_len: usize) -> Result<()> {
@@ -153,7 +178,13 @@ impl ArchiveReader {
         segments.close_files();
         let (mut start, mut result) = (offset, Ok(()));
         while start < cursor.offset {
-            match segments.verify_records(self.catalog.find_scan_start(start)?..cursor.offset) {
+            let starts = self.catalog.find_scan_start(start)?..cursor.offset;
+            match segments.scan_records(starts, |range, record| {
+                if let Record::Placeholder(_) = record {
+                    segments.add_suspect(range.start);
+                }
+                ControlFlow::Continue(())
+            }) {
                 Err(error @ StorageError::DamagedRecord { offset, .. }) => {
                     start = (start.max(offset) + 1).next_multiple_of(ZONE_LEN);
                     result = result.and(Err(error));
@@ -191,4 +222,11 @@ impl ArchiveReader {
         }
         Ok(())
     }
+}
+
+/// Returns whether the first of `ranges` follow each other without a gap, exactly up to `end`.
+fn fills_range(ranges: &[std::ops::Range<usize>], end: usize) -> bool {
+    let ranges = &ranges[..ranges.partition_point(|range| range.start < end)];
+    ranges.last().is_some_and(|last| last.end == end)
+        && ranges.windows(2).all(|pair| pair[0].end == pair[1].start)
 }

@@ -5,12 +5,12 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use leafsign_protocol::request_id::unquote_request_id;
 
 use super::ArchiveReader;
-use super::index::Run;
 use super::index::terms::{
     END_TERM, Entry, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term, compute_leaf_terms,
 };
+use super::index::{Placeholder, Run};
 use super::record::{BindingRecord, Record};
-use super::segments::Segments;
+use super::segments::{PLACEHOLDER_DETAIL, Segments};
 use crate::storage::Result;
 use crate::storage::error::ensure_argument;
 
@@ -158,6 +158,7 @@ impl SearchFilter {
 
 impl Search<'_> {
     fn search_run(&mut self, run: &Run) -> Result<()> {
+        self.check_placeholders(run)?;
         let coverage = run.get_coverage();
         let key_index = self.filter.key_id.map(|key_id| run.find_key(key_id));
         if !self.filter.overlaps_times(coverage.min_time_ms, coverage.max_time_ms)
@@ -220,6 +221,26 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// Fails if a record that `run` lists only as a placeholder could match.
+    fn check_placeholders(&self, run: &Run) -> Result<()> {
+        let may_match = |Placeholder { range, request }: &&Placeholder| {
+            (self.position..self.range.end).contains(&range.start)
+                && (request.is_some() || !self.needs_binding())
+        };
+        let Some(Placeholder { range, .. }) = run.footer.placeholders.0.iter().find(may_match)
+        else {
+            return Ok(());
+        };
+        Err(match self.segments.find_placeholder_end(range.start)? {
+            Some(_) => self.segments.report_damage(range.start, PLACEHOLDER_DETAIL),
+            None => run.file.report_damage("it lacks a record that was repaired since"),
+        })
+    }
+
+    fn needs_binding(&self) -> bool {
+        self.plan.is_some() || self.filter.request_id.is_some()
+    }
+
     /// Returns the smallest range of whole zones that holds the records whose time matches.
     fn find_time_range(&mut self, run: &Run) -> Result<Option<Range<u64>>> {
         let coverage = run.get_coverage();
@@ -267,27 +288,33 @@ impl Search<'_> {
             return Ok(window.start);
         }
         let (position, filter) = (self.position, self.filter);
-        let needs_binding = self.plan.is_some() || filter.request_id.is_some();
+        let needs_binding = self.needs_binding();
         let starts = window.start..window.end.min(self.range.end);
-        let mut is_misplaced = false;
+        let mut error = None;
         let flow = self.segments.scan_records(starts, |range, record| {
+            if let Record::Placeholder(request) = record {
+                if range.start < position || (request.is_none() && needs_binding) {
+                    first_term = None;
+                    return ControlFlow::Continue(());
+                }
+                error = Some(self.segments.report_damage(range.start, PLACEHOLDER_DETAIL));
+                return ControlFlow::Break(());
+            }
             if let Some((table, term)) = first_term.take()
                 && !matches!(&record, Record::Binding(binding) if self.hasher.compute_term(table, binding) == Some(term))
             {
-                is_misplaced = true;
+                error = Some(self.segments.report_misplaced(range.start));
                 return ControlFlow::Break(());
             }
             let is_match = range.start >= position
                 && record.get_time_ms().is_some_and(|time| filter.overlaps_times(time, time))
                 && match &record {
                     Record::Binding(binding) => filter.matches_binding(binding),
-                    Record::Blob { .. } => !needs_binding,
+                    _ => !needs_binding,
                 };
             if is_match { (self.visit)(record) } else { ControlFlow::Continue(()) }
         })?;
-        if is_misplaced {
-            return Err(self.segments.report_misplaced(window.start));
-        }
+        error.map_or(Ok(()), Err)?;
         let (ControlFlow::Continue(end) | ControlFlow::Break(end)) = flow;
         self.skip_to(end);
         self.is_stopped = flow.is_break();

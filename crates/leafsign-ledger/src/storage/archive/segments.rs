@@ -11,12 +11,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 
 use super::frame::{Frame, FrameError, HEADER_LEN, get_frame_len};
-use super::record::{Record, describe_damage, parse_records_at};
+use super::record::{
+    Record, describe_damage, has_placeholder, parse_records_at, verify_received_records,
+};
 use crate::storage::document::{ENVELOPE_LEN, decode_document, encode_document};
 use crate::storage::error::ensure_argument;
 use crate::storage::sync_job::FailureLatch;
 use crate::storage::{File, FileSystem, Result, StorageError};
 
+pub const PLACEHOLDER_DETAIL: &str = "is damaged, and no peer has supplied it";
 const FILE_PREFIX: &str = "archive-";
 const FORMAT_VERSION: u32 = 2;
 /// A document with the segment's range of the stream. Archive offsets do not count it.
@@ -45,6 +48,8 @@ pub struct Segments {
     suspects: Mutex<VecDeque<u64>>,
     /// The suspects whose record is valid, but is not the one that the index lists.
     misplaced: Mutex<BTreeSet<u64>>,
+    /// By offset, the placeholders that reads return in the place of the files' damaged bytes.
+    overlays: RwLock<BTreeMap<u64, Vec<u8>>>,
 }
 
 #[derive(Default)]
@@ -66,6 +71,7 @@ impl Segments {
             latch: Mutex::default(),
             suspects: Mutex::default(),
             misplaced: Mutex::default(),
+            overlays: RwLock::default(),
         }
     }
 
@@ -84,12 +90,54 @@ impl Segments {
 
     /// Returns `len` bytes from `offset`. A missing or short segment is `Corrupt`.
     pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        for (number, position, range) in self.split_range(offset, len) {
-            let result = self.open_segment(number)?.read_at(position, &mut bytes[range]);
-            result.map_err(StorageError::classify_read_error)?;
+        let (mut bytes, end) = (vec![0; len], offset + len as u64);
+        let get_index = |position: u64| (position.clamp(offset, end) - offset) as usize;
+        let (mut file_ranges, mut index) = (Vec::new(), len);
+        for (&start, overlay) in self.overlays.read().range(..end).rev() {
+            let range = get_index(start)..get_index(start + overlay.len() as u64);
+            if range.is_empty() {
+                break;
+            }
+            let skipped_len = offset.saturating_sub(start) as usize;
+            bytes[range.clone()].copy_from_slice(&overlay[skipped_len..][..range.len()]);
+            file_ranges.push(range.end..std::mem::replace(&mut index, range.start));
+        }
+        for range in file_ranges.into_iter().chain(std::iter::once(0..index)) {
+            self.read_files(offset + range.start as u64, &mut bytes[range])?;
         }
         Ok(bytes)
+    }
+
+    /// Returns `len` bytes from `offset` of the segments whose names have `prefix` in front.
+    pub fn read_renamed(&self, prefix: &str, offset: u64, len: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        for (number, position, range) in self.split_range(offset, len) {
+            let name = format!("{prefix}{}", format_file_name(number));
+            self.file_system.open_file(&name).ok()??.read_at(position, &mut bytes[range]).ok()?;
+        }
+        Some(bytes)
+    }
+
+    /// Makes reads return `placeholder` at `offset`, and changes no file.
+    pub fn insert_overlay(&self, offset: u64, placeholder: Vec<u8>) {
+        self.remove_overlays(offset..offset + placeholder.len() as u64);
+        self.overlays.write().insert(offset, placeholder);
+    }
+
+    /// Removes all overlays if the files' records under the one at `offset` are valid again.
+    pub fn remove_outdated_overlays(&self, offset: u64) {
+        let Some(mut bytes) = self.overlays.read().get(&offset).cloned() else { return };
+        if self.read_files(offset, &mut bytes).is_ok()
+            && verify_received_records(&bytes, offset).is_ok()
+        {
+            self.remove_overlays(0..u64::MAX);
+        }
+    }
+
+    /// Returns the end of the valid record at `offset` if that is a placeholder.
+    pub fn find_placeholder_end(&self, offset: u64) -> Result<Option<u64>> {
+        let record = self.read_records(offset, self.get_flushed_len(), 0)?;
+        Ok(has_placeholder(&record, offset).then_some(offset + record.len() as u64))
     }
 
     /// Starts the disk reads of a later [`Self::scan_records`] of `starts`, which reports any error.
@@ -184,7 +232,9 @@ impl Segments {
                 file.set_len(max_file_len)?;
             }
         }
-        self.write_at(offset, bytes)
+        self.write_at(offset, bytes)?;
+        self.remove_overlays(offset..offset + bytes.len() as u64);
+        Ok(())
     }
 
     /// Makes all completed writes durable.
@@ -205,6 +255,7 @@ impl Segments {
         let _guard = self.directory_lock.write();
         self.set_flushed_len(len);
         self.remove_suspects(0..u64::MAX);
+        self.remove_overlays(len..u64::MAX);
         self.close_files();
         let segment_count = len.div_ceil(self.segment_len);
         if let Some(number) = segment_count.checked_sub(1) {
@@ -274,6 +325,24 @@ impl Segments {
     pub fn report_damage(&self, offset: u64, detail: impl ToString) -> StorageError {
         self.add_suspect(offset);
         describe_damage(offset, detail)
+    }
+
+    fn read_files(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+        for (number, position, range) in self.split_range(offset, output.len()) {
+            let result = self.open_segment(number)?.read_at(position, &mut output[range]);
+            result.map_err(StorageError::classify_read_error)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the overlays that overlap `range`.
+    fn remove_overlays(&self, range: Range<u64>) {
+        let mut overlays = self.overlays.write();
+        while let Some((&start, overlay)) = overlays.range(..range.end).next_back()
+            && start + overlay.len() as u64 > range.start
+        {
+            overlays.remove(&start);
+        }
     }
 
     /// Returns about `max_len` unverified bytes of `offset..end`, and the first frame whatever its

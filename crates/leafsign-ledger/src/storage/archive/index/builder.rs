@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
+use leafsign_protocol::Appended;
 
+use super::Placeholder;
 use super::filter::FilterBuffer;
 use super::run::{Coverage, Footer, KeySummary, Run, format_file_name};
 use super::run_file::RunFileWriter;
@@ -37,6 +39,7 @@ struct ChunkEntries {
     /// The offset of the latest posting, by table, term and qualifier.
     latest_postings: HashMap<(u8, u64, u64), u64>,
     binding_counts: HashMap<u64, u64>,
+    placeholders: Vec<Placeholder>,
 }
 
 /// Writes the tables in the order of [`Table::ALL`], then the filters and the footer.
@@ -108,7 +111,7 @@ impl Builder<'_> {
                 Ok(Some(entry))
             })?;
         }
-        writer.finish()
+        writer.finish(runs.iter().flat_map(|run| run.footer.placeholders.0.clone()).collect())
     }
 
     fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
@@ -117,8 +120,14 @@ impl Builder<'_> {
             start..start + self.segments.get_chunk_len(),
             |range, record| {
                 entries.add_zone_record(range.start, record.get_time_ms());
-                if let Record::Binding(binding) = &record {
-                    entries.add_binding(&self.hasher, range.start, binding);
+                match record {
+                    Record::Binding(binding) => {
+                        entries.add_binding(&self.hasher, range.start, &binding)
+                    }
+                    Record::Blob { .. } => {}
+                    Record::Placeholder(request) => {
+                        entries.placeholders.push(Placeholder { range: range.clone(), request })
+                    }
                 }
                 last_range = range;
                 ControlFlow::Continue(())
@@ -145,7 +154,7 @@ impl Builder<'_> {
             let mut entries = entries.into_iter();
             writer.write_table(table, || Ok(entries.next()))?;
         }
-        writer.finish()
+        writer.finish(entries.placeholders)
     }
 }
 
@@ -234,7 +243,7 @@ impl<'a> RunWriter<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<Run> {
+    fn finish(mut self, placeholders: Vec<Placeholder>) -> Result<Run> {
         let (mut keys, mut filters) = (Vec::new(), Vec::new());
         for ((key_id, binding_count), buffer) in self.binding_counts.into_iter().zip(self.filters) {
             let filter = buffer.finish();
@@ -243,7 +252,13 @@ impl<'a> RunWriter<'a> {
             filters.push(Some(filter).into());
         }
         let hash_key = self.builder.hasher.get_key();
-        let footer = Footer { hash_key, coverage: self.coverage, tables: self.tables, keys };
+        let footer = Footer {
+            hash_key,
+            coverage: self.coverage,
+            tables: self.tables,
+            keys,
+            placeholders: Appended(placeholders),
+        };
         let file = self.output.finish(&leafsign_protocol::encode(&footer))?;
         Ok(Run { file, footer, filters })
     }

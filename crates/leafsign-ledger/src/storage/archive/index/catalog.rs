@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use super::builder::{Builder, MERGE_FAN_IN};
 use super::filter::Filter;
 use super::run::Run;
+use super::tail::TailWriter;
 use super::terms::{Table, TermHasher, ZONE_LEN};
 use crate::storage::archive::segments::Segments;
 use crate::storage::{Result, StorageError};
@@ -25,6 +26,7 @@ const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
 
 pub struct Catalog {
     pub segments: Arc<Segments>,
+    pub tail_writer: TailWriter,
     state: Mutex<State>,
     state_changed: Condvar,
     /// Counts the changes of `State::runs`.
@@ -82,6 +84,7 @@ impl Catalog {
     pub fn new(segments: Arc<Segments>) -> Self {
         Self {
             segments,
+            tail_writer: TailWriter::default(),
             state: Mutex::default(),
             state_changed: Condvar::new(),
             version: AtomicU64::new(0),
@@ -92,6 +95,9 @@ impl Catalog {
     /// Replaces the state with the runs on disk; `new_hash_key` applies if there is none.
     /// No task may be running.
     pub fn load_runs(&self, new_hash_key: [u8; 16], has_workers: bool) -> Result<()> {
+        if self.segments.get_flushed_len() == 0 {
+            self.tail_writer.remove_file(&*self.segments.file_system)?;
+        }
         let runs = Vec::from_iter(Run::open_all(&self.segments)?.into_iter().map(Arc::new));
         let hash_key = runs.first().map_or(new_hash_key, |run| run.footer.hash_key);
         let checkpoint_lens = [self.segments.get_flushed_len(); 2];
@@ -126,6 +132,11 @@ impl Catalog {
         drop(state);
         let zone_start = run.seek(Table::Zone, offset / ZONE_LEN * ZONE_LEN, 0)?.get_entry().term;
         Ok(zone_start.min(run.get_coverage().range.end))
+    }
+
+    /// Returns the first record of each zone after the runs.
+    pub fn list_zone_starts(&self) -> Vec<u64> {
+        self.state.lock().zone_starts.iter().copied().collect()
     }
 
     pub fn add_zone_start(&self, offset: u64) {

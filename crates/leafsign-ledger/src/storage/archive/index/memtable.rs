@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::Placeholder;
 use super::memory::ZeroedBytes;
 use crate::storage::archive::frame::HEADER_LEN;
 use crate::storage::archive::record::BINDING_FIELDS_LEN;
@@ -11,6 +12,9 @@ const EMPTY: u64 = 0;
 pub struct Memtable {
     /// The chunk's records so far.
     pub range: Range<u64>,
+    /// The offset of each binding, and its whole hash.
+    pub bindings: Vec<(u64, u64)>,
+    pub placeholders: Vec<Placeholder>,
     /// Linear probing, at most half full. A slot holds the upper half of the hash, and below it
     /// one more than the record's offset within the chunk.
     slots: ZeroedBytes,
@@ -22,6 +26,8 @@ impl Memtable {
         let max_binding_count = chunk_len as usize / (HEADER_LEN + BINDING_FIELDS_LEN) + 1;
         Self {
             range: start..start,
+            bindings: Vec::new(),
+            placeholders: Vec::new(),
             slots: ZeroedBytes::new(8 * (2 * max_binding_count).next_power_of_two()),
         }
     }
@@ -30,10 +36,13 @@ impl Memtable {
     pub fn reset(mut self, start: u64) -> Self {
         self.range = start..start;
         self.slots.fill(0);
+        self.bindings.clear();
+        self.placeholders.clear();
         self
     }
 
     pub fn insert_request(&mut self, hash: u64, offset: u64) {
+        self.bindings.push((offset, hash));
         let mut index = hash as u32 as usize;
         while self.slots.get_word(index) != EMPTY {
             index += 1;

@@ -11,11 +11,13 @@ mod filter;
 mod memory;
 mod memtable;
 mod offset_cache;
+mod placeholders;
 mod read_ahead;
 mod recent;
 mod run;
 mod run_file;
 mod table;
+pub mod tail;
 pub mod terms;
 
 use std::collections::VecDeque;
@@ -32,10 +34,14 @@ use self::catalog::TaskKind;
 use self::filter::Filter;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
+pub use self::placeholders::Placeholder;
+use self::placeholders::PlaceholderIndex;
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 pub use self::run::{Run, parse_file_name, remove_other_files};
+pub use self::tail::TailIndex;
 use self::terms::{END_TERM, Request, Table, TermHasher, ZONE_LEN, mix_bits};
 use super::record::{BindingRecord, Record, parse_records_at};
+use super::segments::PLACEHOLDER_DETAIL;
 use super::writer::{Writer, start_thread};
 use crate::storage::{Result, StorageError, StorageOptions};
 
@@ -77,6 +83,7 @@ pub struct RequestIndex {
     spare_memtables: Vec<Memtable>,
     recent_filter: RecentFilter,
     offset_cache: OffsetCache,
+    placeholders: PlaceholderIndex,
     closed_chunk_count: u64,
     published_chunk_count: u64,
     /// Where the next zone starts, at the earliest.
@@ -108,7 +115,7 @@ impl RequestIndex {
         let mut index = Self {
             workers: Vec::new(),
             hasher: catalog.get_hasher(),
-            runs: runs.into_iter().map(RunView::new).collect(),
+            runs: Vec::new(),
             version: catalog.get_version(),
             absent_requests: Vec::new(),
             possible_retries: Vec::new(),
@@ -118,12 +125,14 @@ impl RequestIndex {
             spare_memtables: Vec::new(),
             recent_filter: RecentFilter::new(offset, catalog.segments.get_chunk_len()),
             offset_cache: OffsetCache::new(catalog.segments.get_chunk_len()),
+            placeholders: PlaceholderIndex::default(),
             closed_chunk_count: chunk_count,
             published_chunk_count: chunk_count,
             zone_end: 0,
             copy_end: None,
             catalog,
         };
+        runs.into_iter().for_each(|run| index.add_run(run));
         if has_workers {
             index.recent_filter.populate_memory();
             index.offset_cache.populate_memory();
@@ -220,14 +229,41 @@ impl RequestIndex {
 
     /// Passes the closed chunks to the builder. `writer` must be flushed.
     pub fn flush(&mut self, writer: &Writer) -> Result<()> {
-        // Without a suspect, the record that stopped the indexing has been repaired.
-        if self.catalog.segments.get_first_suspect().is_none() {
-            match self.index_missing_records(writer) {
-                Err(StorageError::DamagedRecord { .. }) => {}
-                result => result?,
-            }
+        match self.index_missing_records(writer) {
+            Err(StorageError::DamagedRecord { .. }) => {}
+            result => result?,
         }
         self.publish_closed_chunks()
+    }
+
+    /// Returns the ranges that consecutive placeholders fill, as they were indexed.
+    pub fn list_placeholder_ranges(&self) -> Vec<Range<u64>> {
+        let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
+        let placeholders = self.runs.iter().flat_map(|view| &view.run.footer.placeholders.0);
+        let mut ranges = Vec::<Range<u64>>::new();
+        for Placeholder { range, .. } in
+            placeholders.chain(memtables.flat_map(|memtable| &memtable.placeholders))
+        {
+            match ranges.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => ranges.push(range.clone()),
+            }
+        }
+        ranges
+    }
+
+    /// Returns `None` while a damaged record stops the indexing, as the earlier file knows more.
+    pub fn create_tail_index(&self, writer: &Writer) -> Option<TailIndex> {
+        let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
+        let start = self.closed_memtables.front().unwrap_or(&self.open_memtable).range.start;
+        let chunk_starts = memtables.clone().map(|memtable| memtable.range.start);
+        (self.open_memtable.range.end == writer.len() && start < writer.len()).then(|| TailIndex {
+            hash_key: self.hasher.get_key(),
+            range: start..writer.len(),
+            zone_starts: chunk_starts.chain(self.catalog.list_zone_starts()).collect(),
+            bindings: memtables.clone().flat_map(|memtable| &memtable.bindings).copied().collect(),
+            placeholders: memtables.flat_map(|memtable| &memtable.placeholders).cloned().collect(),
+        })
     }
 
     pub fn retire_key(&mut self, key_id: u64) {
@@ -274,9 +310,24 @@ impl RequestIndex {
             match &record {
                 Record::Binding(binding) => self.insert_record(range, Some(binding)),
                 Record::Blob { .. } => self.insert_record(range, None),
+                Record::Placeholder(request) => {
+                    let placeholder = [Placeholder { range: range.clone(), request: *request }];
+                    self.catalog.segments.add_suspect(range.start);
+                    self.placeholders.insert_placeholders(&placeholder);
+                    self.open_memtable.placeholders.extend(placeholder);
+                    self.insert_record(range, None)
+                }
             }
         }
         Ok(())
+    }
+
+    fn add_run(&mut self, run: Arc<Run>) {
+        self.placeholders.insert_placeholders(&run.footer.placeholders.0);
+        if let Some(placeholder) = run.footer.placeholders.0.first() {
+            self.catalog.segments.add_suspect(placeholder.range.start);
+        }
+        self.runs.push(RunView::new(run));
     }
 
     /// Adopts the catalog's runs, and discards the memtables that they cover.
@@ -291,7 +342,10 @@ impl RequestIndex {
         let mut old_views = std::mem::take(&mut self.runs);
         for run in runs {
             let index = old_views.iter().position(|view| Arc::ptr_eq(&view.run, &run));
-            self.runs.push(index.map_or_else(|| RunView::new(run), |i| old_views.remove(i)));
+            match index {
+                Some(index) => self.runs.push(old_views.remove(index)),
+                None => self.add_run(run),
+            }
         }
         let count = self.closed_memtables.partition_point(|table| table.range.end <= indexed_len);
         self.spare_memtables.extend(self.closed_memtables.drain(..count));
@@ -306,6 +360,17 @@ impl RequestIndex {
         request: Request,
     ) -> Result<Option<BindingRecord>> {
         self.update_view();
+        let repaired = self.placeholders.find_binding(&self.catalog.segments, request)?;
+        let listed = self.find_listed_binding(writer, request)?;
+        Ok(repaired.into_iter().chain(listed).max_by_key(|binding| binding.wall_time_ms))
+    }
+
+    /// Returns the latest binding of `request` that was not indexed as a placeholder.
+    fn find_listed_binding(
+        &mut self,
+        writer: &Writer,
+        request: Request,
+    ) -> Result<Option<BindingRecord>> {
         let (team_id, key_id, request_id) = request;
         if let Some(lookup_count) = self.retired_keys.get_mut(&key_id) {
             *lookup_count = lookup_count.saturating_add(1);
@@ -407,6 +472,9 @@ impl RequestIndex {
         for &offset in offsets.iter().rev() {
             let binding = match read_binding(writer, offset)? {
                 Some(binding) if self.compute_hash(&binding) >> 32 == hash >> 32 => binding,
+                None if self.catalog.segments.find_placeholder_end(offset)?.is_some() => {
+                    return Err(self.catalog.segments.report_damage(offset, PLACEHOLDER_DETAIL));
+                }
                 _ => return Err(self.catalog.segments.report_misplaced(offset)),
             };
             if get_request(&binding) == request {

@@ -2,9 +2,11 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use leafsign_protocol::Appended;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::Placeholder;
 use super::filter::{Filter, FilterBuffer};
 use super::run_file::RunFile;
 use super::table::{TableCursor, TableLayout};
@@ -28,6 +30,8 @@ pub struct Footer {
     pub tables: [TableLayout; TABLE_COUNT],
     /// In ascending order of `key_id`.
     pub keys: Vec<KeySummary>,
+    /// In archive order.
+    pub placeholders: Appended<Vec<Placeholder>>,
 }
 
 /// The records that a run indexes.
@@ -123,7 +127,7 @@ impl Run {
         Ok(entries)
     }
 
-    /// Returns `None` unless the run continues `previous` and matches the records.
+    /// Returns `None` unless the run continues `previous`, and matches the records or they are damaged.
     fn open(
         segments: &Segments,
         chunks: &Range<u64>,
@@ -138,7 +142,12 @@ impl Run {
             && range.start == previous.map_or(0, |previous| previous.coverage.range.end)
             && previous.is_none_or(|previous| previous.hash_key == footer.hash_key)
             && range.end <= segments.get_flushed_len()
-            && segments.read_unverified(*offset, checksum.len())? == checksum;
+            && (segments.read_unverified(*offset, checksum.len()).is_ok_and(|bytes| bytes == checksum)
+                // No rebuild would pass a damaged record, whose request only this run knows.
+                || match segments.verify_records(range.start..offset + 1) {
+                    Err(StorageError::DamagedRecord { .. }) => true,
+                    result => result.map(|_| false)?,
+                });
         Ok(is_current.then(|| Self::new(file, footer)))
     }
 }

@@ -122,7 +122,8 @@ impl RunFile {
         Ok(None)
     }
 
-    fn report_damage(&self, detail: impl ToString) -> StorageError {
+    /// Also schedules the rebuild of the run.
+    pub fn report_damage(&self, detail: impl ToString) -> StorageError {
         self.is_damaged.store(true, Ordering::Relaxed);
         StorageError::from_corruption(&self.name, detail)
     }

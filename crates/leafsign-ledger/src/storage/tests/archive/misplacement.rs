@@ -58,7 +58,7 @@ fn list_hidden_numbers() -> impl Iterator<Item = u64> {
     HIDDEN_INDEXES.map(|index| NUMBERS.start + index)
 }
 
-fn count_matches(archive: &Archive, filter: &SearchFilter) -> Result<usize> {
+pub fn count_matches(archive: &Archive, filter: &SearchFilter) -> Result<usize> {
     let mut match_count = 0;
     archive.create_reader().search(filter, 0..archive.len(), u64::MAX, &mut |_| {
         match_count += 1;

@@ -1,6 +1,7 @@
 mod damage;
 mod migration;
 mod misplacement;
+mod placeholders;
 mod search;
 
 use fastrand::Rng;

@@ -1,0 +1,142 @@
+//! Placeholders for the records that no peer supplies, so that indexing and catch-ups can pass them.
+//!
+//! A placeholder holds the hash of its binding's request, which the index knows, so a retry is still
+//! refused. The damaged replica only overlays its files in memory; one that copies from it stores the
+//! placeholder. Both keep asking their peers for the records.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::ArchiveReader;
+use super::frame::Frame;
+use super::index::terms::{Table, ZONE_LEN, mix_bits};
+use super::index::{Placeholder, Run, TailIndex};
+use super::record::{Record, RequestHash, encode_placeholder, parse_records_at};
+use crate::storage::{Result, StorageError};
+
+const SECTOR_LEN: usize = 512;
+
+/// The offsets of every binding of a range, with its request, and of some other records. Every chunk
+/// starts at one, so placeholders move no chunk's end. The last offset is the range's end.
+type RecordStarts = BTreeMap<u64, Option<RequestHash>>;
+
+impl ArchiveReader {
+    /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
+    /// that no intact index covers, since any request could be among them.
+    pub fn insert_placeholders(&self, offset: u64) -> Result<()> {
+        let segments = &self.catalog.segments;
+        let (mut start, mut record_starts) = (self.find_record_start(offset)?, RecordStarts::new());
+        loop {
+            let end = segments.get_flushed_len().min(offset.max(start) + 1);
+            start = match segments.verify_records(start..end) {
+                Err(StorageError::DamagedRecord { offset, .. }) => offset,
+                result => return result.map(drop),
+            };
+            if record_starts.range(start + 1..).next().is_none() {
+                record_starts = self.list_record_starts(start)?;
+            }
+            let Some((&next_start, _)) = record_starts.range(start + 1..).next() else {
+                return Ok(());
+            };
+            let end = self.find_intact_record(start + 1..next_start).unwrap_or(next_start);
+            let request = record_starts.get(&start).copied().flatten();
+            let Some(placeholder) = encode_placeholder(start..end, request) else { return Ok(()) };
+            segments.insert_overlay(start, placeholder);
+            self.catalog.record_repair();
+            start = end;
+        }
+    }
+
+    /// Replaces the placeholders of `range` with the records of this directory's segments that were
+    /// renamed with `prefix`, if a later record shows that those are of the same history.
+    pub(super) fn repair_from_renamed(&self, prefix: &str, range: Range<u64>) -> Result<()> {
+        let mut end = range.end;
+        let mut following = Vec::new();
+        loop {
+            let record = self.read_raw(end, self.get_flushed_len(), 0)?;
+            let Ok(frame) = Frame::decode(&record, end) else { return Ok(()) };
+            // Two histories can have the same blob at one offset, unless it has an anchor.
+            let is_proof = frame.is_anchored
+                || matches!(
+                    parse_records_at(&record, end).next(),
+                    Some(Ok((_, Record::Binding(_))))
+                );
+            end += record.len() as u64;
+            following.extend(record);
+            if is_proof {
+                break;
+            }
+        }
+        let copy =
+            self.catalog.segments.read_renamed(prefix, range.start, (end - range.start) as usize);
+        match copy.filter(|copy| copy.ends_with(&following)) {
+            Some(copy) => self.repair(range.start, &copy),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns none if no index covers `offset`.
+    fn list_record_starts(&self, offset: u64) -> Result<RecordStarts> {
+        let runs = self.catalog.list_runs();
+        if let Some(run) = runs.iter().find(|run| run.get_coverage().range.contains(&offset)) {
+            return list_run_starts(run, offset..offset + self.catalog.segments.segment_len);
+        }
+        let tail = TailIndex::read(&*self.catalog.segments.file_system)?;
+        let Some(tail) = tail.filter(|tail| tail.range.contains(&offset)) else {
+            return Ok(RecordStarts::new());
+        };
+        let TailIndex { hash_key, range, zone_starts, bindings, placeholders } = tail;
+        let mut starts = RecordStarts::from_iter(
+            zone_starts.into_iter().chain([range.end]).map(|start| (start, None)),
+        );
+        starts.extend(
+            bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
+        );
+        add_placeholders(&mut starts, &placeholders);
+        Ok(starts)
+    }
+
+    /// Returns the offset of the first valid record within `range`, after any unreadable sector.
+    fn find_intact_record(&self, range: Range<u64>) -> Option<u64> {
+        let read_from = |start: u64| {
+            let bytes = self.catalog.segments.read_unverified(start, (range.end - start) as usize);
+            Some((start, bytes.ok()?))
+        };
+        let (start, bytes) = range.clone().step_by(SECTOR_LEN).find_map(read_from)?;
+        (start..range.end).find(|&offset| {
+            let mut records = parse_records_at(&bytes[(offset - start) as usize..], offset);
+            records.next().is_some_and(|record| record.is_ok())
+        })
+    }
+}
+
+/// Covers at least the part of `range` that is in `run`. It reads the run's whole table of requests.
+fn list_run_starts(run: &Run, range: Range<u64>) -> Result<RecordStarts> {
+    let (mut starts, run_end) = (RecordStarts::new(), run.get_coverage().range.end);
+    let mut zones = run.seek(Table::Zone, range.start / ZONE_LEN * ZONE_LEN, 0)?;
+    let end = loop {
+        let start = zones.get_entry().term.min(run_end);
+        starts.insert(start, None);
+        if start >= range.end.min(run_end) {
+            break start;
+        }
+        zones.advance()?;
+    };
+    let (mut requests, hash_key) = (run.seek(Table::Request, 0, 0)?, run.footer.hash_key);
+    for _ in run.footer.keys.iter().flat_map(|key| 0..key.binding_count) {
+        let entry = requests.get_entry();
+        if (range.start..end).contains(&entry.offset) {
+            let hash = mix_bits(entry.term, run.footer.keys[entry.qualifier as usize].key_id);
+            starts.insert(entry.offset, Some(RequestHash { hash_key, hash }));
+        }
+        requests.advance()?;
+    }
+    add_placeholders(&mut starts, &run.footer.placeholders.0);
+    starts.retain(|start, _| *start <= end);
+    Ok(starts)
+}
+
+fn add_placeholders(starts: &mut RecordStarts, placeholders: &[Placeholder]) {
+    starts
+        .extend(placeholders.iter().map(|Placeholder { range, request }| (range.start, *request)));
+}
