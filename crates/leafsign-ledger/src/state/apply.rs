@@ -32,6 +32,8 @@ impl LedgerState {
         effects: &mut Effects,
     ) -> Result<(), StorageError> {
         let position = entry.mark.position;
+        let history_hash = entry.mark.hash.first_chunk().copied();
+        records.set_history_hash(history_hash.filter(|_| self.header.has_version_4()));
         self.history.append_mark(entry.mark, records)?;
         self.header.clock.index = position.index;
         if let Some(members) = &entry.members {
@@ -65,6 +67,17 @@ impl LedgerState {
     /// Returns the wall time by which tokens and calls expire.
     pub fn get_expiry_time_ms(&self) -> u64 {
         self.header.clock.wall_time_ms.max(self.extension_4.expiry_time_ms)
+    }
+
+    /// Returns a checksum of what bounds each key's unspent leaves. It leaves out how the others
+    /// divide into spent and skipped ones, which a speculative state does not know after a rebinding.
+    pub fn compute_counter_checksum(&self) -> u64 {
+        let counters = self.keys.iter().flat_map(|key| {
+            [key.leaves.get_remaining(), key.leaves.leased, key.leaves.skipped_by_refusal]
+        });
+        counters.fold(0, |checksum: u64, counter| {
+            (checksum.rotate_left(23) ^ counter).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        })
     }
 
     pub fn apply_decision(
@@ -247,6 +260,9 @@ impl LedgerState {
             }
             Decision::Checkpoint => effects.needs_checkpoint = true,
             Decision::CheckDigest(_) => {}
+            Decision::CheckCounters(checksum) => {
+                ensure(checksum == self.compute_counter_checksum(), CheckFailure::CountersDiffer)?
+            }
             Decision::PlaceStores(placement) => {
                 ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
                 self.extension.placement = Some(placement.into());

@@ -21,6 +21,8 @@ pub enum CheckFailure {
     WrongBinding,
     #[error("its annotations and claims are too long for the archive")]
     AttributionTooLong,
+    #[error("its counters of leaves differ from this replica's")]
+    CountersDiffer,
 }
 
 /// A failed check concerns one decision; a storage error stops the replica.

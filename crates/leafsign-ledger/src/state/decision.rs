@@ -148,6 +148,9 @@ pub enum Decision {
     },
     /// Since cluster version 4.
     SetStoreCommands(Box<crate::reservations::StoreCommandState>),
+    /// The leader's [`super::LedgerState::compute_counter_checksum`], before the answers that may
+    /// report counters. A replica with other counters drops those. Since cluster version 4.
+    CheckCounters(u64),
 }
 
 /// What the copies of one change have in common.
@@ -208,6 +211,13 @@ pub enum Answer {
         is_protective: bool,
     },
     Operator(Result<(), String>),
+}
+
+impl Answer {
+    /// Returns whether the origin builds the reply from its state.
+    pub fn needs_state(&self) -> bool {
+        matches!(self, Self::Barrier | Self::Admin { result: Ok(()), .. })
+    }
 }
 
 /// An authorized change.

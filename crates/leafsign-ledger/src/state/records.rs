@@ -2,7 +2,7 @@
 
 use leafsign_protocol::{KeyId, TeamId};
 
-use crate::storage::{Archive, BindingRecord, Record, StorageError, parse_records_at};
+use crate::storage::{Archive, BindingRecord, HistoryHash, Record, StorageError, parse_records_at};
 
 const SCAN_BYTES: usize = 1 << 20;
 
@@ -53,6 +53,13 @@ impl Records<'_> {
     ) {
         if let Self::Archive(archive) = self {
             archive.prefetch_bindings(requests);
+        }
+    }
+
+    /// See [`Archive::set_history_hash`].
+    pub(super) fn set_history_hash(&mut self, history_hash: Option<HistoryHash>) {
+        if let Self::Archive(archive) = self {
+            archive.set_history_hash(history_hash);
         }
     }
 

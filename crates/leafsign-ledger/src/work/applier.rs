@@ -19,8 +19,8 @@ use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::read_checkpoint;
 use crate::state::{
-    Answer, Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply,
-    SignBatch, SignItem, Verdict,
+    Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply, SignBatch,
+    SignItem, Verdict,
 };
 use crate::storage::{Archive, FileSystem, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
@@ -305,9 +305,6 @@ impl Applier {
                 result => result?,
             }
             applied_count += 1;
-            let history_hash = entry.mark.hash.first_chunk().copied();
-            self.archive
-                .set_history_hash(history_hash.filter(|_| self.state.header.has_version_4()));
             self.state.apply_entry(
                 entry,
                 batch,
@@ -328,9 +325,10 @@ impl Applier {
             let exhausted = self.state.keys.iter().filter(|key| key.leaves.get_unspent() == 0);
             exhausted.for_each(|key| self.archive.retire_key(key.identity.id.0));
         }
-        let needs_state = effects.replies.iter().any(|(.., reply)| {
-            matches!(reply, Reply::Answer(Answer::Barrier | Answer::Admin { result: Ok(()), .. }))
-        });
+        let needs_state = effects
+            .replies
+            .iter()
+            .any(|(.., reply)| matches!(reply, Reply::Answer(answer) if answer.needs_state()));
         let snapshot = needs_state.then(|| self.take_snapshot());
         outputs.push(Completion::Applied { summary: self.get_summary(), effects, snapshot }.into());
         Ok(applied_count)

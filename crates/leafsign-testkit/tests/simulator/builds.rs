@@ -5,8 +5,9 @@ use std::time::Duration;
 use leafsign_ledger::Policy;
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::Slot;
+use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_testkit::simulator::{
-    AlteredState, Answer, Build, Fault, MAIN_KEY, NodeId, Settings, World,
+    AlteredState, Answer, Build, Fault, MAIN_KEY, NodeId, Request, Settings, World,
 };
 
 use crate::script::*;
@@ -156,6 +157,37 @@ fn stops_a_replica_with_an_altered_applied_state() {
             sign_across_alteration(world, 1, AlteredState::Applied)
                 .and_then(|slot| assert_replaced(world, slot))
         },
+    ] {
+        assert_passes(&create_settings(), scenario);
+    }
+}
+
+/// Reads the key's status from the replica with this index in [`rank_slots`], after its alteration.
+fn read_altered_counters(world: &mut World, rank: usize, state: AlteredState) -> Outcome {
+    let slot = rank_slots(world)[rank];
+    choose_home(world, rank)?;
+    keep_signing(world, 2000)?;
+    world.run_for(200)?;
+    let expected = get_key_status(world, MAIN_KEY)?;
+    assert!(expected.leased > 0, "no lease can be altered");
+    world.inject_fault(Fault::AlterState { slot, state });
+    let request = Request::Admin(AdminRequest::GetKey { name: MAIN_KEY.into() });
+    for _ in 0..3 {
+        if let Some(Answer::Admin(AdminReply::Key(status), _)) =
+            world.call_signer(0, request.clone(), 3000)?
+        {
+            assert_eq!(status.spent, expected.spent);
+        }
+    }
+    assert_replaced(world, slot)
+}
+
+#[test]
+fn reports_no_altered_counter() {
+    for scenario in [
+        (|world| read_altered_counters(world, 0, AlteredState::Applied)) as Scenario,
+        |world| read_altered_counters(world, 0, AlteredState::Both),
+        |world| read_altered_counters(world, 1, AlteredState::Applied),
     ] {
         assert_passes(&create_settings(), scenario);
     }

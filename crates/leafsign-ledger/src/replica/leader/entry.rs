@@ -27,6 +27,8 @@ pub struct EntryBuilder {
     batch: Option<Batch>,
     /// The encoded bytes of what [`Self::decide`] and [`Self::answer`] have added to `batch`.
     decision_bytes: usize,
+    /// Whether `batch` has a [`Decision::CheckCounters`].
+    has_counter_check: bool,
     /// The monotonic time of the last batch's clock.
     batch_opened_at: Duration,
 }
@@ -34,8 +36,14 @@ pub struct EntryBuilder {
 impl EntryBuilder {
     /// `state` includes every entry below `next_index`.
     pub fn new(now: Now, state: LedgerState, next_index: u64) -> Self {
-        let mut builder =
-            Self { now, state, batch: None, decision_bytes: 0, batch_opened_at: now.monotonic };
+        let mut builder = Self {
+            now,
+            state,
+            batch: None,
+            decision_bytes: 0,
+            has_counter_check: false,
+            batch_opened_at: now.monotonic,
+        };
         builder.set_next_index(next_index);
         builder
     }
@@ -87,7 +95,15 @@ impl EntryBuilder {
         result.expect("a speculative state uses no storage");
     }
 
+    /// A reply that describes keys has the counters of one replica, so a second one confirms them (P4).
     pub fn answer(&mut self, origin: Origin, answer: Answer) {
+        if answer.needs_state()
+            && self.state.header.has_version_4()
+            && !std::mem::replace(&mut self.has_counter_check, true)
+        {
+            let checksum = self.state.compute_counter_checksum();
+            self.get_batch().decisions.push(Decision::CheckCounters(checksum));
+        }
         self.decision_bytes += encode(&answer).len();
         self.get_batch().decisions.push(Decision::Answer { origin, answer });
     }
@@ -134,7 +150,7 @@ impl EntryBuilder {
         // before it decodes any decision (D5).
         self.get_batch().version = self.state.header.get_entry_version();
         let payload = self.get_batch().encode();
-        (self.batch, self.decision_bytes) = (None, 0);
+        (self.batch, self.decision_bytes, self.has_counter_check) = (None, 0, false);
         payload
     }
 

@@ -196,6 +196,7 @@ fn create_log() -> Vec<Entry> {
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
         Decision::CloseSession { session_id: SessionId(1) },
     ]);
+    fixture.apply_valid([Decision::CheckCounters(fixture.state.compute_counter_checksum())]);
     // The first outcome is removed at once.
     fixture.apply_valid([0, fixture.wall_time_ms].map(|started_at_ms| {
         let identity = CallIdentity { started_at_ms, nonce: "nonce".into() };

@@ -225,12 +225,7 @@ impl Checker {
             skipped_by_faulty_tree,
             ..
         } = *status;
-        let mut used_count = used.count() as u64;
-        // Until its next checkpoint, a replica with altered counters reports them.
-        if used_count > spent + skipped_by_restore && self.causes.has_altered_state {
-            used_count = 0;
-            self.count_event("exemption.RemainingOverstatedByAlteredState");
-        }
+        let used_count = used.count() as u64;
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
         let is_correct = spent + skipped + leased + remaining == capacity
             && spent + skipped_by_restore >= used_count
