@@ -97,6 +97,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Bugs
 
+- [Altered memory could overstate `remaining`](bug-altered-counters.md).
 - [A backup reported success, and did not hold the data](bug-backups-without-data.md).
 - [A cached copy hid damage to a store's record](bug-cached-record-hides-damage.md).
 - [`dev` printed a store that it did not use](bug-dev-ignored-store.md).
@@ -117,6 +118,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
 - [A quoted request ID found the wrong binding](bug-quoted-request-id.md).
 - [Each new leader refilled the teams' rate limits](bug-rate-limit-refilled.md).
+- [A record that no replica had stopped catch-ups and restores](bug-record-lost-everywhere.md).
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
 - [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).

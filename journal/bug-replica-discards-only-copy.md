@@ -31,6 +31,3 @@ Applying looks each new request ID up twice; that was not measured. A quarantine
 ## Tests
 
 `disk/tests.rs`, the tests of `replica/maintenance/scrub.rs`, and the simulator's `damage.rs`.
-
-The simulator's operator still gives up a history whose only copy has a damaged record: without that step, 3 of 8,000 seeds never recover.
-It now acts only if the status of each such replica reports the damage.

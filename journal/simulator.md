@@ -384,4 +384,4 @@ Another replica with the same log had applied index 125. Preferring it as the fo
 |---|---|
 | `LostInRestore`, `VoidedByRestore`, `RevocationLostInRestore` | A restore lost the binding or the revocation, or voided a binding of release 0.2.0. |
 | `UnreportedStoreRollback` | A store was rolled back, and the ledger went on without `--stores-lost`. This is the only exemption for a reused leaf. |
-| `RemainingOverstatedByAlteredState` | A status comes from a run with altered memory. |
+| `TreeRecordLost` | Every replica is ready, and none has one summary or certificate of the main key, which cannot sign. |

@@ -1,0 +1,20 @@
+# Altered memory could overstate `remaining`
+
+The simulator found this before release 0.3.0, which recorded it as a limit, and exempted every status of a run with altered memory. It was never shown on real processes.
+
+A status came from one replica's state, and replicas compared their states only at checkpoints, every 10 s.
+
+## Fix
+
+From cluster version 4, the leader logs a checksum of every key's counters before the first answer of an entry that is built from the state. A replica whose counters differ refuses it like any other decision, and drops the answer.
+The leader's own replies already wait for a peer that has refused the same decisions. So two replicas agree on each reported figure, and the refusal triggers the checkpoint that replaces the faulty one.
+
+A checksum that each replica keeps for itself would miss a fault that makes it apply a decision differently.
+
+## Cost
+
+Such an entry has up to 11 more bytes, and the leader and each replica read three counters per key for it; the time was not measured. Metrics pass through no entry, so they can still show altered counters until the next checkpoint.
+
+## Tests
+
+`reports_no_altered_counter` in the simulator, whose checker no longer has the exemption.
