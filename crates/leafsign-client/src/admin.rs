@@ -20,12 +20,15 @@ use crate::{Client, Error};
 pub(crate) const ADMIN_TIME: Duration = Duration::from_secs(2);
 /// Time for building a key's first trees: 2^25 leaves on a small cluster.
 const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
+/// After this time, a second signer also waits for the build, which then survives the loss of either.
+const KEY_CREATION_HEDGE_TIME: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Creates a key and returns once it can sign.
     pub async fn create_key(&self, body: &CreateKeyBody) -> Result<KeyStatus, Error> {
-        let request = create_json_request(Method::POST, "/v1/keys".into(), body);
-        parse_reply(self.send_identified(request, KEY_CREATION_TIME).await?)
+        let mut request = create_json_request(Method::POST, "/v1/keys".into(), body);
+        request.max_processing_time = KEY_CREATION_TIME;
+        parse_reply(self.send_identified(request, KEY_CREATION_HEDGE_TIME).await?)
     }
 
     pub async fn get_key(&self, key: &str) -> Result<KeyStatus, Error> {

@@ -16,7 +16,7 @@ impl Client {
     pub(crate) async fn send_identified(
         &self,
         mut request: Request,
-        extra_time: Duration,
+        mut extra_time: Duration,
     ) -> Result<Exchange, Error> {
         let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let ledger_time_ms = match self.get_json("/v1/time".into(), Duration::ZERO).await {
@@ -29,6 +29,10 @@ impl Client {
         let nonce = format!("{:032x}", derive_id(&(rand::random::<u128>(), local_time)));
         let identity = HeaderValue::try_from(CallIdentity { started_at_ms, nonce }.to_string());
         request.headers.insert(OPERATION_HEADER, identity.expect("the identity is visible ASCII"));
+        if ledger_time_ms.is_none() {
+            // Each attempt would start the work anew, so one attempt gets all of the time.
+            extra_time += std::mem::take(&mut request.max_processing_time);
+        }
         let start = Instant::now();
         let mut exchange = self.send_with_retries(request, extra_time).await;
         // A token that has ended can get 401 even for a change that it has made.

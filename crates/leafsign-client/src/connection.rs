@@ -20,7 +20,8 @@ use tokio::sync::Semaphore;
 use crate::Message;
 use crate::dialer::{Dialer, HTTP2_PROTOCOL};
 use crate::error::TransportError;
-use crate::message::RequestBody;
+use crate::message::{CHUNK_LEN, RequestBody};
+use crate::progress::Progress;
 use crate::reply_kind::ReplyKind;
 
 /// Above the 5 s after which a resolver asks its next name server. Calls fail over much earlier.
@@ -29,6 +30,10 @@ const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
 /// Above the largest reply: 1,000 Base64 signatures of `h25w1/h25w1`.
 const MAX_REPLY_LEN: usize = 32 << 20;
+/// A reply that trickles in smaller parts makes no progress.
+const MIN_PROGRESS_LEN: usize = 16 << 10;
+/// An endpoint can stand for several signers, so one invalid certificate does not rule it out.
+const MAX_INVALID_CERTIFICATE_COUNT: usize = 8;
 const MAX_HTTP1_CONNECTION_COUNT: usize = 128;
 const USER_AGENT: HeaderValue =
     HeaderValue::from_static(concat!("leafsign/", env!("CARGO_PKG_VERSION")));
@@ -40,6 +45,8 @@ pub(crate) struct Request {
     pub headers: HeaderMap,
     pub body: Message,
     pub reply_kind: ReplyKind,
+    /// See [`CallOptions`](crate::policy::CallOptions).
+    pub max_processing_time: Duration,
 }
 
 type Handshake = Shared<BoxFuture<'static, Result<Transport, TransportError>>>;
@@ -71,16 +78,29 @@ impl Request {
         let path = path.try_into().expect("path segments are checked and queries are escaped");
         let reply_kind =
             if method == Method::DELETE { ReplyKind::NoContent } else { ReplyKind::JsonObject };
-        Self { method, path, headers: HeaderMap::new(), body: Bytes::new().into(), reply_kind }
+        let (headers, body) = (HeaderMap::new(), Bytes::new().into());
+        Self { method, path, headers, body, reply_kind, max_processing_time: Duration::ZERO }
     }
 
     /// An upload stops once `attempt` is dropped.
-    fn create_outgoing(&self, uri: Uri, attempt: &Arc<()>) -> http::Request<RequestBody> {
-        let mut outgoing = http::Request::new(self.body.create_body(Arc::downgrade(attempt)));
+    fn create_outgoing(
+        &self,
+        uri: Uri,
+        attempt: &Arc<()>,
+        progress: &Progress,
+    ) -> http::Request<RequestBody> {
+        progress.record_now();
+        let body = self.body.create_body(Arc::downgrade(attempt), progress);
+        let mut outgoing = http::Request::new(body);
         *outgoing.uri_mut() = uri;
         *outgoing.method_mut() = self.method.clone();
         *outgoing.headers_mut() = self.headers.clone();
         outgoing.headers_mut().insert(header::USER_AGENT, USER_AGENT);
+        if self.method != Method::GET {
+            // Lets the signer refuse an oversized message before the upload. Some load balancers
+            // answer 411 without it, even if there is no body.
+            outgoing.headers_mut().insert(header::CONTENT_LENGTH, self.body.get_len().into());
+        }
         outgoing
     }
 }
@@ -117,11 +137,17 @@ impl Connection {
     }
 
     /// Sends `request` once and reads the whole reply.
-    pub async fn send_request(&self, request: &Request) -> Result<Response<Bytes>, TransportError> {
+    pub async fn send_request(
+        &self,
+        request: &Request,
+        progress: Progress,
+    ) -> Result<Response<Bytes>, TransportError> {
         match self.get_handshake().await? {
-            Transport::Http2(sender) => self.send_over_http2(sender, request).await,
+            Transport::Http2(sender) => self.send_over_http2(sender, request, &progress).await,
             // Boxed, so that the future of an HTTP/2 request stays small.
-            Transport::Http1(pool) => Box::pin(self.send_over_http1(&pool, request)).await,
+            Transport::Http1(pool) => {
+                Box::pin(self.send_over_http1(&pool, request, &progress)).await
+            }
         }
     }
 
@@ -129,17 +155,20 @@ impl Connection {
         &self,
         mut sender: http2::SendRequest<RequestBody>,
         request: &Request,
+        progress: &Progress,
     ) -> Result<Response<Bytes>, TransportError> {
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(self.authority.clone());
         let uri = uri.path_and_query(request.path.clone()).build().expect("all parts are parsed");
         let attempt = Arc::new(());
-        read_response(sender.send_request(request.create_outgoing(uri, &attempt)).await).await
+        let outgoing = request.create_outgoing(uri, &attempt, progress);
+        read_response(sender.send_request(outgoing).await, progress).await
     }
 
     async fn send_over_http1(
         &self,
         pool: &Http1Pool,
         request: &Request,
+        progress: &Progress,
     ) -> Result<Response<Bytes>, TransportError> {
         let _permit = pool.permits.acquire().await;
         let mut sender = if let Some(sender) = pool.take_idle_sender().await {
@@ -152,19 +181,15 @@ impl Connection {
                 Transport::Http2(sender) => {
                     let transport = Transport::Http2(sender.clone());
                     *self.handshake.lock() = Some(ready(Ok(transport)).boxed().shared());
-                    return self.send_over_http2(sender, request).await;
+                    return self.send_over_http2(sender, request, progress).await;
                 }
             }
         };
         let attempt = Arc::new(());
-        let mut outgoing = request.create_outgoing(request.path.clone().into(), &attempt);
+        let mut outgoing = request.create_outgoing(request.path.clone().into(), &attempt, progress);
         let host = self.authority.as_str().try_into().expect("an authority is visible ASCII");
         outgoing.headers_mut().insert(header::HOST, host);
-        if request.method != Method::GET {
-            // Some load balancers answer 411 without it, even if there is no body.
-            outgoing.headers_mut().insert(header::CONTENT_LENGTH, request.body.get_len().into());
-        }
-        let response = read_response(sender.send_request(outgoing).await).await?;
+        let response = read_response(sender.send_request(outgoing).await, progress).await?;
         // A refusal can arrive before the end of an upload, which then blocks the connection.
         if response.status().is_success() || sender.is_ready() {
             pool.idle_senders.lock().push(sender);
@@ -208,11 +233,17 @@ async fn connect(
     address_offset: usize,
 ) -> Result<Transport, TransportError> {
     let create_error = |error: hyper::Error| TransportError::Connect(error.to_string());
-    let stream =
-        tokio::time::timeout(CONNECT_TIMEOUT, dialer.connect(&authority, address_offset)).await;
-    let stream = stream.map_err(|_| {
-        TransportError::Connect(format!("no handshake within {CONNECT_TIMEOUT:?}"))
-    })??;
+    let mut offsets = address_offset..address_offset + MAX_INVALID_CERTIFICATE_COUNT;
+    let stream = loop {
+        let offset = offsets.next().expect("the last offset ends the loop");
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, dialer.connect(&authority, offset));
+        match stream.await.map_err(|_| {
+            TransportError::Connect(format!("no handshake within {CONNECT_TIMEOUT:?}"))
+        })? {
+            Err(TransportError::Certificate(_)) if !offsets.is_empty() => {}
+            result => break result?,
+        }
+    };
     if stream.get_ref().1.alpn_protocol() != Some(HTTP2_PROTOCOL) {
         let (sender, connection) =
             http1::handshake(TokioIo::new(stream)).await.map_err(create_error)?;
@@ -228,6 +259,8 @@ async fn connect(
         // A whole reply, such as an audit page, then arrives without waiting for window updates.
         .initial_stream_window_size(MAX_REPLY_LEN as u32)
         .initial_connection_window_size(MAX_REPLY_LEN as u32)
+        // What is buffered leaves without any visible progress.
+        .max_send_buf_size(CHUNK_LEN as usize)
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
         .handshake(TokioIo::new(stream))
@@ -239,8 +272,18 @@ async fn connect(
 
 async fn read_response(
     response: hyper::Result<Response<Incoming>>,
+    progress: &Progress,
 ) -> Result<Response<Bytes>, TransportError> {
     let (parts, body) = response.map_err(|error| create_lost_error(&error))?.into_parts();
+    let mut unrecorded_len = 0;
+    let body = body.map_frame(|frame| {
+        unrecorded_len += frame.data_ref().map_or(0, Bytes::len);
+        if unrecorded_len >= MIN_PROGRESS_LEN {
+            unrecorded_len = 0;
+            progress.record_now();
+        }
+        frame
+    });
     let body = Limited::new(body, MAX_REPLY_LEN).collect().await;
     Ok(Response::from_parts(parts, body.map_err(|error| create_lost_error(&*error))?.to_bytes()))
 }

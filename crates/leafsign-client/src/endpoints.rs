@@ -12,6 +12,7 @@ use crate::config::parse_endpoint;
 use crate::connection::{Connection, Request};
 use crate::dialer::Dialer;
 use crate::policy::{ProbeResult, RetryPolicy, TICK_INTERVAL, get_attempt_timeout};
+use crate::progress::Progress;
 use crate::{ClientConfig, Error};
 
 pub(crate) struct EndpointPool {
@@ -121,7 +122,8 @@ impl Probe {
         let connection = &self.pool.endpoints[self.index].connection;
         let request = Request::new(Method::GET, "/readyz".into());
         let timeout = get_attempt_timeout(connection.is_open());
-        self.result = match tokio::time::timeout(timeout, connection.send_request(&request)).await {
+        let reply = connection.send_request(&request, Progress::default());
+        self.result = match tokio::time::timeout(timeout, reply).await {
             Ok(Ok(response)) if response.status().is_success() => ProbeResult::Ready,
             Ok(Ok(_)) => ProbeResult::Unready,
             Ok(Err(_)) => ProbeResult::Unreachable,

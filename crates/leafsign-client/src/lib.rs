@@ -30,6 +30,7 @@ mod key_exchange;
 mod login;
 mod message;
 pub mod policy;
+mod progress;
 mod reply_kind;
 mod retry;
 mod signing;

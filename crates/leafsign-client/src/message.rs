@@ -8,14 +8,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::Frame;
 use leafsign_lms::{HssVerifier, VerifyError};
 
 use crate::Error;
+use crate::progress::Progress;
 
-const CHUNK_LEN: u64 = 256 * 1024;
+pub(crate) const CHUNK_LEN: u64 = 256 * 1024;
 /// A longer file is read on a second thread, since reading takes a third as long as hashing.
 const MIN_READ_AHEAD_LEN: u64 = 16 << 20;
 const READ_AHEAD_CHUNK_COUNT: usize = 8;
@@ -57,7 +59,7 @@ impl From<&Metadata> for FileVersion {
     }
 }
 
-pub(crate) type RequestBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, Error>>;
+pub(crate) type RequestBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, std::io::Error>>;
 
 impl MessageFile {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self, Error> {
@@ -190,29 +192,31 @@ impl Message {
         }
     }
 
-    /// The upload of a file stops once `attempt` is dropped, such as after an early refusal.
-    pub(crate) fn create_body(&self, attempt: Weak<()>) -> RequestBody {
-        let file = match self {
-            Self::Bytes(bytes) => return Either::Left(Full::new(bytes.clone())),
-            Self::File(file) => file.clone(),
-        };
-        let frames = futures_util::stream::try_unfold(
-            (file, 0, attempt),
-            |(file, offset, attempt)| async move {
-                if offset >= file.get_len() {
-                    return Ok(None);
-                }
-                if attempt.strong_count() == 0 {
-                    return Err(Error::File {
-                        path: file.path.clone(),
-                        cause: "upload cancelled".into(),
-                    });
-                }
-                let reader = file.clone();
-                let chunk = run_blocking(move || reader.read_chunk(offset)).await?;
-                Ok(Some((Frame::data(chunk), (file, offset + CHUNK_LEN, attempt))))
-            },
-        );
+    /// An upload of several chunks stops once `attempt` is dropped, such as after an early refusal.
+    pub(crate) fn create_body(&self, attempt: Weak<()>, progress: &Progress) -> RequestBody {
+        if let Self::Bytes(bytes) = self
+            && self.get_len() <= CHUNK_LEN
+        {
+            return Either::Left(Full::new(bytes.clone()));
+        }
+        let (message, progress) = (self.clone(), progress.clone());
+        let offsets = futures_util::stream::iter((0..self.get_len()).step_by(CHUNK_LEN as usize));
+        let frames = offsets.then(move |offset| {
+            progress.record_now();
+            let (message, is_cancelled) = (message.clone(), attempt.strong_count() == 0);
+            async move {
+                let chunk = match message {
+                    _ if is_cancelled => return Err(std::io::Error::other("upload cancelled")),
+                    Self::Bytes(bytes) => {
+                        bytes.slice(offset as usize..bytes.len().min((offset + CHUNK_LEN) as usize))
+                    }
+                    Self::File(file) => run_blocking(move || file.read_chunk(offset))
+                        .await
+                        .map_err(std::io::Error::other)?,
+                };
+                Ok(Frame::data(chunk))
+            }
+        });
         Either::Right(StreamBody::new(frames).boxed_unsync())
     }
 }

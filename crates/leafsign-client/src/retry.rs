@@ -15,6 +15,7 @@ use crate::connection::Request;
 use crate::endpoints::EndpointPool;
 use crate::error::TransportError;
 use crate::policy::{Call, CallOptions, Reply, Step};
+use crate::progress::Progress;
 use crate::reply_kind::ReplyKind;
 use crate::{Client, Error};
 
@@ -57,6 +58,8 @@ struct RunningCall<'a> {
     call: Call,
     reply_kind: ReplyKind,
     attempts: Vec<Attempt>,
+    /// By attempt index.
+    progresses: Vec<Progress>,
     /// Endpoints whose certificate or gateway rules this call out.
     unusable_endpoints: BTreeSet<usize>,
     /// Endpoints at which an attempt has ended without a reply from a signer.
@@ -89,11 +92,13 @@ impl Client {
         let options = CallOptions {
             timeout: self.timeout,
             extra_time,
+            max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
         };
         let mut call = RunningCall::new(pool, options, request.reply_kind);
         let mut replies = FuturesUnordered::new();
         let result = loop {
+            call.record_progress();
             let (until, silence) = {
                 let mut policy = pool.policy.lock();
                 match policy
@@ -103,8 +108,9 @@ impl Client {
                         drop(policy);
                         pool.start_monitor();
                         let attempt_index = call.add_attempt(endpoint_index);
-                        let reply =
-                            pool.endpoints[endpoint_index].connection.send_request(&request);
+                        let progress = call.progresses[attempt_index].clone();
+                        let connection = &pool.endpoints[endpoint_index].connection;
+                        let reply = connection.send_request(&request, progress);
                         replies.push(reply.map(move |result| (attempt_index, result)));
                         continue;
                     }
@@ -147,6 +153,7 @@ impl<'a> RunningCall<'a> {
             reply_kind,
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
+            progresses: Vec::new(),
             unusable_endpoints: BTreeSet::new(),
             failed_endpoints: BTreeSet::new(),
             last_cause: None,
@@ -157,14 +164,28 @@ impl<'a> RunningCall<'a> {
     /// Returns the index of the new attempt.
     fn add_attempt(&mut self, endpoint_index: usize) -> usize {
         let (start, outcome) = (Instant::now(), AttemptOutcome::Abandoned);
-        let is_running = |attempt: &Attempt| {
-            attempt.endpoint_index == endpoint_index && attempt.outcome == outcome
+        // A signer that only sheds load is ready, and handshakes would add to its load.
+        let needs_another_signer = |attempt: &Attempt| {
+            attempt.endpoint_index == endpoint_index
+                && (attempt.outcome == outcome
+                    || self.pool.policy.lock().is_unready(endpoint_index))
         };
-        if self.failed_endpoints.remove(&endpoint_index) || self.attempts.iter().any(is_running) {
+        if self.failed_endpoints.remove(&endpoint_index)
+            || self.attempts.iter().any(needs_another_signer)
+        {
             self.pool.endpoints[endpoint_index].connection.replace();
         }
         self.attempts.push(Attempt { endpoint_index, start, end: start, outcome });
+        self.progresses.push(Progress::default());
         self.attempts.len() - 1
+    }
+
+    fn record_progress(&mut self) {
+        for (attempt_index, progress) in self.progresses.iter().enumerate() {
+            if let Some(time) = progress.take_time() {
+                self.call.record_progress(attempt_index, time - self.pool.created_at);
+            }
+        }
     }
 
     /// Returns the result of the call if this attempt ends it.

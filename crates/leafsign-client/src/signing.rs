@@ -22,8 +22,12 @@ use crate::retry::Exchange;
 use crate::{Attempt, AttemptOutcome, Client, Error, Message};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
-/// An upload slower than this many bytes per second is duplicated on another signer.
+/// What buffers can hold of an upload: the signer's HTTP/2 window. It leaves without visible progress.
+const MAX_BUFFERED_LEN: u64 = 4 << 20;
+/// In bytes per second. An upload whose buffered part leaves more slowly is duplicated on another signer.
 const MIN_UPLOAD_RATE: f64 = 1e6;
+/// In bytes per second. After the upload, the signer reads the message again to hash it.
+const MIN_HASH_RATE: f64 = 20e6;
 const BATCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// An HSS signature.
@@ -184,8 +188,11 @@ impl Client {
         if !self.annotations.is_empty() {
             request.headers.insert(ANNOTATIONS_HEADER, create_json_header(&self.annotations));
         }
-        let upload_time = Duration::from_secs_f64(request.body.get_len() as f64 / MIN_UPLOAD_RATE);
-        self.send_with_retries(request, extra_time + upload_time).await
+        let len = request.body.get_len();
+        let buffered_len = len.min(MAX_BUFFERED_LEN);
+        let upload_seconds =
+            buffered_len as f64 / MIN_UPLOAD_RATE + (len - buffered_len) as f64 / MIN_HASH_RATE;
+        self.send_with_retries(request, extra_time + Duration::from_secs_f64(upload_seconds)).await
     }
 
     async fn complete_batch(
@@ -240,13 +247,9 @@ fn create_sign_request(
         value.set_sensitive(true);
         request.headers.insert(IDEMPOTENCY_KEY, value);
     }
-    if let Message::File(file) = &message {
-        if file.get_len() == 0 {
-            // An empty body is complete with its header, so there is no last chunk to withhold.
-            file.read_chunks(|_| {})?;
-        }
-        // Lets the signer refuse an oversized message before the upload.
-        request.headers.insert(header::CONTENT_LENGTH, message.get_len().into());
+    if message.get_len() == 0 {
+        // An empty body is complete with its header, so there is no last chunk to withhold.
+        message.read_chunks(|_| {})?;
     }
     request.body = message;
     Ok(request)

@@ -71,12 +71,20 @@ pub struct GlobalOptions {
 pub struct UsageError(pub String);
 
 fn main() -> ExitCode {
-    let Cli { options, command } = Cli::parse();
+    let Cli { options, command } = Cli::try_parse().unwrap_or_else(|error| {
+        // The parser stops at its first error, which may precede the option.
+        let mut options = std::env::args_os().take_while(|argument| argument != "--");
+        if error.use_stderr() && options.any(|option| option == "--json") {
+            let text = error.render().to_string();
+            let cause = text.split("\n\n").next().unwrap_or_default();
+            output::print_error_document(cause.trim_start_matches("error: "), None);
+        }
+        error.exit()
+    });
     command.run(&options).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         if options.json {
-            let (text, code) = (format!("{error:#}"), user::find_error_code(&error));
-            output::print_error_document(&serde_json::json!({ "error": text, "code": code }));
+            output::print_error_document(&format!("{error:#}"), user::find_error_code(&error));
         }
         ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
     })

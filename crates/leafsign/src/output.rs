@@ -10,9 +10,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
+use leafsign_protocol::ErrorCode;
 use rustix::fs::Access;
+use rustix::io::Errno;
 use serde::Serialize;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, PersistError};
 
 use crate::GlobalOptions;
 use crate::files::{get_parent_directory, persist_file};
@@ -20,8 +22,11 @@ use crate::files::{get_parent_directory, persist_file};
 /// Whether standard output holds a command's data, so that its report goes to standard error.
 static IS_STANDARD_OUTPUT_RESERVED: AtomicBool = AtomicBool::new(false);
 
+/// Whether standard output ends inside an array that is a member of the command's JSON document.
+static IS_ARRAY_OPEN: AtomicBool = AtomicBool::new(false);
+
 /// A file that appears under its name only once it is complete. Standard output (`-`), devices and
-/// pipes are written directly.
+/// pipes are written directly, and a mounted file is overwritten at the end.
 pub struct OutputFile {
     writer: BufWriter<Box<dyn Write + Send>>,
     /// The temporary file, and the regular file that it replaces.
@@ -46,7 +51,13 @@ impl OutputFile {
     /// Moves the file to its name. It then survives a power loss.
     pub fn commit(mut self) -> anyhow::Result<()> {
         let rename = |(file, target): (_, PathBuf)| {
-            persist_file(file, &target, |file| file.persist(&target))
+            persist_file(file, &target, |file| match file.persist(&target) {
+                Err(error) if error.error.kind() == ErrorKind::ResourceBusy => {
+                    overwrite_file(&error.file, &target)
+                        .map_err(|cause| PersistError { error: cause, ..error })
+                }
+                result => result,
+            })
         };
         let result = self.writer.flush().and_then(|()| self.replacement.map_or(Ok(()), rename));
         result.with_context(|| format_write_error(&self.path))
@@ -64,6 +75,13 @@ impl OutputFile {
         };
         Ok(Self { writer: BufWriter::new(writer), replacement, path: path.into() })
     }
+}
+
+/// Copies `source` into `target`, for a mount point, which cannot be replaced.
+fn overwrite_file(source: &NamedTempFile, target: &Path) -> std::io::Result<File> {
+    let mut file = File::create(target)?;
+    std::io::copy(&mut source.reopen()?, &mut file)?;
+    file.sync_all().map(|()| file)
 }
 
 pub fn is_standard_output(path: &Path) -> bool {
@@ -84,6 +102,10 @@ pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::R
         Destination::Stream => Ok(rustix::fs::access(path, Access::WRITE_OK)?),
         Destination::File(target) => {
             let directory = get_parent_directory(&target);
+            // The file can be a read-only mount in a writable directory.
+            if let Err(error @ Errno::ROFS) = rustix::fs::access(&target, Access::WRITE_OK) {
+                return Err(error.into());
+            }
             if checked_directories.insert(directory.to_owned()) {
                 // A full disk still accepts an empty file.
                 create_temporary_file(directory)?.as_file().write_all(&[0])?;
@@ -197,9 +219,20 @@ pub fn print_result<T: Serialize>(
     Ok(ExitCode::SUCCESS)
 }
 
+/// Prints the start of a JSON document, up to the first item of its array `name`. If the command
+/// fails, [`print_error_document`] ends that document.
+pub fn start_array_document(name: &str) -> anyhow::Result<()> {
+    IS_ARRAY_OPEN.store(true, Relaxed);
+    print_bytes(format!("{{\"{name}\": ["))
+}
+
 /// Prints the JSON document of a failed command. A write error is ignored: standard output may be
 /// what failed, and the command's error decides the exit status.
-pub fn print_error_document(document: &serde_json::Value) {
+pub fn print_error_document(text: &str, code: Option<ErrorCode>) {
+    let mut document = serde_json::json!({ "error": text, "code": code }).to_string();
+    if IS_ARRAY_OPEN.load(Relaxed) {
+        document.replace_range(..1, "\n], ");
+    }
     if IS_STANDARD_OUTPUT_RESERVED.load(Relaxed) {
         eprintln!("{document}");
     } else {

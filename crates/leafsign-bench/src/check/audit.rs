@@ -3,6 +3,7 @@
 //! The log can be far longer than the histories, and can grow faster than it is read. So the search
 //! starts with the histories' time range, and ends once each returned leaf has a binding. This only
 //! selects records: `Checker::finish` reports every signature whose binding was not among them.
+//! The records have no gap, so they include any restore between two bindings of a request.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -43,6 +44,8 @@ pub struct PendingLeaves {
 struct Stream {
     query: AuditQuery,
     end_ms: u64,
+    /// Whether it also ends once no leaf is pending, which leaves no gap only after the last stream.
+    may_end_early: bool,
 }
 
 impl Checker {
@@ -53,7 +56,6 @@ impl Checker {
 
     pub(super) async fn search_audit_log(&mut self, log: &impl AuditLog) -> Result<()> {
         self.add_audit_records(&[])?;
-        self.allows_second_binding = true;
         // A search is linearizable, so these records include all bindings of the histories.
         let first_page =
             log.fetch_page(AuditQuery { limit: Some(1), ..Default::default() }).await?;
@@ -63,7 +65,8 @@ impl Checker {
             self.read_streams(log, streams, u64::MAX).await?;
         }
         if self.pending_leaves.leaf_count > 0 {
-            let whole_log = Stream { query: create_query(None, None), end_ms: u64::MAX };
+            let whole_log =
+                Stream { query: create_query(None, None), end_ms: u64::MAX, may_end_early: false };
             self.read_streams(log, vec![whole_log], head.record_count).await?;
         }
         Ok(())
@@ -92,12 +95,12 @@ impl Checker {
             let since_ms = start + index * step_ms;
             let is_last = index + 1 == STREAM_COUNT;
             let end_ms = if is_last { end + END_MARGIN_MS } else { since_ms + step_ms };
-            Stream { query: create_query(Some(since_ms), cursor), end_ms }
+            Stream { query: create_query(Some(since_ms), cursor), end_ms, may_end_early: is_last }
         });
         Ok(streams.collect())
     }
 
-    /// Reads until no leaf is pending, all `streams` have ended, or `max_record_count` is reached.
+    /// Reads until all `streams` have ended, or `max_record_count` is reached.
     async fn read_streams(
         &mut self,
         log: &impl AuditLog,
@@ -111,15 +114,14 @@ impl Checker {
         };
         let mut fetches: JoinSet<_> = streams.into_iter().map(fetch_page).collect();
         let mut record_count = 0;
-        while self.pending_leaves.leaf_count > 0
-            && let Some(fetch) = fetches.join_next().await
-        {
+        while let Some(fetch) = fetches.join_next().await {
             let (page, mut stream) = fetch?;
             let page = page?;
             ensure!(page.head.is_some(), "reading the whole audit log needs an admin token");
             record_count += page.records.len() as u64;
             let has_ended = page.next_cursor.is_none()
                 || record_count >= max_record_count
+                || stream.may_end_early && self.pending_leaves.leaf_count == 0
                 || page.records.last().is_some_and(|record| get_time_ms(record) >= stream.end_ms);
             if !has_ended {
                 stream.query.cursor = page.next_cursor;

@@ -63,8 +63,7 @@ pub struct Checker {
     by_request: Partitions<(RequestKey, RequestEvent)>,
     /// The key, the leaf and a hash of the request of each binding in the audit log.
     by_bound_leaf: Partitions<(u32, KeyLeafIndex, u64)>,
-    /// A request gets a second binding after a restore or a skip of faulty leaves. Only the whole audit
-    /// log can rule those out.
+    /// A request gets a second binding after a restore or a skip of faulty leaves.
     allows_second_binding: bool,
     pending_leaves: PendingLeaves,
     audit_record_count: u64,

@@ -275,6 +275,8 @@ struct GrowingLog {
     start_ms: u64,
     /// The request sequence and leaf of each binding, by record index. The rest are admin records.
     bindings: BTreeMap<u64, (u64, u64)>,
+    /// The actor of the record between the second and the third binding.
+    actor: &'static str,
     returned_count: Arc<AtomicU64>,
 }
 
@@ -288,7 +290,10 @@ impl GrowingLog {
         let time = self.start_ms + 10 * index - 10 * Self::EARLIER_RECORD_COUNT;
         let mut record = match self.bindings.get(&index) {
             Some(&(sequence, leaf_index)) => create_binding(sequence, leaf_index),
-            None => AuditRecord::Admin { time_ms: 0, actor: String::new(), action: String::new() },
+            None => {
+                let actor = if index == Self::EARLIER_RECORD_COUNT + 25 { self.actor } else { "" };
+                AuditRecord::Admin { time_ms: 0, actor: actor.into(), action: String::new() }
+            }
         };
         let (AuditRecord::Binding { time_ms, .. } | AuditRecord::Admin { time_ms, .. }) =
             &mut record;
@@ -321,11 +326,13 @@ impl AuditLog for GrowingLog {
 async fn check_growing_log(
     clock_offset_ms: i64,
     bindings: &[(u64, u64)],
+    actor: &'static str,
 ) -> (ViolationSummary, u64) {
     let indexes = (GrowingLog::EARLIER_RECORD_COUNT + 11..).step_by(10);
     let log = GrowingLog {
         start_ms: (START_MS + clock_offset_ms) as u64,
         bindings: indexes.zip(bindings.iter().copied()).collect(),
+        actor,
         returned_count: Arc::default(),
     };
     let mut fixture = Fixture::new();
@@ -338,7 +345,7 @@ async fn check_growing_log(
 
 #[tokio::test]
 async fn reads_only_the_time_range_of_the_histories_from_a_growing_log() {
-    let (findings, record_count) = check_growing_log(0, &[(0, 32), (1, 33)]).await;
+    let (findings, record_count) = check_growing_log(0, &[(0, 32), (1, 33)], "").await;
     assert_eq!(findings.examples, []);
     assert!(record_count < 500, "record_count {record_count}");
 }
@@ -346,9 +353,16 @@ async fn reads_only_the_time_range_of_the_histories_from_a_growing_log() {
 #[tokio::test]
 async fn finds_bindings_despite_a_wrong_ledger_clock_or_a_voided_binding() {
     for clock_offset_ms in [-600_000, 0, 600_000] {
-        let (findings, _) = check_growing_log(clock_offset_ms, &[(0, 32), (1, 7), (1, 33)]).await;
+        let (findings, _) =
+            check_growing_log(clock_offset_ms, &[(0, 32), (1, 7), (1, 33)], "ledger").await;
         assert_eq!(findings.examples, [], "clock_offset_ms {clock_offset_ms}");
     }
+}
+
+#[tokio::test]
+async fn detects_a_second_binding_in_a_growing_log() {
+    let (findings, _) = check_growing_log(0, &[(0, 32), (1, 7), (1, 33)], "admin").await;
+    assert!(format!("{:?}", findings.examples).contains("to the leaves [7, 33]"), "{findings:?}");
 }
 
 #[tokio::test]
@@ -356,7 +370,7 @@ async fn detects_signature_that_a_growing_log_lacks() {
     for (bindings, expected) in
         [(&[(0, 32)][..], 1), (&[(0, 32), (1, 34)], 1), (&[(0, 33), (1, 32)], 2)]
     {
-        let (findings, _) = check_growing_log(0, bindings).await;
+        let (findings, _) = check_growing_log(0, bindings, "").await;
         assert_eq!(findings.counts, BTreeMap::from([(MissingFromLedger, expected)]));
     }
 }

@@ -20,14 +20,21 @@ const MAX_TIMER_LATENESS: Duration = Duration::from_millis(100);
 /// A request with more `extra_time` than this may occupy its connection for longer than a probe's
 /// margin.
 const MIN_BULK_TIME: Duration = Duration::from_millis(50);
+/// The part of `extra_time` that a bulk attempt gets before it has a connection.
+const MAX_UNCONNECTED_EXTRA_TIME: Duration = Duration::from_secs(1);
+/// An attempt that ends sooner does not show that a signer is processing the request.
+const MIN_PROCESSING_TIME: Duration = ATTEMPT_TIMEOUT.saturating_mul(2);
 
 /// The limits of one call.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CallOptions {
     /// How long the call keeps retrying.
     pub timeout: Duration,
-    /// What one attempt may need beyond a small request.
+    /// What one attempt may need beyond a small request, after its last progress.
     pub extra_time: Duration,
+    /// For this long, `timeout` restarts whenever an endpoint replies to a probe while it holds an
+    /// attempt. The request must be one whose attempts share their work.
+    pub max_processing_time: Duration,
     /// The first attempt goes to another endpoint.
     pub avoided_endpoint: Option<usize>,
 }
@@ -37,6 +44,8 @@ pub struct CallOptions {
 pub struct Call {
     options: CallOptions,
     started_at: Duration,
+    /// `options.timeout` counts from here.
+    timeout_started_at: Duration,
     attempts: Vec<Attempt>,
     /// Endpoint index of each attempt that lost its connection or timed out.
     failed_indexes: Vec<usize>,
@@ -49,6 +58,8 @@ pub struct Call {
     backoff: Duration,
     timeout_count: u32,
     longest_attempt: Duration,
+    /// The longest time from an attempt's start to its last progress.
+    longest_transfer: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +108,7 @@ impl RetryPolicy {
         Call {
             options,
             started_at: now,
+            timeout_started_at: now,
             attempts: Vec::new(),
             failed_indexes: Vec::new(),
             is_awaiting: false,
@@ -106,6 +118,7 @@ impl RetryPolicy {
             backoff: MIN_BACKOFF,
             timeout_count: 0,
             longest_attempt: Duration::ZERO,
+            longest_transfer: Duration::ZERO,
         }
     }
 
@@ -116,6 +129,7 @@ impl RetryPolicy {
         call: &mut Call,
         is_connected: impl FnOnce(usize) -> bool,
     ) -> Step {
+        self.restart_timeout_if_processing(call);
         let deadline = call.get_deadline();
         if now >= deadline || (call.paused_until >= deadline && !call.has_running_attempt()) {
             return Step::GiveUp;
@@ -130,10 +144,12 @@ impl RetryPolicy {
             }
             self.record_attempt(now, endpoint_index, call.is_bulk());
             let silence_count = self.healths[endpoint_index].silence_count;
-            // Doubling limits the duplicates that a slow cluster receives.
-            let factor = 1 << call.timeout_count.clamp(1, 9).saturating_sub(1);
-            let (is_running, paused_until) =
-                (true, now + (REPEAT_TIMEOUT + call.options.extra_time) * factor);
+            let factor = call.get_timeout_factor();
+            let extra_time = match call.is_bulk() {
+                true => call.options.extra_time.min(MAX_UNCONNECTED_EXTRA_TIME),
+                false => call.options.extra_time,
+            };
+            let (is_running, paused_until) = (true, now + (REPEAT_TIMEOUT + extra_time) * factor);
             call.attempts.push(Attempt {
                 endpoint_index,
                 start: now,
@@ -141,8 +157,7 @@ impl RetryPolicy {
                 is_running,
                 paused_until,
             });
-            let timeout =
-                get_attempt_timeout(is_connected(endpoint_index)) + call.options.extra_time;
+            let timeout = get_attempt_timeout(is_connected(endpoint_index)) + extra_time;
             call.next_attempt_at = now + timeout * factor;
             call.is_awaiting = true;
             return Step::Send { endpoint_index };
@@ -161,6 +176,7 @@ impl RetryPolicy {
         attempt_index: usize,
         reply: Reply,
     ) {
+        self.restart_timeout_if_processing(call);
         let Attempt { endpoint_index, start, .. } = call.attempts[attempt_index];
         let health = &mut self.healths[endpoint_index];
         health.end_attempt(call.is_bulk());
@@ -197,6 +213,20 @@ impl RetryPolicy {
     pub fn end_call(&mut self, call: &Call) {
         for attempt in call.attempts.iter().filter(|attempt| attempt.is_running) {
             self.healths[attempt.endpoint_index].end_attempt(call.is_bulk());
+        }
+    }
+
+    /// Applies [`CallOptions::max_processing_time`]. A load balancer may end each attempt before
+    /// the work ends, and the work goes on only if the next attempt follows soon.
+    fn restart_timeout_if_processing(&self, call: &mut Call) {
+        let end = call.started_at + call.options.max_processing_time;
+        for attempt in call.attempts.iter().filter(|attempt| attempt.is_running) {
+            if let Some(time) = self.healths[attempt.endpoint_index].last_reply_at
+                && (attempt.start + MIN_PROCESSING_TIME..end).contains(&time)
+                && time > call.timeout_started_at
+            {
+                (call.timeout_started_at, call.backoff) = (time, MIN_BACKOFF);
+            }
         }
     }
 
@@ -255,13 +285,34 @@ impl RetryPolicy {
 }
 
 impl Call {
+    /// Records that attempt `attempt_index` got its connection, or transferred a chunk, at `time`.
+    /// A duplicate of a transfer that advances would only halve its share of the client's link.
+    pub fn record_progress(&mut self, attempt_index: usize, time: Duration) {
+        if !self.is_bulk() {
+            return;
+        }
+        let (factor, extra_time) = (self.get_timeout_factor(), self.options.extra_time);
+        let attempt = &mut self.attempts[attempt_index];
+        self.longest_transfer = self.longest_transfer.max(time.saturating_sub(attempt.start));
+        if attempt.is_running {
+            attempt.paused_until = time + (REPEAT_TIMEOUT + extra_time) * factor;
+            let timeout_at = time + (ATTEMPT_TIMEOUT + extra_time) * factor;
+            self.next_attempt_at = self.next_attempt_at.max(timeout_at);
+        }
+    }
+
+    /// Doubling limits the duplicates that a slow cluster receives.
+    fn get_timeout_factor(&self) -> u32 {
+        1 << self.timeout_count.clamp(1, 9).saturating_sub(1)
+    }
+
     /// Whether it is one message of a few kilobytes at most, which fills no packets by itself.
     fn is_small(&self) -> bool {
         self.options.extra_time < STICKY_DURATION
     }
 
     fn is_bulk(&self) -> bool {
-        self.options.extra_time > MIN_BULK_TIME
+        self.options.extra_time > MIN_BULK_TIME && self.options.max_processing_time.is_zero()
     }
 
     fn has_running_attempt(&self) -> bool {
@@ -275,12 +326,12 @@ impl Call {
     /// Between attempts, the timeout is extended only by time that an attempt has really used. So a
     /// long upload gives up on an unreachable cluster as soon as a small request does.
     fn get_deadline(&self) -> Duration {
-        let CallOptions { timeout, extra_time, .. } = self.options;
+        let extra_time = self.options.extra_time + self.longest_transfer;
         let extension = match self.has_running_attempt() {
             true => 2 * extra_time,
             false => self.longest_attempt.min(extra_time),
         };
-        self.started_at + timeout + extension
+        self.timeout_started_at + self.options.timeout + extension
     }
 }
 
@@ -317,7 +368,7 @@ mod tests {
             (0, STICKY_DURATION, [1; 10]),
         ] {
             let mut policy = RetryPolicy::new(Duration::ZERO, &[0; 3], 0);
-            let options = CallOptions { timeout: MAX_BACKOFF, extra_time, avoided_endpoint: None };
+            let options = CallOptions { timeout: MAX_BACKOFF, extra_time, ..Default::default() };
             let start_call = |call_index: u64| {
                 let now = Duration::from_millis(interval_ms * call_index);
                 let mut call = policy.start_call(now, options);
@@ -336,6 +387,24 @@ mod tests {
     fn hedges_on_other_endpoints_with_doubling_timeout() {
         assert_eq!(list_attempts(9, None), [(0, 0), (500, 1), (1000, 2), (2000, 3), (4000, 4)]);
         assert_eq!(list_attempts(1, None), [(0, 0), (2000, 0), (4000, 0)]);
+    }
+
+    #[test]
+    fn neither_hedges_nor_gives_up_while_a_transfer_advances() {
+        let second = Duration::from_secs(1);
+        let mut policy = RetryPolicy::new(Duration::ZERO, &[0, 1], 0);
+        let options = CallOptions { timeout: 5 * second, extra_time: second, ..Default::default() };
+        let mut call = policy.start_call(Duration::ZERO, options);
+        policy.poll_call(Duration::ZERO, &mut call, |_| true);
+        for now in (1..=100).map(|count| count * second) {
+            call.record_progress(0, now);
+            let expected_step =
+                Step::Wait { until: now + ATTEMPT_TIMEOUT + second, awaited_endpoint: Some(0) };
+            assert_eq!(policy.poll_call(now, &mut call, |_| true), expected_step);
+        }
+        let mut poll_at = |now| policy.poll_call(now, &mut call, |_| true);
+        assert_eq!(poll_at(101 * second + ATTEMPT_TIMEOUT), Step::Send { endpoint_index: 1 });
+        assert_eq!(poll_at(207 * second), Step::GiveUp);
     }
 
     #[test]

@@ -64,6 +64,11 @@ impl RetryPolicy {
         }
     }
 
+    /// Returns whether the last probe of endpoint `index` got an error reply.
+    pub fn is_unready(&self, index: usize) -> bool {
+        self.healths[index].status == Status::Unready
+    }
+
     /// Returns the time until the next [`Self::advance_time`], or `None` if all endpoints are idle.
     pub fn get_tick_interval(&self) -> Option<Duration> {
         if self.healths.iter().any(|health| health.in_flight_count > 0) {

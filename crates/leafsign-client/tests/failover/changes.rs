@@ -58,3 +58,15 @@ async fn reports_an_unknown_outcome_if_an_earlier_release_refuses_a_retry() {
         assert!(matches!(error, Error::Refused(_)), "{error:?}");
     }
 }
+
+#[tokio::test]
+async fn names_the_token_of_an_unanswered_creation() {
+    let mocks = MockSigners::start(1, |request| match request.method {
+        Method::GET => reply_with_json(json!({ "time_ms": 1234 })),
+        _ => Action::Hang,
+    })
+    .await;
+    let client = create_client(&mocks).with_timeout(std::time::Duration::from_secs(3));
+    let error = client.create_token("boot", None).await.err().unwrap().to_string();
+    assert!(error.contains("run `leafsign token revoke boot "), "{error}");
+}

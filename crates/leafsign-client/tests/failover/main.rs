@@ -3,7 +3,7 @@
 mod changed_files;
 mod changes;
 mod gateways;
-mod known_issues;
+mod load_balancers;
 mod mock;
 mod overload;
 mod silence;

@@ -35,6 +35,8 @@ pub enum Action {
     Refuse(ErrorCode),
     /// A web page with this status.
     ReplyAsGateway(u16),
+    /// A load balancer's 504.
+    TimeOutAfter(Duration),
     /// This status, with no header and no body.
     ReplyEmpty(u16),
     ResetStream,
@@ -159,6 +161,10 @@ async fn run_action(action: Action) -> Result<Response<Full<Bytes>>, &'static st
         Action::ReplyAsGateway(status) => {
             let builder = Response::builder().status(status).header("content-type", "text/html");
             Ok(builder.body("<html></html>".into()).unwrap())
+        }
+        Action::TimeOutAfter(delay) => {
+            tokio::time::sleep(delay).await;
+            Ok(Response::builder().status(504).body(Full::default()).unwrap())
         }
         Action::ReplyEmpty(status) => {
             Ok(Response::builder().status(status).body(Full::default()).unwrap())

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::{AdminRequest, KeySpec};
 use leafsign_protocol::operator::KeyBuildStatus;
 use leafsign_protocol::signer::SignerCommand;
+use leafsign_protocol::{ConnectionId, TokenHash};
 
 use super::messages::KeyCreation;
 use crate::timing::NODE_TIMEOUT;
@@ -33,6 +33,10 @@ struct KeyBuild {
     percent_built: u8,
     /// When a signer last showed that its caller waits.
     renewed_at: Duration,
+    /// Whether a signer has shown since then that its caller has left. A retry may follow.
+    is_abandoned: bool,
+    /// The finished key of an abandoned build. Keys cannot be deleted, so it waits for a caller.
+    withheld_key: Option<Arc<GeneratedKey>>,
 }
 
 impl KeyBuilds {
@@ -64,21 +68,37 @@ impl KeyBuilds {
             spec,
             percent_built: 0,
             renewed_at: now,
+            is_abandoned: false,
+            withheld_key: None,
         };
         let build = self.0.entry(operation_id).or_insert(new_build);
         build.other_waiters.push(build.waiter);
         build.other_waiters.retain(|other| {
             (other.connection, other.sequence) != (waiter.connection, waiter.sequence)
         });
-        (build.waiter, build.renewed_at) = (waiter, now);
+        (build.waiter, build.renewed_at, build.is_abandoned) = (waiter, now, false);
     }
 
-    pub fn renew_builds(&mut self, now: Duration, operation_ids: &[u128]) {
-        for operation_id in operation_ids {
-            if let Some(build) = self.0.get_mut(operation_id) {
-                build.renewed_at = now;
+    /// Applies a heartbeat of `connection`, whose callers wait for `operation_ids`.
+    pub fn renew_builds(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        operation_ids: &[u128],
+    ) {
+        for (operation_id, build) in &mut self.0 {
+            let mut waiters = build.other_waiters.iter().chain([&build.waiter]);
+            if operation_ids.contains(operation_id) {
+                (build.renewed_at, build.is_abandoned) = (now, false);
+            } else if waiters.any(|waiter| waiter.connection == connection) {
+                build.is_abandoned = true;
             }
         }
+    }
+
+    pub fn take_withheld_keys(&mut self) -> Vec<(u128, Arc<GeneratedKey>)> {
+        let builds = self.0.iter_mut();
+        builds.filter_map(|(id, build)| Some((*id, build.withheld_key.take()?))).collect()
     }
 
     /// Returns whether a signer still waits for the build.
@@ -97,12 +117,18 @@ impl KeyBuilds {
         true
     }
 
+    /// Withholds the `key` of an abandoned build.
     pub fn create_proposal(
-        &self,
+        &mut self,
         operation_id: u128,
         key: Arc<GeneratedKey>,
     ) -> Option<KeyCreation> {
-        let KeyBuild { token_hash, spec, .. } = self.0.get(&operation_id)?;
+        let KeyBuild { token_hash, spec, is_abandoned, withheld_key, .. } =
+            self.0.get_mut(&operation_id)?;
+        if *is_abandoned {
+            *withheld_key = Some(key);
+            return None;
+        }
         Some(KeyCreation { operation_id, token_hash: *token_hash, spec: spec.clone(), key })
     }
 
@@ -128,7 +154,7 @@ impl KeyBuilds {
 #[cfg(test)]
 mod tests {
     use leafsign_lms::{HashFamily, KeyParams};
-    use leafsign_protocol::ConnectionId;
+    use leafsign_protocol::KeyId;
 
     use super::*;
 
@@ -156,10 +182,23 @@ mod tests {
     }
 
     #[test]
+    fn withholds_a_finished_key_until_a_caller_waits_for_it() {
+        let (mut builds, now) = (KeyBuilds::default(), Duration::ZERO);
+        let [public_key, wrapped_seed, upload] = Default::default();
+        let key = Arc::new(GeneratedKey { id: KeyId(1), public_key, wrapped_seed, upload });
+        submit_request(&mut builds, now, 1);
+        builds.renew_builds(now, ConnectionId::default(), &[]);
+        assert!(builds.create_proposal(7, key).is_none());
+        submit_request(&mut builds, now, 2);
+        let (operation_id, key) = builds.take_withheld_keys().remove(0);
+        assert!(builds.create_proposal(operation_id, key).is_some());
+    }
+
+    #[test]
     fn continues_only_while_a_signer_renews_the_build() {
         let mut builds = KeyBuilds::default();
         submit_request(&mut builds, Duration::ZERO, 1);
-        builds.renew_builds(NODE_TIMEOUT, &[7]);
+        builds.renew_builds(NODE_TIMEOUT, ConnectionId::default(), &[7]);
         assert!(builds.record_progress(RENEWAL_TIMEOUT, 7, 10));
         assert!(!builds.record_progress(2 * RENEWAL_TIMEOUT, 7, 20));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::signer::Outcome;
-use leafsign_protocol::{Mark, Refusal};
+use leafsign_protocol::{ConnectionId, Mark, Refusal};
 
 use super::job_queues::WaitingQuery;
 use super::leader::check_key_request;
@@ -106,6 +106,23 @@ impl Replica {
             self.key_builds.record_progress(self.now.monotonic, operation_id, percent_built);
         if !(is_awaited && self.start_job(Job::build_key(operation_id, key), actions)) {
             self.decline_proposal(Proposer::KeyBuild(operation_id), actions);
+        }
+    }
+
+    /// Applies the `operation_ids` of a heartbeat, and proposes or drops the keys that waited for one.
+    pub(super) fn renew_key_builds(
+        &mut self,
+        connection: ConnectionId,
+        operation_ids: &[u128],
+        actions: &mut Vec<Action>,
+    ) {
+        let now = self.now.monotonic;
+        self.key_builds.renew_builds(now, connection, operation_ids);
+        for (operation_id, key) in self.key_builds.take_withheld_keys() {
+            match self.key_builds.record_progress(now, operation_id, 100) {
+                true => self.propose_key(operation_id, key),
+                false => self.decline_proposal(Proposer::KeyBuild(operation_id), actions),
+            }
         }
     }
 

@@ -157,7 +157,7 @@ impl Replica {
             release,
             has_continuous_uptime,
         } = heartbeat;
-        self.key_builds.renew_builds(self.now.monotonic, &key_creations);
+        self.renew_key_builds(to, &key_creations, actions);
         let (readiness, session_id) = (self.get_readiness(), evidence.session_id);
         let is_ready = readiness == Readiness::Ready;
         // Raising the signer's mark would erase the evidence that this history lacks it.

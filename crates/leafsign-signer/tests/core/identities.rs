@@ -1,6 +1,9 @@
 //! The identities of calls and sessions, and the copies that a signer must not send (I11).
 
-use leafsign_protocol::admin::AdminRequest;
+use std::time::Duration;
+
+use leafsign_lms::{HashFamily, KeyParams};
+use leafsign_protocol::admin::{AdminRequest, KeySpec};
 use leafsign_protocol::operation::{CallIdentity, get_start_time_ms};
 use leafsign_protocol::signer::{Outcome, SignerCommand};
 use leafsign_protocol::{ErrorCode, Refusal, Slot, TokenHash};
@@ -120,4 +123,35 @@ fn sends_no_further_copy_after_a_clock_gap() {
     harness.open_session();
     assert!(harness.sent.is_empty());
     assert_eq!([0, 5].map(|id| harness.problems[&id].code), [ErrorCode::Unavailable; 2]);
+}
+
+#[test]
+fn signers_with_different_homes_send_a_long_key_build_to_one_replica() {
+    let find_builder = |home_index: usize| {
+        let mut harness = Harness::start();
+        for (index, replica) in harness.replicas.iter_mut().enumerate() {
+            replica.round_trip = Duration::from_millis(if index == home_index { 1 } else { 60 });
+        }
+        harness.advance_ms(20_000);
+        let params = KeyParams::parse("h20w4", HashFamily::Sha256).unwrap();
+        let spec = KeySpec {
+            name: "key".into(),
+            params,
+            max_rate: None,
+            profile: None,
+            held_leaves: None,
+        };
+        harness.handle_input(Input::Admin {
+            connection_id: 0,
+            call_id: CallId(0),
+            token_hash: TokenHash([1; 32]),
+            request: AdminRequest::CreateKey(spec),
+            identity: Some("1:a".parse().unwrap()),
+        });
+        let builder = harness.take_commands().pop().unwrap().0;
+        harness.request(1, 1..2);
+        assert_eq!(usize::from(harness.take_batch().slot.0), home_index);
+        builder
+    };
+    assert_eq!([find_builder(1), find_builder(2)], [find_builder(0); 2]);
 }

@@ -257,3 +257,16 @@ fn keeps_a_sent_list_in_the_window_after_its_caller_has_gone() {
     }
     assert_eq!(harness.take_commands().len(), 4);
 }
+
+#[test]
+fn refuses_a_held_request_in_time_if_each_probe_is_slow() {
+    let mut harness = Harness::start();
+    harness.request(1, 0..1);
+    // Each refusal arrives after the next probe is due.
+    for _ in 0..32_000 / 25 {
+        let batches = harness.take_batches();
+        harness.advance_ms(25);
+        batches.iter().for_each(|batch| harness.refuse(batch, &Refusal::TreeNotReady));
+    }
+    assert!(harness.problems[&0].detail.contains("next tree"), "{:?}", harness.problems);
+}

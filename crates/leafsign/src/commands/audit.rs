@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use crate::input::open_input;
-use crate::output::{OutputFile, print_bytes, print_result};
+use crate::output::{OutputFile, print_bytes, print_result, start_array_document};
 use crate::time::{format_time, parse_time_ms};
 use crate::user::audit_log::{ExportWriter, FormattedRecords, TrustedHashes, verify_export};
 use crate::user::audit_search::{
@@ -123,22 +123,25 @@ async fn search_log(
     let (limit, mut record_count) = (args.limit.unwrap_or(u64::MAX), 0);
     let is_sha256_only = args.digest.as_ref().is_some_and(|digest| digest.len() == 32);
     let mut search = MergedRecords::new(client, create_queries(client, args).await?);
-    let mut text = String::from(if options.json { "{\"records\": [" } else { "" });
-    while record_count < limit {
-        let mut records = search.fetch_records().await?;
-        if records.is_empty() {
-            break;
-        }
+    let mut fetch_records = async |record_count| match record_count < limit {
+        true => search.fetch_records().await,
+        false => Ok(Vec::new()),
+    };
+    let mut records = fetch_records(record_count).await?;
+    if options.json {
+        start_array_document("records")?;
+    }
+    while !records.is_empty() {
         records.truncate(usize::try_from(limit - record_count).unwrap_or(usize::MAX));
-        let (prefix, is_json, first_index) =
-            (std::mem::take(&mut text), options.json, record_count);
+        let (is_json, first_index) = (options.json, record_count);
         record_count += records.len() as u64;
         // On another thread, so that this one goes on fetching.
-        let print_page = move || print_bytes(prefix + &format_page(&records, first_index, is_json));
+        let print_page = move || print_bytes(format_page(&records, first_index, is_json));
         spawn_blocking(print_page).await??;
+        records = fetch_records(record_count).await?;
     }
     if options.json {
-        print_bytes(text + "\n]}\n")?;
+        print_bytes("\n]}\n")?;
     } else if record_count == 0 {
         eprintln!("no record matches");
     }

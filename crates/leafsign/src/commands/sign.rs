@@ -195,8 +195,14 @@ async fn sign_without_profile(
     }
     let options = create_sign_options(args, None);
     let results = sign_files(&client.with_hss_key_check(), jobs, options).await;
+    // A signer checks the length before the ledger checks the key, and a digest may suffice.
+    let is_guess_unconfirmed = results.iter().all(Result::is_err) && args.prehash.is_none();
+    let needs_profile = |code| {
+        code == ErrorCode::PublicKeyMismatch
+            || code == ErrorCode::MessageTooLarge && is_guess_unconfirmed
+    };
     let mut codes = results.iter().filter_map(|result| result.as_ref().err()?.code);
-    (!codes.any(|code| code == ErrorCode::PublicKeyMismatch)).then_some(results)
+    (!codes.any(needs_profile)).then_some(results)
 }
 
 /// Pins the public key. Asks for the key's status only if the options and `--public-key` leave a

@@ -49,6 +49,9 @@ struct Report {
     /// A single file's verdict, or else whether all files are valid.
     #[serde(flatten)]
     verdict: Verdict,
+    /// `null` after a failure, as for any error that is not the API's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<()>,
     results: Vec<FileReport>,
 }
 
@@ -220,6 +223,7 @@ fn report_results(results: Vec<FileReport>, options: &GlobalOptions) -> anyhow::
             Verdict { valid: error.is_none(), leaf_index: None, error }
         }
     };
-    print_result(options, &Report { verdict, results }, |_| text)?;
+    let code = (!verdict.valid).then_some(());
+    print_result(options, &Report { verdict, code, results }, |_| text)?;
     Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -71,8 +71,9 @@ async fn fetch_github_token(
             Ok(reply) => return Ok(reply.value),
             Err(error) => error,
         };
+        // GitHub also reports rate limits with 403. A job without the permission gets no URL.
         let is_refusal = error.status().is_some_and(|status| {
-            status.is_client_error() && !matches!(status.as_u16(), 404 | 408 | 429)
+            status.is_client_error() && !matches!(status.as_u16(), 403 | 404 | 408 | 429)
         });
         if is_refusal || delay > timeout.saturating_sub(started_at.elapsed()) {
             return Err(error.into());

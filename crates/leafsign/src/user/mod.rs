@@ -7,6 +7,7 @@ pub mod login;
 pub mod profiles;
 pub mod sign_jobs;
 pub mod tokens;
+mod upload_window;
 
 use std::process::ExitCode;
 

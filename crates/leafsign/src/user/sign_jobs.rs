@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature};
 use leafsign_lms::{HssPublicKey, HssSignature};
@@ -15,6 +16,7 @@ use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
 use tokio::task::spawn_blocking;
 
 use super::formats::{Prehash, SignatureFormat, open_message_file};
+use super::upload_window::UploadWindow;
 use crate::UsageError;
 use crate::output::{is_standard_output, write_file};
 
@@ -92,7 +94,7 @@ impl From<anyhow::Error> for FileError {
 
 struct FileSigner<'a> {
     client: &'a Client,
-    options: SignOptions,
+    options: &'a SignOptions,
     progress_bar: ProgressBar,
     /// Set once a call has timed out, so that the remaining groups do not each wait as long.
     outage: OnceLock<FileError>,
@@ -105,15 +107,55 @@ pub async fn sign_files(
     jobs: &[FileJob],
     options: SignOptions,
 ) -> Vec<FileResult> {
+    let mut results = try_each_file(client, jobs, &options).await;
+    // The groups compete for the team's rate limit, so some time out while others advance.
+    let mut has_advanced = results.iter().any(Result::is_ok);
+    while has_advanced {
+        let is_rate_limited = |result: &FileResult| {
+            result.as_ref().is_err_and(|error| error.code == Some(ErrorCode::RateLimited))
+        };
+        let (retries, old_results): (Vec<_>, Vec<_>) = (jobs.iter().zip(&mut results))
+            .filter(|(_, result)| is_rate_limited(result))
+            .map(|(job, result)| (job.clone(), result))
+            .unzip();
+        let new_results = try_each_file(client, &retries, &options).await;
+        has_advanced = new_results.iter().any(Result::is_ok);
+        let pairs = old_results.into_iter().zip(new_results);
+        pairs.filter(|(_, new)| !is_rate_limited(new)).for_each(|(old, new)| *old = new);
+    }
+    results
+}
+
+async fn try_each_file(
+    client: &Client,
+    jobs: &[FileJob],
+    options: &SignOptions,
+) -> Vec<FileResult> {
     let style = ProgressStyle::with_template("signing {wide_bar} {percent}% ({eta})")
         .expect("the template is valid");
     let progress_bar =
         ProgressBar::new(jobs.iter().map(|job| job.len.unwrap_or(0) + FILE_PROGRESS_LEN).sum());
     let progress_bar = progress_bar.with_style(style).with_finish(ProgressFinish::AndClear);
     let signer = &FileSigner { client, options, progress_bar, outage: OnceLock::new() };
-    let groups = futures_util::stream::iter(split_into_groups(jobs, signer.options.prehash));
-    let groups = groups.map(async |range| (range.start, signer.sign_group(&jobs[range]).await));
-    let mut results: Vec<_> = groups.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
+    let count_upload_bytes = |range: &Range<usize>| match options.prehash {
+        Some(_) => 0,
+        None => jobs[range.clone()].iter().filter_map(|job| job.len).sum(),
+    };
+    let mut groups = split_into_groups(jobs, options.prehash).into_iter().peekable();
+    let (mut running_groups, mut results) = (FuturesUnordered::new(), Vec::new());
+    let mut window = UploadWindow::new(MAX_GROUP_BYTE_COUNT);
+    loop {
+        while running_groups.len() < CONCURRENT_GROUP_COUNT
+            && let Some(range) =
+                groups.next_if(|range| window.try_start(Instant::now(), count_upload_bytes(range)))
+        {
+            running_groups.push(async { (signer.sign_group(&jobs[range.clone()]).await, range) });
+        }
+        let Some((group_results, range)) = running_groups.next().await else { break };
+        let is_signed = group_results.iter().any(Result::is_ok);
+        window.finish(Instant::now(), count_upload_bytes(&range), is_signed);
+        results.push((range.start, group_results));
+    }
     results.sort_by_key(|(start_index, _)| *start_index);
     results.into_iter().flat_map(|(_, results)| results).collect()
 }
@@ -171,7 +213,7 @@ impl FileSigner<'_> {
     }
 
     async fn sign_single_file(&self, job: &FileJob) -> anyhow::Result<Signature> {
-        let SignOptions { key, request_id, prehash, .. } = &self.options;
+        let SignOptions { key, request_id, prehash, .. } = self.options;
         let (client, input) =
             (self.client.with_annotations(job.annotations.clone())?, job.input.clone());
         if let (Some(prehash), None) = (*prehash, job.len)
@@ -232,7 +274,7 @@ impl FileSigner<'_> {
     fn record_error(&self, error: anyhow::Error) -> FileError {
         let is_outage = matches!(error.downcast_ref(), Some(Error::Unavailable { .. }));
         let mut error = FileError::from(error);
-        if let SignOptions { key, public_key_path: Some(path), .. } = &self.options
+        if let SignOptions { key, public_key_path: Some(path), .. } = self.options
             && error.code == Some(ErrorCode::PublicKeyMismatch)
         {
             error.text =

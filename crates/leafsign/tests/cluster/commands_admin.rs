@@ -264,7 +264,7 @@ fn lost_reply_creates_no_second_token() {
         fixture.cluster.get_ca_path(),
         fixture.cluster.admin_token(),
     );
-    let client = Client::new(config.clone()).unwrap();
+    let client = Client::new(config).unwrap();
     network.isolate_nodes(&["second"]);
     runtime.block_on(client.get_team("boot")).unwrap();
 
@@ -283,11 +283,4 @@ fn lost_reply_creates_no_second_token() {
     assert_eq!((&token.id, token.expires_at_ms), (&first.id, first.expires_at_ms));
     assert_eq!(list_tokens().len(), 1);
     fixture.run_shell(&format!("LEAFSIGN_TOKEN={} leafsign key list", token.token));
-
-    // The signer tells the time and takes the request, but the ledger never answers.
-    network.set_cuts(|_, _| false);
-    fixture.cluster.ledgers.iter().for_each(|ledger| ledger.pause());
-    let config = ClientConfig { timeout_ms: 3000, ..config };
-    let result = runtime.block_on(Client::new(config).unwrap().create_token("boot", None));
-    assert!(result.err().unwrap().to_string().contains("run `leafsign token revoke boot "));
 }

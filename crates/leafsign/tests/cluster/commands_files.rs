@@ -1,7 +1,18 @@
 //! Files as users pass them: standard streams, unusable outputs, text encodings and audit searches.
 
-use serde_json::{Value, json};
+use std::sync::Arc;
 
+use leafsign_client::ClientConfig;
+use leafsign_protocol::audit::AuditQuery;
+use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio_rustls::TlsAcceptor;
+
+use crate::networks::CREATE_CERTIFICATE;
 use crate::signing_fixture::{Fixture, verify_outside};
 
 fn read_json(fixture: &Fixture, name: &str) -> Value {
@@ -195,4 +206,82 @@ fn audit_search_finds_a_file_in_every_form_and_a_signature() {
     ] {
         fixture.assert_failure(&format!("leafsign audit search {arguments}"), 1, text);
     }
+}
+
+#[test]
+fn sign_overwrites_a_mounted_output_and_spends_no_leaf_on_a_read_only_one() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("echo image > a; touch a.sig volume; leafsign key public key -o key.pub");
+    let create_script = |options: &str| {
+        format!(
+            "unshare --map-root-user --mount bash -ec \
+            'mount -o {options} volume a.sig; leafsign sign --key key a'"
+        )
+    };
+    fixture.assert_failure(&create_script("bind,ro"), 1, "cannot write a.sig: Read-only");
+    assert_eq!(fixture.get_status().spent, 0);
+    fixture.run_shell(&create_script("bind"));
+    fixture.run_shell("leafsign verify --public-key key.pub --signature volume a");
+}
+
+#[test]
+fn every_failure_prints_one_json_document() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("echo image > a; leafsign key public key -o key.pub");
+    let check_document = |script: &str, expected_status: i32| {
+        let output = fixture.create_shell(script).output().unwrap();
+        let document: Value = serde_json::from_slice(&output.stdout).expect(script);
+        assert!(document["error"].is_string() && document.get("code").is_some(), "{script}");
+        assert_eq!(output.status.code(), Some(expected_status), "{script}");
+    };
+    check_document("leafsign --json verify a", 2);
+    check_document("leafsign verify --unknown a --json", 2);
+    check_document("leafsign --json verify --public-key key.pub a", 1);
+    check_document("leafsign --json verify --public-key key.pub a key.pub", 1);
+}
+
+#[test]
+fn audit_search_ends_its_json_document_after_a_failed_page() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell(CREATE_CERTIFICATE);
+    let server_pem = fixture.read_file("server.pem");
+    let tls_config = ServerConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![PemObject::from_pem_slice(&server_pem).unwrap()],
+            PemObject::from_pem_slice(&server_pem).unwrap(),
+        );
+    let acceptor = TlsAcceptor::from(Arc::new(tls_config.unwrap()));
+    let query = AuditQuery { limit: Some(1), ..AuditQuery::default() };
+    let page = fixture.runtime.block_on(fixture.client.search_audit(&query)).unwrap();
+    let page = serde_json::to_string(&page).unwrap();
+    // It answers only requests for the first page.
+    let server = MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |stream| {
+        let (acceptor, page) = (acceptor.clone(), page.clone());
+        async move {
+            let mut stream = BufReader::new(acceptor.accept(stream).await?);
+            let mut head = String::new();
+            while stream.read_line(&mut head).await? > "\r\n".len() {}
+            if !head.contains("cursor=") {
+                let reply =
+                    format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{page}", page.len());
+                stream.write_all(reply.as_bytes()).await?;
+            }
+            stream.shutdown().await
+        }
+    });
+    let endpoints = vec![format!("https://{}", server.address)];
+    let config =
+        ClientConfig { timeout_ms: 5000, ..ClientConfig::new(endpoints, "public.pem", "token") };
+    fixture.write_file("client.toml", toml::to_string(&config).unwrap());
+    fixture.assert_failure(
+        "leafsign --config client.toml --json audit search > out",
+        1,
+        "no signer",
+    );
+    let document = read_json(&fixture, "out");
+    assert_eq!(document["records"].as_array().unwrap().len(), 1);
+    assert_eq!(document["code"], "unavailable");
 }

@@ -110,20 +110,25 @@ fn sign_logs_in_unprompted_and_the_audit_record_has_the_claims() {
     let (address, body) =
         (listener.local_addr().unwrap(), json!({ "value": id_token }).to_string());
     let service = std::thread::spawn(move || {
-        ["503 Service Unavailable", "429 Too Many Requests", "408 Request Timeout", "200 OK"].map(
-            |status| {
-                let (mut stream, _) = listener.accept().unwrap();
-                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-                let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-                write!(
-                    stream,
-                    "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-                    body.len()
-                )
-                .unwrap();
-                head
-            },
-        )
+        [
+            "503 Service Unavailable",
+            "429 Too Many Requests",
+            "408 Request Timeout",
+            "403 Forbidden",
+            "200 OK",
+        ]
+        .map(|status| {
+            let (mut stream, _) = listener.accept().unwrap();
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            write!(
+                stream,
+                "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
+            )
+            .unwrap();
+            head
+        })
     });
     fixture.run_shell(&format!(
         "echo b > b; ACTIONS_ID_TOKEN_REQUEST_URL='http://{address}/token?api-version=2.0' \

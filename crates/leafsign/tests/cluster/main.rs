@@ -15,6 +15,7 @@ mod cases;
 mod commands;
 mod commands_admin;
 mod commands_files;
+mod commands_limits;
 mod deploy_files;
 mod examples;
 mod faults;

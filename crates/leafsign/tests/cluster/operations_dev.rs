@@ -66,6 +66,35 @@ fn dev_signs_survives_a_node_and_starts_sealed_on_its_directory() {
 }
 
 #[test]
+fn dev_finishes_an_interrupted_first_run_with_its_stores_in_any_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let port_block = PortBlock::reserve(9);
+    let format_args = |names: [&str; 3]| {
+        let stores =
+            names.map(|name| format!("--reservation-store file://{}/{name}", path.display()));
+        let base_port = port_block.ports.start;
+        format!(
+            "dev --data-dir cluster --signers 1 --base-port {base_port} --nothing-lost {}",
+            stores.join(" ")
+        )
+    };
+    assert!(
+        start_dev(path, &format_args(["a", "b", "c"]), "creating the key").terminate().success()
+    );
+    // As if it had ended just before the reply to its bootstrap.
+    let settings_path = path.join("cluster/dev.toml");
+    let settings = std::fs::read_to_string(&settings_path).unwrap();
+    std::fs::write(settings_path, settings.replace("bootstrapped = true", "bootstrapped = false"))
+        .unwrap();
+    for names in [["a", "b", "c"], ["c", "a", "b"]] {
+        let dev = start_dev(path, &format_args(names), "ready");
+        expect_success(&mut create_command(path, "key status demo"));
+        assert!(dev.terminate().success());
+    }
+}
+
+#[test]
 fn dev_names_a_port_that_is_taken() {
     let directory = tempfile::tempdir().unwrap();
     let port_block = PortBlock::reserve(13);

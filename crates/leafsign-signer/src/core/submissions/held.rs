@@ -72,7 +72,11 @@ impl HeldRequests {
         if now >= self.next_probe_at && self.get_probe_deadline().is_some() {
             self.next_probe_at = now + PROBE_INTERVAL;
             self.queues.retain(|key_name, queue| {
-                if let Some(probe) = queue.pop_front_if(|_| !self.probes.contains_key(key_name)) {
+                // A probe gets a new expiry, so an expired request must stay to be refused.
+                let is_due = |first: &mut PendingRequest| {
+                    !self.probes.contains_key(key_name) && now < first.expires_at
+                };
+                if let Some(probe) = queue.pop_front_if(is_due) {
                     self.probes.insert(key_name.clone(), probe.call.id);
                     probes.push(PendingRequest { expires_at: now + LEDGER_TIMEOUT, ..probe });
                 }

@@ -9,12 +9,17 @@ use std::time::Duration;
 
 use leafsign_flow::Permit;
 use leafsign_protocol::admin::AdminRequest;
+use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::signer::{Shortcut, SignerCommand, SignerMessage, Submission};
 use leafsign_protocol::{FencingToken, Mark, Slot, TokenHash};
 
 use super::{PendingRequest, Submissions};
+use crate::core::replicas::Replicas;
 use crate::core::session::SessionCommand;
 use crate::core::{Call, CallId, Context, Core};
+
+/// A build of this many leaves ends long before any timeout, so the nearest replica does it.
+const MAX_SHORT_BUILD_LEAF_COUNT: u64 = 1 << 10;
 
 #[derive(Clone, Debug)]
 pub(super) struct InFlight {
@@ -254,8 +259,9 @@ impl Core {
             let Some((leader, follower)) =
                 is_batch.then(|| replicas.choose_shortcut(entry.copy_count)).flatten()
             else {
-                entry.slots.insert(home);
-                context.send(home, SignerMessage::Submit { sequence, timeout_ms, submission });
+                let slot = entry.payload.choose_builder(replicas).unwrap_or(home);
+                entry.slots.insert(slot);
+                context.send(slot, SignerMessage::Submit { sequence, timeout_ms, submission });
                 continue;
             };
             let nonce = context.generate_id(&(session_id, sequence, mark)) as u64;
@@ -276,6 +282,17 @@ impl Payload {
     /// Whether a copy costs too much for a mere suspicion: each replica would build the key's trees.
     fn is_costly(&self) -> bool {
         matches!(self, Self::Admin { request, .. } if matches!(**request, AdminRequest::CreateKey(_)))
+    }
+
+    /// Returns the replica that every signer chooses for a long build of a key. A retry through
+    /// another signer, such as after a load balancer's timeout, then joins the running build.
+    fn choose_builder(&self, replicas: &Replicas) -> Option<Slot> {
+        let Self::Admin { operation_id, request, .. } = self else { return None };
+        let AdminRequest::CreateKey(spec) = &**request else { return None };
+        let is_long = spec.params.top().leaf_count() > MAX_SHORT_BUILD_LEAF_COUNT;
+        let is_usable =
+            |&slot: &Slot| is_long && replicas.is_ready(slot) && !replicas.is_lagging(slot);
+        replicas.list_slots().filter(is_usable).max_by_key(|slot| derive_id(&(operation_id, slot)))
     }
 
     pub fn list_calls(&self) -> Vec<Call> {

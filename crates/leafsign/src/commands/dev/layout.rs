@@ -1,5 +1,6 @@
 //! The directory of a local cluster: its size, ports and files.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -138,18 +139,18 @@ impl Settings {
             "this directory has {} ledgers; leave --ledgers out, or use a new --data-dir",
             previous.ledgers
         );
+        let collect_set = |urls: &[String]| BTreeSet::from_iter(urls.iter().cloned());
+        let has_new_stores = !args.reservation_stores.is_empty()
+            && collect_set(&args.reservation_stores) != collect_set(&previous.reservation_stores);
         // The ledger's log names its stores, so it would ignore other ones.
         ensure!(
-            !previous.is_bootstrapped
-                || previous.reservation_stores.is_empty()
-                || args.reservation_stores.is_empty()
-                || args.reservation_stores == previous.reservation_stores,
+            !previous.is_bootstrapped || previous.reservation_stores.is_empty() || !has_new_stores,
             "this directory uses the reservation stores {:?}; leave --reservation-store out, or use a new --data-dir",
             previous.reservation_stores
         );
-        let reservation_stores = match args.reservation_stores.is_empty() {
-            true => previous.reservation_stores,
-            false => args.reservation_stores.clone(),
+        let reservation_stores = match has_new_stores {
+            true => args.reservation_stores.clone(),
+            false => previous.reservation_stores,
         };
         Ok(Self {
             version: SETTINGS_VERSION,

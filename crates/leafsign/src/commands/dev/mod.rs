@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use leafsign_client::Client;
+use leafsign_client::{Client, Error};
 use leafsign_process::wait_for_termination;
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::http::CreateKeyBody;
@@ -103,21 +103,40 @@ async fn start_service(
     let operator = Operator::connect(&layout.directory.join(OPERATOR_FILE), START_TIMEOUT).await?;
     let client = Client::new(layout.client_config.clone())?;
     let signer_count = layout.spec.signers.len();
-    let summary = if layout.is_bootstrapped() {
+    if !layout.is_bootstrapped() && has_history(&operator).await {
+        layout.record_bootstrap()?;
+    }
+    if layout.is_bootstrapped() {
         unseal_ledger(&operator, layout, args, options).await;
         wait_for_signers(&client, signer_count, Duration::MAX).await?;
-        String::new()
     } else {
         let admin_token_hash = TokenHash::from_token(&layout.client_config.token);
         operator.call_cluster(|| OperatorRequest::Bootstrap { admin_token_hash }).await?;
         layout.record_bootstrap()?;
         wait_for_signers(&client, signer_count, START_TIMEOUT).await?;
-        sign_sample(&client).await?
+    }
+    // An interrupted run leaves no sample key. In a directory that is in use, the token may be revoked.
+    let summary = match client.list_keys().await {
+        Ok(keys) if keys.is_empty() => sign_sample(&client).await?,
+        Ok(_) | Err(Error::Refused(_)) => String::new(),
+        Err(error) => return Err(error).context("cannot list the keys"),
     };
     // A replica that is still joining could not yet stand in for one that the user kills.
     ClusterStatus::wait_until(&operator, STRAGGLER_TIMEOUT, |status| status.state == State::Ready)
         .await;
     print_instructions(layout, &summary, options)
+}
+
+/// Returns whether a bootstrap took effect, although its run ended before it could record that.
+async fn has_history(operator: &Operator) -> bool {
+    let is_complete =
+        |status: &ClusterStatus| status.replicas.iter().all(|row| row.status.is_some());
+    let status = ClusterStatus::wait_until(operator, START_TIMEOUT, is_complete).await;
+    status
+        .replicas
+        .iter()
+        .filter_map(|row| row.status.as_ref())
+        .any(|status| status.last_log.is_some())
 }
 
 async fn unseal_ledger(operator: &Operator, layout: &Layout, args: &Args, options: &GlobalOptions) {

@@ -1,6 +1,5 @@
 //! The README's known issues. Each test asserts the right behaviour, and is expected to fail.
 
-mod commands;
 mod requests;
 mod restores;
 mod stores;

@@ -1,0 +1,12 @@
+# Commands failed, or waited too long, in plain use
+
+Found by model-made tests of the clients, the signers and the operator's tools, on release 0.3.0.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| With a `caliptra` key, `sign` got 413 for a small file. | It first signs as if the key had no profile, and only 412 made it ask. | So does 413. | `caliptra_key_signs_a_file_above_max_message_len` |
+| `sign` spent a leaf, and then failed on a bind-mounted output. | A mount point cannot be renamed over. | It is overwritten, which is not atomic. A read-only one is refused before signing. | `sign_overwrites_a_mounted_output_and_spends_no_leaf_on_a_read_only_one` |
+| A request that waited for a tree got its 503 after up to 66 s, not 30 s. | Each probe renewed its expiry. | An expired request is no probe. | `refuses_a_held_request_in_time_if_each_probe_is_slow` |
+| A 403 of GitHub's token service failed the job. | It counted as final. | It is retried, so a lasting one takes `timeout_ms` to report. | the login tests' token service |
+| `--json` printed no document for a usage error, no `code` for `verify`, and invalid JSON if a later page of `audit search` failed. | These paths bypassed the error document. | They print it. A search adds `error` and `code` after its records. | `every_failure_prints_one_json_document`, `audit_search_ends_its_json_document_after_a_failed_page` |
+| After Ctrl-C during its first run, `dev --data-dir` never started again, or lacked the key `demo`. It also refused its own stores in another order. | Only `dev.toml` told whether the ledger was bootstrapped. | It also asks the replicas, creates `demo` if there is no key, and compares the stores as sets. | `dev_finishes_an_interrupted_first_run_with_its_stores_in_any_order` |

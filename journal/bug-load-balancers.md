@@ -1,0 +1,15 @@
+# One signer behind a load balancer failed a call
+
+Found by model-made tests of the clients and the API, and by a review, on release 0.3.0.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| The client stayed on a signer that answered 503. | Only silence or a gateway's reply replaced a connection. | So does a retry at an endpoint whose `/readyz` fails. A signer that only sheds load gets no new handshakes. | `reconnects_after_503_from_an_unready_signer` |
+| One invalid certificate ended the call. | It excluded the endpoint. | Only eight in a row do, over the name's addresses. | `reconnects_after_one_invalid_certificate` |
+| `key create` hung on a frozen signer. | Its attempt had 6 hours, and no probes. | It is probed, and hedged after 10 s. All attempts share one build. | `key_creation_leaves_a_frozen_signer_behind_a_balancer` |
+| `key create` failed if the balancer's timeout was shorter than the build. | The call's timeout ran out, and a retry could start a build on another replica. | The timeout restarts while the endpoint holds an attempt and answers probes. For a tree above height 10, every signer derives the same replica from the operation ID. | `key_creation_outlasts_the_timeouts_of_a_balancer_only_if_probes_are_answered`, `signers_with_different_homes_send_a_long_key_build_to_one_replica` |
+| An interrupted `key create` finished. | A build outlives its caller by 3 s, and was proposed if it ended by then. | The replica withholds the key once a heartbeat omits the caller. Cancelling at once would lose the build at each timeout of a balancer. | `withholds_a_finished_key_until_a_caller_waits_for_it` |
+
+**Cost.** A wrong `ca_file` is reported after eight handshakes. While no signer is ready, a retrying client reconnects to each endpoint about once a second. A distant replica may build a key.
+
+Signers of release 0.3.0 ignore a call's identity, so with them `key create` still makes one long attempt.

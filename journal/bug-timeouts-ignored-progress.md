@@ -1,0 +1,18 @@
+# Transfers timed out while they advanced
+
+Found by model-made tests of the clients, on release 0.3.0.
+
+**How it showed.** `sign dist/*` signed 0 of 16 files of 2 MiB at 10 Mbit/s. It also failed when its own uploads filled the team's share of the spool, or its batches competed for a rate limit.
+`audit export` failed at 4 Mbit/s. A large upload timed out on a name's silent addresses.
+
+**Cause.** A call's timeouts assumed 1 MB/s for that call alone, from its start. `sign` ran 16 calls at once, and their duplicates shared the same link.
+
+**Fix.** The timeouts of a large attempt count from its last progress: the connection, 256 KiB of the request, or 16 KiB of the reply. Until it has a connection, it gets only 1 s more than a small one.
+`sign` keeps as many bytes in flight as it uploaded in the last second, and repeats rate-limited files for as long as any file gets signed.
+The bound is not in the library, where calls would queue behind each other's timeouts.
+
+**Cost.** Files that take over half a second are signed one at a time. An upload that trickles is not duplicated on a faster signer.
+Buffered bytes show no progress, so the end of an upload below 1 MB/s can still be duplicated.
+
+**Tests.** `sign_uploads_many_files_over_a_slow_uplink`, `sign_receives_a_long_reply_over_a_slow_downlink`, `sign_continues_while_the_rate_limit_admits_any_file`,
+`neither_hedges_nor_gives_up_while_a_transfer_advances`, `large_upload_skips_silent_back_ends`.
