@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Altered memory could overstate `remaining`](bug-altered-counters.md).
 - [A backup reported success, and did not hold the data](bug-backups-without-data.md).
 - [A cached copy hid damage to a store's record](bug-cached-record-hides-damage.md).
+- [Commands failed, or waited too long, in plain use](bug-commands-failed-in-plain-use.md).
 - [`dev` printed a store that it did not use](bug-dev-ignored-store.md).
 - [A signer with a snapshot's clock accepted expired ID tokens](bug-expired-id-token.md).
 - [An expired token signed again after a leader change](bug-expired-token-revives.md).
@@ -110,6 +111,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Routes ignored parameters that they did not know](bug-ignored-parameters.md).
 - [A restore dropped or exhausted keys without need](bug-keys-lost-without-need.md).
 - [A late copy of an answered request took effect](bug-late-copy-undoes-change.md).
+- [One signer behind a load balancer failed a call](bug-load-balancers.md).
 - [Valid records in the wrong place hid bindings](bug-misplaced-records.md).
 - [MinIO lost acknowledged writes in a power loss](bug-minio-loses-writes.md).
 - [A move to a second URL of one store never ended](bug-move-to-one-store-twice.md).
@@ -130,6 +132,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).
 - [One request put every replica in a crash loop](bug-size-limit-after-proposal.md).
 - [Slow stores stopped signing](bug-slow-stores.md).
+- [Transfers timed out while they advanced](bug-timeouts-ignored-progress.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).
 - [A live token was written to every Raft log](bug-token-text-in-log.md).
 - [A store write counted although it was not saved](bug-unsaved-store-write.md).

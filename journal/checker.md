@@ -50,5 +50,5 @@ A history takes about 37 bytes per request: its times, attempts, leaf and a 64-b
 signature of one request in 1,000 (`--keep-every`); the others are verified only during the run, by `leafsign-lms`. The checker partitions its input through `TMPDIR`.
 Without `--ledger`, it checks 36 million requests (1.4 GB) in 54 s and 116 MB of memory, plus a bitmap of the returned leaves. A long check prints its progress to stderr every 5 s.
 
-`--ledger` reads the audit records of the histories' time range, four pages at a time, until every returned leaf has a binding. If one is missing, or the ledger's clock is
+`--ledger` reads the audit records of the histories' time range, four pages at a time, and without a gap, until every returned leaf has a binding. If one is missing, or the ledger's clock is
 over 2 s behind or 60 s ahead, it reads the whole log as it was when the search began.
