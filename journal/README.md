@@ -102,6 +102,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A cached copy hid damage to a store's record](bug-cached-record-hides-damage.md).
 - [Commands failed, or waited too long, in plain use](bug-commands-failed-in-plain-use.md).
 - [`dev` printed a store that it did not use](bug-dev-ignored-store.md).
+- [Ordinary network trouble stopped signing](bug-connection-failures.md).
 - [A signer with a snapshot's clock accepted expired ID tokens](bug-expired-id-token.md).
 - [An expired token signed again after a leader change](bug-expired-token-revives.md).
 - [A forced move left valid records behind](bug-forced-move-leaves-records.md).
@@ -127,6 +128,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A replica never came back](bug-replica-never-returns.md).
 - [A restore dropped confirmed entries that a disk held](bug-restore-drops-confirmed-entries.md).
 - [A replica that returned with an old disk and an old head voted at once](bug-returning-replica.md).
+- [A certificate worked after its revocation was reported](bug-revoked-certificate-works.md).
 - [Revoked logins counted against the limit for ever](bug-revoked-logins-counted.md).
 - [`sign` succeeded with a signature that did not match the file](bug-signature-of-another-file.md).
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).

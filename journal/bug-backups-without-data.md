@@ -19,9 +19,10 @@ A model-made test of these fixes found two more cases:
 
 Failing on a checkpoint without a manifest was rejected: an interrupted run or a live copy leaves the same files, and both must restore.
 
-**Still open.** A stalled upload is retried only after 10 s plus its length at 60 kB/s, because the HTTP client does not report an upload's progress.
+A stalled upload was retried only after 10 s plus its length at 60 kB/s. The body now reports each 16 KiB that the socket takes, and 10 s without progress end the attempt.
+Buffers can hide a slow upload's end, so each stall doubles that timeout (`retries_a_stalled_upload_like_any_stalled_request`, `second_attempt_outlasts_a_pause_that_ended_the_first`).
 
-**Cost.** None measured.
+**Cost.** Behind such buffers, the first upload of a backup is sent again, up to four times.
 
 **Tests.** In the order of the table: `scrub_reads_old_records_again_while_generations_are_added`, `reads_the_latest_generation_without_its_manifest`,
 `selects_the_later_history_in_a_copy_of_two_backups`, `finishes_although_an_upload_outlasts_the_timeout_of_an_export`, `backup_succeeds_once_its_full_disk_has_room_again`

@@ -20,4 +20,4 @@ two restores of the same copy cannot see each other's counter. It assumes that t
 The first version put the node's file at the top of `data_dir`. The ledger took it for its own data and refused to bootstrap,
 so it is in a subdirectory.
 
-What remains: an old copy of the *whole* output directory looks current to `init`. Only the nodes' own files protect against that.
+An old copy of the *whole* output directory looks current to `init`. [The ledger, and revocations by name](bug-revoked-certificate-works.md), cover that.

@@ -1,0 +1,21 @@
+# A certificate worked after its revocation was reported
+
+**Found by** model-made tests of the operator's tools and of reverted machines, on release 0.3.0.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Through one follower on an old disk, or on a new machine with old files, a revoked operator created lasting tokens. | Each node knew only its own files. | Any replica logs what its files revoke, and all enforce the log. A request names its sender's certificate, and the leader checks it, since a replica serves before it has applied everything. |
+| After a restore of `authority/`, a removed signer was reported as revoked, and signed. | Only serial numbers on record were revoked. | A serial number starts with a hash of the name and the time of issue, and revokes all lower ones of that name. Each `ca.pem` counts the issued certificates, so a restored copy notices one whose directory is gone. |
+| A damaged `tls/revocations.toml` stopped a replica for ever. | It was the only copy. | The replica rewrites it from the log. A checksum catches damage that still parses. A signer has no other copy, and still refuses to start. |
+| After an interrupted `--renew`, a rerun kept a new key beside the old certificate (found by reading). | It checked only that the key exists. | It compares them. |
+
+A replica logs a revocation only after it has seen a commit 2 s later. Otherwise a new generation's files on a single replica would revoke the whole cluster, instead of cutting that replica off.
+The log keeps each authority's revocations apart, so that a backup can be restored under a new one.
+A restore from an older backup gets the later revocations from any replica's `ca.pem` or saved file.
+
+**What remains.** Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten,
+and does not end the admin tokens of a forgotten certificate of release 0.3.0.
+
+**Cost.** About 42 bytes for each forwarded batch, and a lookup for each frame of a signer; neither was measured. Revocations stay in the state for ever, at 41 bytes each.
+
+**Tests.** `revocations.rs` of the cluster tests and of the simulator, and `holder_revocation_covers_an_earlier_certificate_with_a_random_serial_number`.
