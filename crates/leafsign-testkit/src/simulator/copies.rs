@@ -12,7 +12,7 @@ use super::network::NodeId;
 use super::replica::{ReplicaMachine, ReplicaTruth};
 use super::signer::SignerMachine;
 use super::snapshot::{ReplicaSnapshot, Snapshot, Split};
-use super::store::StoredObjects;
+use super::store::{ROLLED_BACK_STORE_INDEX, StoredObjects};
 use super::world::World;
 
 impl World {
@@ -85,6 +85,20 @@ impl World {
                 self.get_replica(node).disk.lose_power(seed);
             }
         }
+    }
+
+    pub(super) fn roll_back_one_store(&mut self, snapshot: SnapshotIndex, nodes: Vec<NodeId>) {
+        if self.checker.stores.has_held_most_heads(ROLLED_BACK_STORE_INDEX) {
+            return;
+        }
+        self.checker.count_event("single_store_rollbacks");
+        let were_stores_lost = self.checker.causes.are_stores_lost;
+        for node in nodes.into_iter().chain([NodeId::Store(ROLLED_BACK_STORE_INDEX)]) {
+            self.restore_disk(node, snapshot);
+        }
+        let are_stores_lost = were_stores_lost || self.find_live_store_set().is_none();
+        let causes = &mut self.checker.causes;
+        (causes.are_stores_lost, causes.is_rollback_tolerated) = (are_stores_lost, true);
     }
 
     pub(super) fn revert_memory(

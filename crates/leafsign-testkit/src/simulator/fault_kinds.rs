@@ -82,6 +82,12 @@ pub enum Fault {
         nodes: Vec<NodeId>,
         snapshot: SnapshotIndex,
     },
+    /// Like `RestoreDisks` with `nodes` and store 1, unless that has ever held most heads. No limit
+    /// excuses a violation afterwards, and the operator makes no assertion that it has made false.
+    RollBackOneStore {
+        snapshot: SnapshotIndex,
+        nodes: Vec<NodeId>,
+    },
     /// Restarts the replicas on a backup, numbered in the order of [`super::World::take_backup`].
     RestoreBackup {
         slots: Vec<Slot>,

@@ -81,6 +81,9 @@ impl World {
             Fault::RestoreDisks { nodes, snapshot } => {
                 nodes.into_iter().for_each(|node| self.restore_disk(node, snapshot))
             }
+            Fault::RollBackOneStore { snapshot, nodes } => {
+                self.roll_back_one_store(snapshot, nodes)
+            }
             Fault::RestoreBackup { slots, backup } => slots
                 .into_iter()
                 .for_each(|slot| self.restore_backup(NodeId::Replica(slot), backup)),

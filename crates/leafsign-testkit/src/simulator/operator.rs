@@ -82,6 +82,8 @@ impl World {
         RestoreRequest {
             stores: if self.checker.causes.are_stores_lost {
                 StoresAssertion::Lost
+            } else if self.checker.causes.is_rollback_tolerated {
+                StoresAssertion::Unstated
             } else {
                 StoresAssertion::Intact
             },
@@ -225,6 +227,9 @@ impl World {
             || self.find_seal().is_some_and(|advice| advice.contains("refill-stores"));
         let reply = match needs_refill {
             true => self.refill_lost_stores()?,
+            false if causes.is_rollback_tolerated => {
+                Err(OperatorError::Refused("--nothing-lost is false after a rollback".into()))
+            }
             false => self.recover_nothing_lost()?,
         };
         let is_refused = matches!(reply, Err(OperatorError::Refused(_)));

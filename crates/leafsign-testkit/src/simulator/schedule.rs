@@ -12,8 +12,8 @@ use leafsign_protocol::operator::Role;
 
 use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
 use super::network::{Cut, NodeId, Noise};
-use super::settings::{Build, choose};
-use super::store::{STORE_SETS, StoreDegradation};
+use super::settings::{Build, Settings, choose};
+use super::store::{ROLLED_BACK_STORE_INDEX, STORE_SETS, StoreDegradation};
 use super::world::{FaultSource, World};
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
@@ -139,6 +139,16 @@ const STORE_LOSS_KINDS: &[Kind] = &[
     }),
 ];
 
+/// The rollback of one store of three, with any disks, which no limit excuses (H10).
+const SINGLE_ROLLBACK_KINDS: &[Kind] = &[
+    (u8::MAX, |schedule, world| {
+        let snapshot = schedule.choose_snapshot(world)?;
+        let nodes = if schedule.rng.bool() { schedule.choose_nodes(world) } else { Vec::new() };
+        Some(Fault::RollBackOneStore { snapshot, nodes })
+    }),
+    (u8::MAX, Schedule::generate_region_rollback),
+];
+
 /// The promises cover one replica with wrong memory, while the others keep their data.
 const ALTERATION_KINDS: &[Kind] = &[(u8::MAX, |schedule, world| {
     let state = choose(
@@ -159,6 +169,8 @@ pub struct Schedule {
     next_snapshot_ms: u64,
     /// A snapshot that was taken in order to be restored soon.
     pending_rollback: Option<usize>,
+    /// The later steps of a fault, each with its time.
+    queued_faults: Vec<(u64, Fault)>,
     altered_slot: Option<Slot>,
     /// Whether the stores stay intact, so that the operator may give any answer.
     pub are_stores_safe: bool,
@@ -177,9 +189,12 @@ impl FaultSource for Schedule {
             let max_interval_ms = if is_burst { 100 } else { 2 * self.mean_interval_ms };
             self.next_fault_ms = world.now_ms + self.rng.u64(..max_interval_ms);
             let generate = choose(&mut self.rng, &self.generators);
-            if let Some(fault) = generate(self, world)
-                && !(is_data_loss(&fault) && world.operator.is_asserting)
-            {
+            let fault = generate(self, world);
+            self.queued_faults.extend(fault.map(|fault| (world.now_ms, fault)));
+        }
+        let now_ms = world.now_ms;
+        for (_, fault) in self.queued_faults.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
+            if !(is_data_loss(&fault) && world.operator.is_asserting) {
                 world.inject_fault(fault);
             }
         }
@@ -187,11 +202,15 @@ impl FaultSource for Schedule {
 }
 
 impl Schedule {
-    pub fn generate(mut rng: Rng, period_ms: Range<u64>) -> Self {
+    pub fn generate(mut rng: Rng, settings: &Settings, period_ms: Range<u64>) -> Self {
+        let tolerates_rollback = settings.store_count == 3 && settings.first_version >= 4;
         let divisor = choose(&mut rng, &[1, 1, 3]);
         let (kinds, are_stores_safe) = match rng.u8(..100) {
             0..15 => ([BENIGN_KINDS, DISK_LOSS_KINDS, STORE_LOSS_KINDS].concat(), false),
             15..22 => ([BENIGN_KINDS, ALTERATION_KINDS].concat(), false),
+            22..42 if tolerates_rollback => {
+                ([BENIGN_KINDS, DISK_LOSS_KINDS, SINGLE_ROLLBACK_KINDS].concat(), false)
+            }
             _ => ([BENIGN_KINDS, DISK_LOSS_KINDS, COPY_KINDS].concat(), true),
         };
         let mut generators = Vec::new();
@@ -206,6 +225,7 @@ impl Schedule {
             next_fault_ms: period_ms.start + rng.u64(..2000),
             next_snapshot_ms: period_ms.start,
             pending_rollback: None,
+            queued_faults: Vec::new(),
             altered_slot: None,
             are_stores_safe,
             end_ms: period_ms.end,
@@ -277,6 +297,32 @@ impl Schedule {
                 head_store_offset,
             },
         })
+    }
+
+    /// Commits without a minority. Then the store's replicas go back with it, while the other
+    /// holders of those entries are down, and no signer remembers them.
+    fn generate_region_rollback(&mut self, world: &World) -> Option<Fault> {
+        let is_in_store = |slot: &Slot| usize::from(slot.0) % 3 == ROLLED_BACK_STORE_INDEX;
+        let (restored, mut others): (Vec<_>, Vec<_>) =
+            world.list_slots().into_iter().partition(is_in_store);
+        self.rng.shuffle(&mut others);
+        let list_nodes =
+            |slots: &[Slot]| Vec::from_iter(slots.iter().copied().map(NodeId::Replica));
+        let (lagging, stopped) = others.split_at(world.settings.get_majority_count() - 1);
+        let (now_ms, duration_ms) = (world.now_ms, self.rng.u64(200..2000));
+        let signers = (0..world.signers.len()).map(NodeId::Signer).collect();
+        let (snapshot, downtime_ms) = (world.snapshots.len(), self.rng.u64(..8000));
+        self.queued_faults.extend([
+            (now_ms, Fault::Isolate { nodes: list_nodes(lagging), cut: Cut::Drop, duration_ms }),
+            (now_ms, Fault::TakeSnapshot),
+        ]);
+        let last_faults = [
+            Fault::Stop { nodes: list_nodes(stopped), how: Stop::PowerLoss, downtime_ms },
+            Fault::EraseDisks(signers),
+            Fault::RollBackOneStore { snapshot, nodes: list_nodes(&restored) },
+        ];
+        self.queued_faults.extend(last_faults.map(|fault| (now_ms + duration_ms - 100, fault)));
+        None
     }
 
     fn generate_drill(&mut self, world: &World) -> Option<Fault> {
@@ -406,5 +452,11 @@ fn has_room_for_clone(world: &World) -> bool {
 
 /// Returns whether the fault can make an operator's assertion false while the command runs.
 fn is_data_loss(fault: &Fault) -> bool {
-    matches!(fault, Fault::EraseDisks(_) | Fault::RestoreDisks { .. } | Fault::RestoreBackup { .. })
+    matches!(
+        fault,
+        Fault::EraseDisks(_)
+            | Fault::RestoreDisks { .. }
+            | Fault::RestoreBackup { .. }
+            | Fault::RollBackOneStore { .. }
+    )
 }

@@ -16,6 +16,8 @@ use super::store_responses::ResponseLog;
 pub const STORE_COUNT: usize = 6;
 /// The stores that a configuration can name. A move goes from any of these sets to any other.
 pub const STORE_SETS: [&[usize]; 5] = [&[0, 1, 2], &[0], &[3, 4, 5], &[0, 1, 3], &[4]];
+/// The store of [`super::Fault::RollBackOneStore`].
+pub const ROLLED_BACK_STORE_INDEX: usize = 1;
 
 pub static KEY_ENCRYPTION_KEY: LazyLock<KeyEncryptionKey> =
     LazyLock::new(|| KeyEncryptionKey::new(&[7; 32]));

@@ -59,6 +59,7 @@ fn keeps_the_promises_under_random_faults() {
         "replica_stopped_by_divergence",
         "revocations",
         "signatures_withheld",
+        "single_store_rollbacks",
         "stale_fencing_tokens",
         "status_reads_with_faulty_tree",
     ] {

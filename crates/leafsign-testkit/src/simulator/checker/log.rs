@@ -74,7 +74,9 @@ impl Checker {
                     )?;
                 }
                 Decision::StartEpoch(start)
-                    if self.causes.are_stores_lost && !are_stores_distrusted(&start) =>
+                    if self.causes.are_stores_lost
+                        && !self.causes.is_rollback_tolerated
+                        && !are_stores_distrusted(&start) =>
                 {
                     let limit =
                         self.causes.store_rollback_ms.map(|_| Limit::UnreportedStoreRollback);
@@ -101,6 +103,7 @@ impl Checker {
             !is_fork || earlier.is_some_and(|earlier| self.is_separated_by_restore(earlier, mark));
         // A rollback takes from the heads only the entries that were logged before it.
         let is_forgotten = !is_explained
+            && !self.causes.is_rollback_tolerated
             && earlier.is_some_and(|earlier| {
                 let first = self.history.find_first_own_entry(earlier, mark);
                 let other = self.history.find_first_own_entry(mark, earlier);

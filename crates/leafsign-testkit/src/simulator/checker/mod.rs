@@ -76,6 +76,8 @@ pub struct Causes {
     pub has_damaged_majority: bool,
     /// When a store was last rolled back.
     pub store_rollback_ms: Option<u64>,
+    /// Only one store was rolled back, which never held most heads (H10).
+    pub is_rollback_tolerated: bool,
     /// A majority of the stores was emptied or rolled back, and is not repaired yet.
     pub are_stores_lost: bool,
     /// The operator has passed `--stores-lost`, truly or not. That restore skips by time.

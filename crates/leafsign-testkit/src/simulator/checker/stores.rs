@@ -29,6 +29,8 @@ pub struct StoreContents {
     lost_heads: BTreeMap<Slot, u64>,
     /// The slots whose head is released and not accepted yet, so that it needs two stores.
     released_slots: BTreeSet<Slot>,
+    /// The stores that have held the heads of a majority at one time.
+    majority_store_indexes: BTreeSet<usize>,
     /// By slot, every mark that a head of it has held.
     marks: Vec<Vec<Mark>>,
 }
@@ -56,6 +58,10 @@ impl StoreContents {
     /// Returns, by slot, the mark that was last written to a head of it.
     pub fn list_last_marks(&self) -> impl Iterator<Item = Option<Mark>> {
         self.marks.iter().map(|marks| marks.last().copied())
+    }
+
+    pub fn has_held_most_heads(&self, store_index: usize) -> bool {
+        self.majority_store_indexes.contains(&store_index)
     }
 
     /// Returns whether a cold start has claimed a head for an epoch after `epoch`.
@@ -126,6 +132,11 @@ impl Checker {
         self.stores.marks[usize::from(head.id.slot.0)].extend(head.mark);
         let latest = self.stores.latest_heads.insert(head.id, head);
         let earlier = self.stores.heads.insert((store_index, head.id.slot), head);
+        let head_count =
+            self.stores.heads.keys().filter(|(index, _)| *index == store_index).count();
+        if is_majority(head_count, self.stores.marks.len()) {
+            self.stores.majority_store_indexes.insert(store_index);
+        }
         let is_other_head =
             |(index, slot): &(usize, Slot)| *index != store_index && *slot == head.id.slot;
         let has_other_head = self.stores.released_slots.remove(&head.id.slot)
