@@ -129,6 +129,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A restore dropped confirmed entries that a disk held](bug-restore-drops-confirmed-entries.md).
 - [A replica that returned with an old disk and an old head voted at once](bug-returning-replica.md).
 - [A certificate worked after its revocation was reported](bug-revoked-certificate-works.md).
+- [A reverted leader forked its followers](bug-reverted-leader.md).
 - [Revoked logins counted against the limit for ever](bug-revoked-logins-counted.md).
 - [`sign` succeeded with a signature that did not match the file](bug-signature-of-another-file.md).
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).

@@ -26,6 +26,7 @@ Signing now waits after a restart if that head is unreachable or lost, is in the
 
 **Tests.** The `incarnations` model, with a counterexample for each weaker rule; its largest search has 2.8 million states. `returning_replica.rs` in the simulator,
 `keeps_commits_while_one_store_is_rolled_back` and `consensus/tests/incarnation.rs` fail with the mutant `TrustsAdoptedHead`, which is the old behaviour.
+The simulator's random schedule rolls one store back, or recreates its heads after emptying it, with any disks and no exemption; that mutant forks under it.
 Moves, joint membership, the operator's confirmation and the upgrade are not in the model.
 
 **Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed, since no running node can tell it from a short pause: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.

@@ -46,7 +46,7 @@ The search found 6 and 8. The others were found by argument while writing the mo
 |---|---|---|
 | 1 | Two clones of a coordinator start one epoch after different prefixes. The longer log has compacted the index of the other's mark, and ends in its ballot. | Compare a compacted mark with the checkpoint's ballot. (`CheckpointUsesLastBallot`) |
 | 2 | Two stranded heads are replaced by blank ones. An old log passes every mark, and a resume keeps it. | The replacement keeps the mark. (`ReplacementDropsMark`) |
-| 3 | A reverted leader's disk holds a longer fork than the only log that passes a majority, so nobody wins. | Compare marks only, not the ends of the logs. (`ComparesLogEnds`) |
+| 3 | A reverted leader's disk holds a longer fork than the only log that passes a majority, so nobody wins. | Compare only the marks of two forks, not their ends. (`ComparesLogEnds`) |
 | 4 | The old stores accept a ceiling, the new ones are filled without it, and the log then accepts it. | An acceptance names its generation. (`AcceptsRaiseOfOldGeneration`) |
 | 5 | A record is retired without a change of owner, so it looks like an earlier epoch's and is cleared. | Every write sets the owner. (`KeepsLowerOwner`) |
 | 6 | A raise writes one store, which is emptied and refilled, and then writes a second. | A refill restarts pending raises. (`CountsWritesFromBeforeRefill`) |
@@ -68,8 +68,6 @@ The mutant in which a claim ignored the record's generation survived, because ra
 ## What remains
 | limit | test |
 |---|---|
-| A reverted leader forks its two followers, and its own head's mark is on no disk. No log passes a majority, so only a restore resumes. | `shows_limit_of_mark_on_no_disk` |
-| The code still compares the logs' ends (3), which protects a commit that one store has lost. If that prevents an election, the status asks for a restore. | `ComparesLogEnds` |
 | A snapshot holds a request that creates a head or a record, and resumes after that object was lost again. The code creates a record without a new commit (9). | `catches_counted_recreated_head`, `catches_fill_from_snapshot` show the effect |
 
 Not modelled: a snapshot of 0.2.0 that elects a high ballot among its old IDs and then replicates to switched replicas, and inputs that cross a restore.

@@ -70,6 +70,10 @@ pub enum Mutant {
     TrustsAdoptedHead,
     /// H11: a proxy write counts although the log does not pass the head's mark.
     ProxyIgnoresMark,
+    /// H12: a follower marks each entry that it has synced.
+    MarksAnyFork,
+    /// H12: a voter requires its log's end although that is on another fork than the candidate's.
+    ComparesEndsOfForks,
     /// S7: the ledger waits for an operator although a process has survived.
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.

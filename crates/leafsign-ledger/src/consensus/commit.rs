@@ -4,44 +4,20 @@
 //! A follower can then be ahead of the leader, which is why every read goes through the log.
 //! See journal/follower-commit.md.
 
-use std::collections::BTreeMap;
+use leafsign_protocol::{Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, is_mutant};
 
-use leafsign_protocol::{
-    Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, is_mutant,
-};
-
+use super::acknowledgements::Acknowledgement;
 use super::{Confirmation, Message, Raft};
 
-/// Acknowledgements per slot that may wait for their entries.
-const MAX_EARLY_COUNT: usize = 256;
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Acknowledgements {
-    /// The latest acknowledgement of each slot whose hash matches this log.
-    matched: BTreeMap<Slot, Acknowledgement>,
-    /// Acknowledgements that overtook their entries, oldest first.
-    early: BTreeMap<Slot, Vec<Acknowledgement>>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Acknowledgement {
-    from: ReplicaId,
-    mark: Mark,
-    confirmation: Confirmation,
-}
-
-impl Acknowledgements {
-    /// Returns how many entries of this log `id` has acknowledged.
-    pub fn find_acknowledged_count(&self, id: ReplicaId) -> Option<u64> {
-        let Acknowledgement { from, mark, .. } = self.matched.get(&id.slot)?;
-        (*from == id).then_some(mark.position.index + 1)
-    }
-}
-
 impl Raft {
-    /// Returns the durable entry that the head's mark can move to (H3).
+    /// Returns the durable entry that the head's mark can move to (H3, H12).
     pub(super) fn find_next_mark(&self) -> Option<Mark> {
-        let (head, durable) = (self.head?, self.get_durable_mark()?);
+        self.find_mark_within(self.get_markable_count())
+    }
+
+    /// Returns the last durable one of the first `max_count` entries, if H3 lets the mark move there.
+    fn find_mark_within(&self, max_count: u64) -> Option<Mark> {
+        let (head, durable) = (self.head?, self.get_durable_mark(max_count)?);
         let passes_mark = self.log.passes(head.mark) || is_mutant!(MovesMarkAcrossFork);
         let is_later = head.mark.is_none_or(|mark| mark.position < durable.position);
         // Without a leader, the heads stay as a restart found them, so that their rollback shows (S7).
@@ -53,7 +29,7 @@ impl Raft {
     pub(super) fn announce_mark(&mut self, ballot: Ballot, mark: Option<Mark>) {
         let confirmation = Appended(self.get_confirmation());
         let message = Message::Acknowledge { ballot, durable: mark, confirmation };
-        if self.config.follower_commit {
+        if self.config.follower_commit || self.is_leader() {
             self.broadcast(Priority::Control, &message);
         } else if ballot.leader.slot != self.id.slot {
             self.send_control(ballot.leader.slot, message);
@@ -64,8 +40,8 @@ impl Raft {
     /// Keeps the leader's window open if no write of the head will acknowledge the log's end.
     pub(super) fn report_unacknowledged_progress(&mut self) {
         if is_mutant!(AcknowledgesBeforeHeadWrite) {
-            self.announce_mark(self.vote, self.get_durable_mark());
-        } else if !self.permissions.can_write_head || self.find_next_mark().is_none() {
+            self.announce_mark(self.vote, self.get_durable_mark(u64::MAX));
+        } else if !self.permissions.can_write_head || self.find_mark_within(u64::MAX).is_none() {
             self.report_progress();
         }
     }
@@ -73,7 +49,8 @@ impl Raft {
     /// Sends the leader an acknowledgement of the head's mark, or else how far the log reaches.
     pub(super) fn report_progress(&mut self) {
         let ballot = self.vote;
-        let durable = self.replacement.last().map(|entry| entry.mark).or(self.get_durable_mark());
+        let durable =
+            self.replacement.last().map(|entry| entry.mark).or(self.get_durable_mark(u64::MAX));
         let is_current =
             |mark: Option<Mark>| mark.is_some_and(|mark| mark.position.ballot() == ballot);
         let confirmation = Appended(self.get_confirmation());
@@ -94,13 +71,13 @@ impl Raft {
         }
     }
 
-    fn get_durable_mark(&self) -> Option<Mark> {
+    fn get_durable_mark(&self, max_count: u64) -> Option<Mark> {
         let count = if is_mutant!(AcknowledgesBeforeSync) {
             self.log.get_next_index()
         } else {
             self.durable_count
         };
-        self.log.get_mark_before(count)
+        self.log.get_mark_before(count.min(max_count))
     }
 
     pub(super) fn count_acknowledgement(
@@ -115,30 +92,22 @@ impl Raft {
             mark.position.ballot() == ballot || is_mutant!(CommitsEarlierTermOnFollower)
         };
         if let Some(mark) = durable.filter(is_countable) {
-            let early = self.acknowledgements.early.entry(from.slot).or_default();
-            early.truncate(MAX_EARLY_COUNT - 1);
-            early.push(Acknowledgement { from, mark, confirmation });
+            self.acknowledgements.record_acknowledgement(Acknowledgement {
+                from,
+                mark,
+                confirmation,
+            });
             self.count_quorum();
         }
     }
 
     /// Call it after an acknowledgement or an append.
     pub(super) fn count_quorum(&mut self) {
-        let Acknowledgements { matched, early } = &mut self.acknowledgements;
-        // An acknowledgement of a lower ballot waits for an entry that will never come.
-        let is_comparable = |mark: &Mark| {
-            mark.position.index < self.log.get_next_index() || mark.position.ballot() < self.vote
-        };
-        // One of a higher ballot may wait forever too, so it must not block those that follow it.
-        for early in early.values_mut() {
-            for acknowledgement in early.extract_if(.., |it| is_comparable(&it.mark)) {
-                if self.log.contains(&acknowledgement.mark) == Some(true) {
-                    matched.insert(acknowledgement.from.slot, acknowledgement);
-                }
-            }
-        }
+        self.acknowledgements.match_entries(&self.log, self.vote);
         // During a membership change only the leader counts.
-        if self.replication.is_none() && !self.log.is_membership_committed(self.commit_count) {
+        if !(self.is_leader()
+            || (self.config.follower_commit && self.log.is_membership_committed(self.commit_count)))
+        {
             return;
         }
         let has_quorum = |mark: &Mark| {

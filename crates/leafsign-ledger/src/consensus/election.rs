@@ -44,6 +44,8 @@ pub(super) struct Election {
     highest_pre_vote: Ballot,
     /// The latest vote of each slot for this replica.
     votes: BTreeMap<Slot, ReceivedVote>,
+    /// A ballot of which a peer holds another fork than this log.
+    forked_ballot: Option<Ballot>,
     /// Separates the campaigns of the voters; seeded by the ID's random nonce.
     jitter: u64,
 }
@@ -80,6 +82,7 @@ impl Election {
             pre_votes: BTreeSet::new(),
             highest_pre_vote: Ballot::default(),
             votes: BTreeMap::new(),
+            forked_ballot: None,
             // A cold start's nonces are consecutive, so an exclusive or would make two seeds equal.
             jitter: id.nonce.wrapping_add(id.slot.0.into()),
         }
@@ -197,6 +200,7 @@ impl Raft {
         from: ReplicaId,
         last: Option<Mark>,
     ) {
+        self.record_peer_entry(last);
         if self.get_leader(now).is_none() && self.accepts_log(last) {
             self.send_control(from.slot, Message::GrantPreVote { vote: self.vote });
         }
@@ -349,11 +353,26 @@ impl Raft {
     }
 
     /// Returns the entry that a candidate must not be behind. The head's mark would do, but the
-    /// log's end also protects a commit that a store has lost.
+    /// log's end also protects a commit that a store has lost. The longer of two forks may be dead.
     pub fn get_vote_floor(&self) -> Option<Mark> {
-        match self.head.filter(|_| !self.is_intact() && !is_mutant!(IgnoresVoteMark)) {
+        let is_forked = self.election.forked_ballot == Some(self.log.get_last_ballot());
+        let uses_mark = (!self.is_intact() && !is_mutant!(IgnoresVoteMark))
+            || (is_forked && !is_mutant!(ComparesEndsOfForks));
+        match self.head.filter(|_| uses_mark) {
             Some(head) => head.mark,
             None => self.log.get_last(),
+        }
+    }
+
+    /// Notes whether `mark`, from a peer's log or head, is on another fork of this log's last ballot.
+    pub fn record_peer_entry(&mut self, mark: Option<Mark>) {
+        let ballot = self.log.get_last_ballot();
+        if mark.is_some_and(|mark| {
+            mark.position.ballot() == ballot
+                && mark.position.index < self.log.get_next_index()
+                && self.log.contains(&mark) == Some(false)
+        }) {
+            self.election.forked_ballot = Some(ballot);
         }
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use leafsign_protocol::{Ballot, Mark, ReplicaId, is_mutant};
 
 use super::election::get_next_ballot;
+use super::replication::count_entries;
 use super::{Entry, Message, Raft};
 
 impl Raft {
@@ -43,13 +44,17 @@ impl Raft {
         stream: u64,
         previous: Option<Mark>,
         entries: Vec<Bytes>,
+        unmarked_count: u64,
     ) {
+        let count = count_entries(previous).saturating_add(entries.len() as u64);
         if !self.follow_leader(now, ballot) || self.append_entries(previous, entries).is_none() {
             return self.reject_append(ballot, stream);
         }
-        if !self.replacement.is_empty() {
-            self.report_progress();
+        match self.replacement.is_empty() {
+            true => self.mark_limit.raise_leader_count(count.saturating_sub(unmarked_count)),
+            false => self.report_progress(),
         }
+        self.match_syncs();
         self.count_quorum();
         self.lead_if_elected(now);
     }

@@ -11,6 +11,7 @@
 //! - A store can be rolled back, so a quorum does not rely on a head that was just adopted. See
 //!   [`Incarnation`] and [`Confirmation`].
 
+mod acknowledgements;
 mod commit;
 mod confirmation;
 mod election;
@@ -18,6 +19,7 @@ mod entry;
 mod follower;
 mod incarnation;
 mod log;
+mod mark_limit;
 mod members;
 mod proxy;
 mod replication;
@@ -31,13 +33,14 @@ use bytes::Bytes;
 use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot, is_mutant};
 use serde::{Deserialize, Serialize};
 
-use self::commit::Acknowledgements;
+use self::acknowledgements::Acknowledgements;
 pub use self::confirmation::Confirmation;
 use self::election::{Election, ReceivedVote};
 pub use self::entry::Entry;
 pub use self::incarnation::Incarnation;
 use self::incarnation::OwnIncarnation;
 pub use self::log::Log;
+use self::mark_limit::MarkLimit;
 pub use self::members::Members;
 use self::replication::Replication;
 pub use crate::quorum::is_majority;
@@ -78,6 +81,7 @@ pub struct Raft {
     /// The leader's entries from the first that conflicts with the log, until they reach its ballot.
     replacement: Vec<Entry>,
     acknowledgements: Acknowledgements,
+    mark_limit: MarkLimit,
     election: Election,
     /// Exists only while this replica leads.
     replication: Option<Replication>,
@@ -115,6 +119,8 @@ pub enum Message {
         stream: u64,
         previous: Option<Mark>,
         entries: Vec<Bytes>,
+        /// How many of the last entries, up to the end of these, the leader's head lacks (H12).
+        unmarked_count: Appended<u64>,
     },
     /// If `durable` is of `ballot`, it is the mark in the sender's head. Otherwise it only tells
     /// the leader how far the sender's log reaches.
@@ -149,6 +155,7 @@ pub enum Message {
         incarnation: Appended<Option<Incarnation>>,
     },
     /// The sender has fsynced its log up to `durable`, but cannot move its head's `mark` there.
+    /// Another follower gets no `mark`.
     Progress {
         ballot: Ballot,
         durable: Option<Mark>,
@@ -220,6 +227,7 @@ impl Raft {
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
             replacement: Vec::new(),
             acknowledgements: Acknowledgements::default(),
+            mark_limit: MarkLimit::default(),
             election: Election::new(id, now),
             replication: None,
             outputs: Vec::new(),
@@ -311,8 +319,8 @@ impl Raft {
                     self.record_indirect_leader_contact(now);
                 }
             }
-            Message::Append { ballot, stream, previous, entries } => {
-                self.handle_append(now, ballot, stream, previous, entries)
+            Message::Append { ballot, stream, previous, entries, unmarked_count } => {
+                self.handle_append(now, ballot, stream, previous, entries, unmarked_count.0)
             }
             Message::RelayAppend { ballot, previous, entries } => {
                 self.handle_relayed_append(ballot, previous, entries)
@@ -342,6 +350,9 @@ impl Raft {
                 mark: Appended(mark),
                 incarnation: Appended(incarnation),
             } => self.handle_vote(now, ReceivedVote { from, ballot, last, mark, incarnation }),
+            Message::Progress { durable: Some(mark), .. } if !self.is_leader() => {
+                self.record_sync(from, mark)
+            }
             Message::Progress { ballot, durable, mark, has_head } => {
                 if !self.check_fork(now, ballot, mark) {
                     self.record_progress(now, from, ballot, durable, has_head);
@@ -358,6 +369,7 @@ impl Raft {
         if is_current && mark.position.index >= self.durable_count {
             self.durable_count = mark.position.index + 1;
             self.report_unacknowledged_progress();
+            self.announce_sync();
         }
     }
 
@@ -444,7 +456,7 @@ impl Raft {
         self.log_generation += 1;
         (self.durable_count, self.commit_count) = (next_index, next_index);
         self.vote = self.vote.max(self.log.get_last_ballot());
-        (self.acknowledgements, self.replacement) = Default::default();
+        (self.acknowledgements, self.mark_limit, self.replacement) = Default::default();
         self.outputs.push(Output::Reset { next_index });
     }
 
@@ -467,7 +479,7 @@ impl Raft {
         entries.iter().for_each(|entry| self.log.append(entry.clone()));
         self.log_generation += 1;
         self.durable_count = self.durable_count.min(next_index);
-        self.acknowledgements = Acknowledgements::default();
+        (self.acknowledgements, self.mark_limit) = Default::default();
         let log_generation = self.log_generation;
         self.outputs.push(Output::Replace { next_index, entries, log_generation });
     }

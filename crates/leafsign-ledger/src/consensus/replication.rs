@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit};
-use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot};
+use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot};
 
 use super::election::get_next_ballot;
 use super::{Entry, Members, Message, Output, Raft};
@@ -138,11 +138,15 @@ impl Raft {
             Priority::Control,
             &Message::Heartbeat { ballot: self.vote, sequence, commit, successor },
         );
-        // An append that a reset has lost is noticed only when another one follows it.
+        // An append that a reset has lost is noticed only when another one follows it. That one also
+        // replaces a lost acknowledgement of this leader, for which the follower's mark waits (H12).
         for slot in self.list_peer_slots() {
             let (next_index, interval) = (self.log.get_next_index(), self.config.suspicion_timeout);
-            let follower = self.get_follower(slot);
-            if follower.durable_count < next_index && now >= follower.sent_at + interval {
+            let Follower { id, durable_count, has_head, sent_at, .. } = *self.get_follower(slot);
+            let marked_count = id.and_then(|id| self.acknowledgements.find_acknowledged_count(id));
+            let is_behind =
+                durable_count < next_index || (has_head && marked_count < Some(next_index));
+            if is_behind && now >= sent_at + interval {
                 self.send_probe(now, slot);
             }
         }
@@ -239,6 +243,7 @@ impl Raft {
     }
 
     fn send_appends(&mut self, now: Duration, to: Slot) {
+        let marked_count = self.get_leader_marked_count();
         let replication = self.replication.as_mut().expect("only a leader sends appends");
         let follower = replication.followers.get_mut(&to).expect("each peer has a stream");
         if follower.next_index.is_some_and(|index| index < self.log.get_first_index()) {
@@ -254,7 +259,9 @@ impl Raft {
             follower.in_flight.push_back((end, follower.window.acquire(now, byte_count)));
             (follower.next_index, follower.sent_at) = (Some(end), now);
             let (stream, previous) = (follower.stream, self.log.get_mark_before(index));
-            let message = Message::Append { ballot: self.vote, stream, previous, entries };
+            let unmarked_count = Appended(end.saturating_sub(marked_count));
+            let message =
+                Message::Append { ballot: self.vote, stream, previous, entries, unmarked_count };
             self.outputs.push(Output::Send { to, priority: Priority::Log, message });
         }
     }
@@ -266,7 +273,10 @@ impl Raft {
         follower.sent_at = now;
         let (stream, next_index) = (follower.stream, follower.next_index);
         let previous = self.log.get_mark_before(next_index.unwrap_or(self.log.get_next_index()));
-        let message = Message::Append { ballot: self.vote, stream, previous, entries: Vec::new() };
+        let unmarked_count =
+            Appended(count_entries(previous).saturating_sub(self.get_leader_marked_count()));
+        let (ballot, entries) = (self.vote, Vec::new());
+        let message = Message::Append { ballot, stream, previous, entries, unmarked_count };
         self.outputs.push(Output::Send { to, priority: Priority::Log, message });
     }
 
@@ -299,6 +309,6 @@ impl Raft {
 }
 
 /// Returns the length of a log that ends at `last`.
-fn count_entries(last: Option<Mark>) -> u64 {
-    last.map_or(0, |mark| mark.position.index + 1)
+pub(super) fn count_entries(last: Option<Mark>) -> u64 {
+    last.map_or(0, |mark| mark.position.index.saturating_add(1))
 }

@@ -146,6 +146,7 @@ impl Replica {
         if let Some((nonce, position)) = report.incarnation.0.and_then(|it| it.confirmed_receiver) {
             self.raft.confirm_incarnation(nonce, position);
         }
+        self.raft.record_peer_entry(report.status.find_head().and_then(|head| head.mark));
         let outcome = self.peers.record_report(self.now.monotonic, own_id, report, clock_offset_ms);
         if outcome.has_unsent_echo {
             self.gate.end_uptime();

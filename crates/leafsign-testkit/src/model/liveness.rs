@@ -11,6 +11,8 @@ use super::{COMMITTED_ENTRIES, Model, Protocol, is_majority, list_bits};
 
 pub const MAJORITY_RESUMES: &str = "any majority with intact disks and heads resumes signing";
 pub const CLUSTER_RESUMES: &str = "all replicas together resume after a fault of a minority";
+pub const PASSING_LOG_RESUMES: &str =
+    "a majority resumes if one of its logs passes all of its marks";
 
 pub type LivenessModel = Model<State>;
 
@@ -44,15 +46,16 @@ pub enum Mutant {
     ReplacesForkOfSameBallot,
     /// A replica whose log does not pass its own mark refuses to vote.
     WithholdsVoteOfOldDisk,
-    /// A vote counts only if the candidate's log also ends no lower than the voter's.
+    /// H12: a voter requires its log's end, even from a candidate on another fork of that ballot.
     ComparesLogEnds,
     /// A replica adopts the vote of a higher epoch from a peer whose head is stranded.
     AdoptsStrandedVote,
     /// The head that replaces a stranded one starts without a mark.
     ReplacementDropsMark,
-    /// Not a removed rule: [`CLUSTER_RESUMES`] is also required after a revert that leaves a mark on
-    /// no disk.
-    LosesMarkInRevert,
+    /// H12: a follower marks each entry on its disk.
+    MarksAnyFork,
+    /// H12: a follower marks an entry that a majority of the disks holds, the leader's included.
+    CountsDiskOfLeader,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -109,6 +112,8 @@ pub enum Action {
 pub struct State {
     replicas: Vec<Replica>,
     last_ballot: Ballot,
+    /// By ballot, its candidate, and the last mark of that ballot in the candidate's head.
+    leader_marks: Vec<(usize, Log)>,
     remaining: Bounds,
 
     // The remaining fields are for the checker only.
@@ -152,6 +157,7 @@ impl Protocol for State {
         Self {
             replicas,
             last_ballot: 0,
+            leader_marks: vec![(0, Log::EMPTY)],
             remaining: model.config.bounds,
             committed: Log::EMPTY,
             has_lost_entry: false,
@@ -169,7 +175,9 @@ impl Protocol for State {
             }
             self.list_claim_actions(model, replica, actions);
             let mut add_marks = |log: Log| {
-                let marks = log.list_prefixes().filter(|mark| own.can_move_mark(*mark));
+                let marks = log.list_prefixes().filter(|mark| {
+                    own.can_move_mark(*mark) && self.is_markable(model, replica, *mark)
+                });
                 actions.extend(marks.map(|mark| Action::WriteMark { replica, mark }));
             };
             add_marks(own.disk);
@@ -194,6 +202,7 @@ impl Protocol for State {
         match action {
             Action::Campaign { candidate } => {
                 self.remaining.campaigns -= 1;
+                self.leader_marks.push((candidate, Log::EMPTY));
                 self.last_ballot += 1;
                 self.replicas[candidate].role =
                     Role::Candidate { ballot: self.last_ballot, vote_count: 0 };
@@ -238,6 +247,7 @@ impl Protocol for State {
             }
             Action::Resume { coordinator } => {
                 self.remaining.resumes -= 1;
+                self.leader_marks.push((coordinator, Log::EMPTY));
                 self.last_ballot += 1;
                 for own in &mut self.replicas {
                     (own.head.vote, own.role) = (self.last_ballot, Role::Follower);
@@ -272,19 +282,24 @@ impl Protocol for State {
                 state.has_revert(model) || majorities.all(|slots| state.can_resume(model, slots))
             }),
             Property::always(CLUSTER_RESUMES, |model, state: &State| {
-                let is_on_disk =
-                    |mark| state.replicas.iter().any(|other| other.disk.contains(mark));
-                let has_lost_mark =
-                    state.replicas.iter().any(|own| own.has_old_disk && !is_on_disk(own.head.mark));
                 !state.has_revert(model)
-                    || (has_lost_mark && !model.has_mutant(Mutant::LosesMarkInRevert))
                     || state.can_resume(model, (1 << model.config.slot_count) - 1)
+            }),
+            Property::always(PASSING_LOG_RESUMES, |model, state: &State| {
+                let has_passing_log = |slots: &u8| {
+                    let replicas = || list_bits(*slots).map(|slot| &state.replicas[slot]);
+                    replicas().count() == model.config.slot_count / 2 + 1
+                        && replicas()
+                            .any(|own| replicas().all(|other| own.disk.passes(other.head.mark)))
+                };
+                let mut majorities = (0..1 << model.config.slot_count).filter(has_passing_log);
+                !state.has_revert(model) || majorities.all(|slots| state.can_resume(model, slots))
             }),
             Property::sometimes("a second leader commits", |_, state: &State| {
                 state.committed.get_ballot() > 0
             }),
-            Property::sometimes("two heads hold forks of one ballot", |_, state: &State| {
-                let [left, right] = [1, 2].map(|slot| state.replicas[slot].head.mark);
+            Property::sometimes("two followers hold forks of one ballot", |_, state: &State| {
+                let [left, right] = [1, 2].map(|slot| state.replicas[slot].disk);
                 !left.passes(right) && !right.passes(left)
             }),
         ]
@@ -365,8 +380,11 @@ impl State {
         let other = &mut self.replicas[voter];
         (other.head.vote, other.role) = (ballot, Role::Follower);
         let get_end = |log: Log| (log.get_ballot(), log.get_len());
+        let is_forked = disk.get_ballot() == other.disk.get_ballot()
+            && !other.disk.contains(disk)
+            && !model.has_mutant(Mutant::ComparesLogEnds);
         let is_behind =
-            model.has_mutant(Mutant::ComparesLogEnds) && get_end(disk) < get_end(other.disk);
+            get_end(disk) < get_end(other.disk) && other.disk.passes(other.head.mark) && !is_forked;
         vote_count += u8::from(disk.passes(other.head.mark) && !is_behind);
         self.replicas[candidate].role = if is_majority(vote_count.into(), self.replicas.len()) {
             Role::Leader { log: disk.append_entry(ballot, Payload::Binding(0)) }
@@ -375,7 +393,27 @@ impl State {
         };
     }
 
+    /// H12.
+    fn is_markable(&self, model: &LivenessModel, replica: usize, mark: Log) -> bool {
+        let (leader, leader_mark) = self.leader_marks[usize::from(mark.get_ballot())];
+        let holders = self.replicas.iter().enumerate().filter(|(slot, other)| {
+            other.disk.contains(mark)
+                && (*slot != leader || model.has_mutant(Mutant::CountsDiskOfLeader))
+        });
+        let mut followers = self.replicas.iter().enumerate().filter(|(slot, _)| *slot != leader);
+        replica == leader
+            || leader_mark.contains(mark)
+            || self.committed.contains(mark)
+            || followers.any(|(_, other)| other.head.mark.contains(mark))
+            || is_majority(holders.count(), self.replicas.len())
+            || model.has_mutant(Mutant::MarksAnyFork)
+    }
+
     fn write_mark(&mut self, replica: usize, mark: Log) {
+        let (leader, leader_mark) = &mut self.leader_marks[usize::from(mark.get_ballot())];
+        if *leader == replica {
+            *leader_mark = mark;
+        }
         self.replicas[replica].head = Head { vote: mark.get_ballot(), mark };
         let is_committed = |log: &Log| {
             let marks = self.replicas.iter().map(|other| other.head.mark);
@@ -407,7 +445,7 @@ impl State {
                 model.try_action(&mut state, Action::Vote { voter, candidate: leader });
             }
             let Role::Leader { log } = state.replicas[leader].role else { return false };
-            for follower in list_bits(slots) {
+            for follower in [leader].into_iter().chain(list_bits(slots)) {
                 model.try_action(
                     &mut state,
                     Action::Replicate { leader, follower, len: log.get_len() },

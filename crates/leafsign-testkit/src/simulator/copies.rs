@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use leafsign_ledger::reservations::ObjectName;
 use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::{ConnectionId, Slot};
 use leafsign_signer::core::SavedState;
@@ -87,7 +88,12 @@ impl World {
         }
     }
 
-    pub(super) fn roll_back_one_store(&mut self, snapshot: SnapshotIndex, nodes: Vec<NodeId>) {
+    pub(super) fn roll_back_one_store(
+        &mut self,
+        snapshot: SnapshotIndex,
+        nodes: Vec<NodeId>,
+        has_record: bool,
+    ) {
         if self.checker.stores.has_held_most_heads(ROLLED_BACK_STORE_INDEX) {
             return;
         }
@@ -96,6 +102,9 @@ impl World {
         for node in nodes.into_iter().chain([NodeId::Store(ROLLED_BACK_STORE_INDEX)]) {
             self.restore_disk(node, snapshot);
         }
+        let mut objects = self.stores[ROLLED_BACK_STORE_INDEX].objects.clone();
+        objects.retain(|name, _| has_record || *name != ObjectName::Record);
+        self.replace_objects(ROLLED_BACK_STORE_INDEX, objects);
         let are_stores_lost = were_stores_lost || self.find_live_store_set().is_none();
         let causes = &mut self.checker.causes;
         (causes.are_stores_lost, causes.is_rollback_tolerated) = (are_stores_lost, true);

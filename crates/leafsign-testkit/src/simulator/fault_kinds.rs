@@ -87,6 +87,8 @@ pub enum Fault {
     RollBackOneStore {
         snapshot: SnapshotIndex,
         nodes: Vec<NodeId>,
+        /// Without it, the store is emptied, and late writes create the heads of `snapshot` again.
+        has_record: bool,
     },
     /// Restarts the replicas on a backup, numbered in the order of [`super::World::take_backup`].
     RestoreBackup {

@@ -81,8 +81,8 @@ impl World {
             Fault::RestoreDisks { nodes, snapshot } => {
                 nodes.into_iter().for_each(|node| self.restore_disk(node, snapshot))
             }
-            Fault::RollBackOneStore { snapshot, nodes } => {
-                self.roll_back_one_store(snapshot, nodes)
+            Fault::RollBackOneStore { snapshot, nodes, has_record } => {
+                self.roll_back_one_store(snapshot, nodes, has_record)
             }
             Fault::RestoreBackup { slots, backup } => slots
                 .into_iter()

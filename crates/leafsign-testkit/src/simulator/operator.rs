@@ -238,7 +238,8 @@ impl World {
             // After one `--stores-lost`, the record covers only that restore's descendants.
             let causes = self.checker.causes;
             if let Err(OperatorError::Refused(cause)) = self.recover_restored(request.clone())?
-                && cause.contains("--stores-lost")
+                && (cause.contains("--stores-lost")
+                    || (causes.is_rollback_tolerated && cause.contains("--stores-intact")))
                 && (causes.has_asserted_store_loss || causes.has_damaged_majority)
             {
                 self.recover_restored(RestoreRequest { stores: StoresAssertion::Lost, ..request })?

@@ -144,7 +144,7 @@ const SINGLE_ROLLBACK_KINDS: &[Kind] = &[
     (u8::MAX, |schedule, world| {
         let snapshot = schedule.choose_snapshot(world)?;
         let nodes = if schedule.rng.bool() { schedule.choose_nodes(world) } else { Vec::new() };
-        Some(Fault::RollBackOneStore { snapshot, nodes })
+        Some(Fault::RollBackOneStore { snapshot, nodes, has_record: schedule.rng.u8(..4) > 0 })
     }),
     (u8::MAX, Schedule::generate_region_rollback),
 ];
@@ -319,7 +319,7 @@ impl Schedule {
         let last_faults = [
             Fault::Stop { nodes: list_nodes(stopped), how: Stop::PowerLoss, downtime_ms },
             Fault::EraseDisks(signers),
-            Fault::RollBackOneStore { snapshot, nodes: list_nodes(&restored) },
+            Fault::RollBackOneStore { snapshot, nodes: list_nodes(&restored), has_record: true },
         ];
         self.queued_faults.extend(last_faults.map(|fault| (now_ms + duration_ms - 100, fault)));
         None

@@ -1,7 +1,7 @@
 use leafsign_testkit::model::COMMITTED_ENTRIES;
 use leafsign_testkit::model::liveness::Mutant::*;
 use leafsign_testkit::model::liveness::{
-    Bounds, CLUSTER_RESUMES, Config, LivenessModel, MAJORITY_RESUMES,
+    Bounds, CLUSTER_RESUMES, Config, LivenessModel, MAJORITY_RESUMES, PASSING_LOG_RESUMES,
 };
 
 use crate::define_model_tests;
@@ -23,6 +23,7 @@ define_model_tests! {
         (create_config(3, Bounds { proposals: 2, ..ROLLBACK })),
         (create_config(3, REVERT)),
         (create_config(3, CLAIMS)),
+        (create_config(5, Bounds { proposals: 2, ..REVERT })),
         (create_config(3, Bounds { campaigns: 1, proposals: 2, ..REVERT })),
         (create_config(5, Bounds { campaigns: 1, proposals: 0, ..CRASH })),
         (create_config(5, Bounds { campaigns: 0, proposals: 2, ..CRASH })),
@@ -36,8 +37,9 @@ define_model_tests! {
         (create_config(5, REVERT)),
     ]
     counterexamples: [
-        shows_limit_of_mark_on_no_disk:
-            (create_config(3, REVERT), LosesMarkInRevert) => CLUSTER_RESUMES,
+        catches_marks_on_two_forks: (create_config(3, REVERT), MarksAnyFork) => CLUSTER_RESUMES,
+        catches_counted_disk_of_leader:
+            (create_config(3, REVERT), CountsDiskOfLeader) => CLUSTER_RESUMES,
         catches_head_written_beside_fsync:
             (create_config(3, CRASH), WritesHeadBesideFsync) => MAJORITY_RESUMES,
         catches_truncation_before_replacement:
@@ -47,12 +49,12 @@ define_model_tests! {
         catches_replaced_fork_of_same_ballot:
             (create_config(3, REVERT), ReplacesForkOfSameBallot) => CLUSTER_RESUMES,
         catches_withheld_vote_of_old_disk:
-            (create_config(3, REVERT), WithholdsVoteOfOldDisk) => CLUSTER_RESUMES,
+            (create_config(3, REVERT), WithholdsVoteOfOldDisk) => PASSING_LOG_RESUMES,
         catches_adopted_stranded_vote:
             (create_config(3, CLAIMS), AdoptsStrandedVote) => MAJORITY_RESUMES,
         catches_replacement_that_drops_mark:
             (create_config(3, CLAIMS), ReplacementDropsMark) => COMMITTED_ENTRIES,
         catches_comparison_of_log_ends:
-            (create_config(3, REVERT), ComparesLogEnds) => CLUSTER_RESUMES,
+            (create_config(3, REVERT), ComparesLogEnds) => PASSING_LOG_RESUMES,
     ]
 }

@@ -17,6 +17,7 @@ mod moves;
 mod mutants;
 mod regressions;
 mod returning_replica;
+mod reverted_leader;
 mod reviews;
 mod revocations;
 mod rollbacks;

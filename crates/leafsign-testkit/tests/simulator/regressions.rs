@@ -40,6 +40,8 @@ fn finishes_a_catch_up_while_the_leader_purges_eagerly() {
     settings.timing.checkpoint_interval_ms = 100;
     assert_passes(&settings, |world| {
         world.run_for(3000)?;
+        // A handover may be in progress.
+        world.run_until(1000, |world| world.find_leader().is_some())?;
         let follower = NodeId::Replica(rank_slots(world)[1]);
         world.inject_fault(Fault::EraseDisks(vec![follower]));
         Ok(())
@@ -441,7 +443,8 @@ fn replaces_an_archive_that_altered_memory_wrote_before_a_catch_up() {
         world.inject_fault(Fault::AlterState { slot: slots[0], state: AlteredState::Both });
         let request = world.create_sign_request(MAIN_KEY);
         world.send_request(0, request);
-        world.run_for(30)?;
+        // The time of one commit.
+        world.run_for(40)?;
         world.inject_fault(Fault::Freeze { nodes: vec![nodes[0]], duration_ms: 6000 });
         isolate(world, vec![nodes[0]], 6000);
         keep_signing(world, 5000)

@@ -1,8 +1,9 @@
 //! A replica that may have been rolled back with its store counts only once it has caught up (H9 to H11).
 
-use leafsign_protocol::mutants::Mutant;
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, Settings, World};
+use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed};
 
+use crate::SEED_COUNT;
 use crate::script::*;
 
 /// Requires that nothing is signed, and that the status names `absent`.
@@ -71,6 +72,31 @@ fn waits_for_the_absent_replica_after_the_rollback_of_a_retired_store() {
         world.inject_fault(Fault::RestoreDisks { nodes: vec![follower], snapshot: 0 });
         assert_waits_for(world, leader)
     });
+}
+
+#[test]
+fn waits_for_the_absent_replica_after_a_late_write_recreates_a_head() {
+    assert_caught(Mutant::TrustsAdoptedHead, Property::Consensus, create_settings(), |world| {
+        keep_signing(world, 2000)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        let [leader, follower] = sign_and_stop_majority(world)?;
+        assert_eq!(get_head_store(follower), NodeId::Store(1));
+        world.run_for(2000)?;
+        let nodes = vec![follower];
+        world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: false });
+        assert_waits_for(world, leader)
+    });
+}
+
+#[test]
+fn random_rollbacks_of_one_store_fork_a_ledger_that_trusts_its_heads() {
+    ACTIVE_MUTANT.set(Some(Mutant::TrustsAdoptedHead));
+    let is_caught = (0..SEED_COUNT).map(run_seed).any(|report| {
+        report.counters.contains_key("single_store_rollbacks")
+            && report.violation.is_some_and(|violation| violation.property == Property::Consensus)
+    });
+    ACTIVE_MUTANT.set(None);
+    assert!(is_caught, "no seed below {SEED_COUNT} forks");
 }
 
 #[test]

@@ -20,7 +20,13 @@ fn deliver_entry(group: &mut Group, leader: usize, entry_index: u64) -> Entry {
     let (log, ballot) = (group.get_raft(leader).get_log(), group.get_raft(leader).get_vote());
     let entry = log.iter_from(entry_index).next().unwrap().clone();
     let (previous, entries) = (log.get_mark_before(entry_index), vec![entry.bytes.clone()]);
-    let message = Message::Append { ballot, stream: 1, previous, entries };
+    let message = Message::Append {
+        ballot,
+        stream: 1,
+        previous,
+        entries,
+        unmarked_count: Default::default(),
+    };
     group.deliver_frame(0, Frame { from: ballot.leader, to: Slot(0), message });
     entry
 }
@@ -113,6 +119,7 @@ pub fn keeps_the_mark_when_an_old_disk_follows_a_fork() {
     group.propose(0, b"fork");
     let fork = group.propose(0, b"longer fork");
     group.deliver_frames(&[0, 1]);
+    group.lift_mark_limit(1);
     group.flush_log(1);
     assert_eq!(group.get_raft(1).get_log().get_last(), Some(fork));
     assert!(!group.write_head(1));
@@ -167,6 +174,7 @@ pub fn commits_a_joint_change_only_with_both_majorities() {
         }
         let joint = group.get_raft(0).get_log().get_last().unwrap();
         group.deliver_frames(&ALL);
+        (1..3).for_each(|index| group.lift_mark_limit(index));
         for index in indexes {
             group.flush_log(index);
             assert!(group.write_head(index));

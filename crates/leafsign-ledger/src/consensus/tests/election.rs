@@ -141,6 +141,8 @@ pub fn elects_no_longer_fork_that_lacks_a_voter_s_mark() {
     group.processes[0] = snapshot;
     group.propose(0, b"fork");
     group.propose(0, b"longer fork");
+    group.deliver_frames(&[0, 2]);
+    group.lift_mark_limit(2);
     group.run_until_idle(&[0, 2]);
     assert!(group.heads[2].mark > Some(mark) && !group.get_raft(0).is_leader());
     assert!(!group.run_election(2, &[1, 2]));

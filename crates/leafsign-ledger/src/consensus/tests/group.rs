@@ -156,6 +156,16 @@ impl Group {
         }
     }
 
+    /// Lets the follower `index` mark its whole log, as a leader of release 0.3.0 does (H12).
+    pub fn lift_mark_limit(&mut self, index: usize) {
+        let raft = self.get_raft(index);
+        let (ballot, previous, to) =
+            (raft.get_vote(), raft.get_log().get_last(), raft.get_id().slot);
+        let (entries, unmarked_count) = Default::default();
+        let message = Message::Append { ballot, stream: 1, previous, entries, unmarked_count };
+        self.deliver_frame(index, Frame { from: ballot.leader, to, message });
+    }
+
     /// Makes the oldest `max_count` writes to the log durable, without telling Raft.
     pub fn sync_disk(&mut self, index: usize, max_count: usize) {
         let Process { raft, disk, unsynced, completions, .. } = &mut self.processes[index];

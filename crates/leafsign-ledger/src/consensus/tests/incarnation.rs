@@ -70,22 +70,3 @@ fn counts_a_delayed_vote_as_unconfirmed_once_a_later_incarnation_is_logged() {
     group.call_raft(2, |raft, _| raft.compact_log(raft.get_commit_count(), 0));
     assert_eq!(classify_vote(&group), Confirmation::Unconfirmed { store_id: 1 });
 }
-
-#[test]
-#[should_panic(expected = "known issue: the revert of the leader alone forks its followers")]
-fn known_issue_reverted_leader_leaves_no_electable_log() {
-    let mut group = Group::with_leader();
-    let snapshot = group.processes[0].clone();
-    group.propose(0, b"committed");
-    group.run_until_idle(&[0, 1]);
-    group.propose(0, b"only in the leader's head");
-    group.run_until_idle(&[0]);
-    group.processes[0] = snapshot;
-    group.propose(0, b"fork");
-    group.run_until_idle(&[0, 2]);
-    (0..3).for_each(|index| group.restart_process(index, group.processes[index].disk.clone()));
-    assert!(
-        (0..3).any(|candidate| group.run_election(candidate, &[0, 1, 2])),
-        "known issue: the revert of the leader alone forks its followers, and no log is elected"
-    );
-}

@@ -6,12 +6,13 @@ mod fuzz;
 mod group;
 mod incarnation;
 mod log;
+mod mark_limit;
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 
 #[test]
 fn scripted_tests_catch_each_mutant() {
-    let cases: [(Mutant, fn()); 16] = [
+    let cases: [(Mutant, fn()); 18] = [
         (Mutant::AcceptsStaleSync, commit::ignores_the_sync_of_a_replaced_entry),
         (
             Mutant::AcknowledgesBeforeHeadWrite,
@@ -30,6 +31,11 @@ fn scripted_tests_catch_each_mutant() {
         ),
         (Mutant::CountsUnconfirmedVote, incarnation::elects_no_leader_with_an_unconfirmed_majority),
         (Mutant::TrustsAdoptedHead, incarnation::elects_no_leader_with_an_unconfirmed_majority),
+        (Mutant::MarksAnyFork, mark_limit::elects_a_follower_after_the_revert_of_the_leader),
+        (
+            Mutant::ComparesEndsOfForks,
+            mark_limit::elects_the_shorter_fork_if_only_it_passes_the_marks,
+        ),
         (Mutant::ForgetsVote, election::keeps_its_vote_across_a_restart),
         (Mutant::IgnoresVoteMark, election::votes_by_its_mark_on_an_old_disk),
         (Mutant::IgnoresVoteMark, election::elects_no_longer_fork_that_lacks_a_voter_s_mark),

@@ -1,0 +1,48 @@
+//! A leader that resumes from a memory snapshot forks its ballot, and the followers still elect (H12).
+
+use leafsign_protocol::mutants::Mutant;
+use leafsign_testkit::simulator::{Cut, Fault, MAIN_KEY, Property, Settings, World};
+
+use crate::script::*;
+
+/// No follower suspects the leader while the forks are made.
+fn create_fork_settings(follower_commit: bool) -> Settings {
+    let mut settings = Settings { follower_commit, ..crate::seals::create_tolerant_settings(3) };
+    settings.timing.election_timeout_ms = 2000;
+    settings
+}
+
+/// One follower commits an entry, and the leader's head gets another. The resumed leader sends a
+/// longer fork to the other follower, before its store answers.
+fn revert_leader(world: &mut World) -> Outcome {
+    choose_home(world, 0)?;
+    keep_signing(world, 1000)?;
+    let nodes = rank_replicas(world);
+    let leader = vec![nodes[0]];
+    world.inject_fault(Fault::TakeSnapshot);
+    cut_links(world, leader.clone(), vec![nodes[2]], Cut::Drop, 200);
+    assert!(try_sign(world, 0, MAIN_KEY, 100)?, "one follower did not commit");
+    cut_links(world, leader.clone(), vec![nodes[1]], Cut::Drop, 2000);
+    assert!(!try_sign(world, 0, MAIN_KEY, 60)?, "the leader committed alone");
+    cut_links(world, leader.clone(), world.list_stores(), Cut::Drop, 2000);
+    cut_links(world, vec![nodes[1]], leader.clone(), Cut::Drop, 2000);
+    kill(world, leader.clone(), 60_000);
+    world.run_for(200)?;
+    world.inject_fault(Fault::RevertMemory { nodes: leader, snapshot: 0, lag_duration_ms: 0 });
+    for _ in 0..20 {
+        send_refused_requests(world, 1);
+        world.run_for(20)?;
+    }
+    world.run_for(10_000)?;
+    sign(world, MAIN_KEY)?;
+    assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+    Ok(())
+}
+
+#[test]
+fn resumes_without_an_operator_after_the_revert_of_the_leader() {
+    for follower_commit in [true, false] {
+        let settings = create_fork_settings(follower_commit);
+        assert_caught(Mutant::MarksAnyFork, Property::Stability, settings, revert_leader);
+    }
+}
