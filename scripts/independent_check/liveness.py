@@ -55,11 +55,13 @@ class LivenessFaults(Faults):
 
     def restart_with_cut_links(self, pair_index: int) -> None:
         """Cuts the replicas' links whose sender (`pair_index` 0) or receiver (1) has the highest log."""
-        name = self.kill_leader_last().name
+        leader = self.kill_leader_last()
+        name = leader.name
         self.cluster.start_nodes(self.cluster.ledgers)
         # A link that is cut from its start completes no handshake, and so carries nothing in either direction.
         time.sleep(0.25)
         self.cluster.relay.cut_links(lambda *pair: pair[pair_index] == name and all("ledger" in node for node in pair))
+        self.confirm_restarted_replicas(leader)
         self.expect_signing(f"one-way links of {name}")
         self.cluster.relay.heal_links()
 
