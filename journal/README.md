@@ -97,6 +97,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Bugs
 
+[What their fixes cost](cost-of-fixes.md).
+
 - [Altered memory could overstate `remaining`](bug-altered-counters.md).
 - [A backup reported success, and did not hold the data](bug-backups-without-data.md).
 - [A cached copy hid damage to a store's record](bug-cached-record-hides-damage.md).

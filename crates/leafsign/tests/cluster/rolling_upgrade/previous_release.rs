@@ -68,6 +68,17 @@ fn release_0_3_can_return_until_the_version_rises() {
     fixture.cluster.ledgers.iter().for_each(assert_no_damage);
 }
 
+#[test]
+fn upgraded_signers_sign_for_an_expected_key_before_the_version_rises() {
+    let mut fixture = start_release(Release::V0_3, "");
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    fixture.cluster.signers.iter().for_each(|signer| restart_node(&fixture.cluster, signer));
+    // The client names the public key that the first reply has shown.
+    for request_id in ["first", "second"] {
+        sign_request(&fixture, &fixture.client, request_id);
+    }
+}
+
 /// A snapshot can undo a signature that no store has seen. Only replicas of 0.2.0 take part in this one.
 #[test]
 #[should_panic(expected = "known issue: a majority of 0.2.0 signs without a store write")]
