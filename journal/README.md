@@ -114,6 +114,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Routes ignored parameters that they did not know](bug-ignored-parameters.md).
 - [A restore dropped or exhausted keys without need](bug-keys-lost-without-need.md).
 - [A late copy of an answered request took effect](bug-late-copy-undoes-change.md).
+- [A late vote could crash a candidate](bug-late-vote-panic.md).
+- [A leader that could not serve kept leading](bug-leader-cannot-serve.md).
 - [One signer behind a load balancer failed a call](bug-load-balancers.md).
 - [Valid records in the wrong place hid bindings](bug-misplaced-records.md).
 - [MinIO lost acknowledged writes in a power loss](bug-minio-loses-writes.md).
@@ -140,5 +142,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [Transfers timed out while they advanced](bug-timeouts-ignored-progress.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).
 - [A live token was written to every Raft log](bug-token-text-in-log.md).
+- [A follower with a blocked applier could run out of memory](bug-unbounded-applier-queue.md).
 - [A store write counted although it was not saved](bug-unsaved-store-write.md).
 - [Three verifiers accepted what they must refuse](bug-verifiers-accepted-too-much.md).

@@ -35,6 +35,11 @@ pub const DISK_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 pub const KEY_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A better replica takes the lead once it has been better for this long.
 pub const HANDOVER_DELAY: Duration = Duration::from_secs(3);
+/// The same for a replica that hears a signer, while the leader hears none. A signer that starts
+/// connects to all replicas within this time.
+pub const SIGNER_HANDOVER_DELAY: Duration = Duration::from_secs(1);
+/// A stall counts against a replica as the next leader for this long.
+pub const STALL_RETENTION: Duration = Duration::from_secs(60);
 /// Time for signers to hear that a replica shuts down, and to choose another.
 pub const DRAIN_NOTICE: Duration = STATUS_INTERVAL.saturating_mul(3);
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,7 +79,8 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// A replica that commits no entry for this long is out of contact with a majority.
+    /// A replica that commits no entry for this long is out of contact with a majority, and one whose
+    /// log or applier finishes no task for this long is stalled.
     pub(crate) fn get_commit_timeout(&self) -> Duration {
         Duration::from_millis(5 * self.election_timeout_ms)
     }

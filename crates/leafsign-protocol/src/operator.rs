@@ -324,6 +324,20 @@ pub struct ReplicaStatus {
     pub suspect_keys: Vec<String>,
     /// `None` from release 0.2.0.
     pub head: Appended<Option<HeadStatus>>,
+    /// While its log or its applier is stalled, `suspect_keys` is empty.
+    pub stall: Appended<Option<StalledStage>>,
+}
+
+/// A stage in which work has waited too long, without any of it finishing.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StalledStage {
+    /// The write and the fsync of entries.
+    Log,
+    /// The application of entries, and a leader's lookups.
+    Applier,
+    /// The commit of a leader's entries.
+    Commit,
 }
 
 /// A replica's head, and the stores that its log names.

@@ -20,6 +20,9 @@ use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
 const UNASKED_VOTE_TIMEOUT_COUNT: u32 = 10;
 /// Failed campaigns lengthen the timeout up to this factor, so that slow links still elect.
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// A stored vote waits for up to this many writes of other heads in turn: one that is in flight, the
+/// vote, and a proxy write.
+const AWAITED_WRITE_COUNT: u32 = 3;
 /// A successor that lacks more gives way to its voter sooner than a link carries them.
 const MAX_RELAY_BYTES: usize = 1 << 20;
 
@@ -29,6 +32,9 @@ pub(super) struct Election {
     has_leader: bool,
     /// The last contact with the leader, or else the last vote or campaign.
     waiting_since: Duration,
+    /// Whether `waiting_since` is the time at which the head stored a vote.
+    has_stored_vote: bool,
+    vote_latency: Duration,
     /// The last frame from the leader of the vote, until [`Output::CutOff`].
     leader_heard_at: Option<Duration>,
     campaign_count: u32,
@@ -72,6 +78,8 @@ impl Election {
         Self {
             has_leader: false,
             waiting_since: now,
+            has_stored_vote: false,
+            vote_latency: Duration::ZERO,
             leader_heard_at: None,
             campaign_count: 0,
             successor: None,
@@ -94,7 +102,10 @@ impl Election {
         }
         let timeout =
             config.election_timeout * (1 + self.campaign_count / 2).min(MAX_BACKOFF_FACTOR);
-        self.waiting_since + timeout * (64 + (self.jitter >> 59) as u32) / 64
+        let write_count = if self.has_stored_vote { AWAITED_WRITE_COUNT } else { 0 };
+        self.waiting_since
+            + timeout * (64 + (self.jitter >> 59) as u32) / 64
+            + write_count * self.vote_latency
     }
 
     pub fn find_vote(&self, slot: Slot, ballot: Ballot) -> Option<&ReceivedVote> {
@@ -102,7 +113,7 @@ impl Election {
     }
 
     fn restart_timer(&mut self, now: Duration) {
-        (self.has_leader, self.waiting_since) = (false, now);
+        (self.has_leader, self.has_stored_vote, self.waiting_since) = (false, false, now);
         self.pre_votes.clear();
         // One step of Knuth's 64-bit linear congruential generator.
         self.jitter = self.jitter.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -128,6 +139,11 @@ impl Raft {
     /// Names the voter that takes over if this leader fails.
     pub fn set_successor(&mut self, successor: Option<ReplicaId>) {
         self.election.successor = successor;
+    }
+
+    /// Sets how long the other voters take to write their heads.
+    pub fn set_vote_latency(&mut self, latency: Duration) {
+        self.election.vote_latency = latency;
     }
 
     /// Returns whether this replica leads, is a candidate, or is the leader's successor.
@@ -172,7 +188,8 @@ impl Raft {
             self.suspect_leader(now);
         } else {
             self.election.restart_timer(now);
-            if self.can_campaign(self.vote) {
+            // A campaign would replace the vote before anyone has received it.
+            if self.can_campaign(self.vote) && self.election.unsent_vote.is_none() {
                 self.election.campaign_count += 1;
                 let last = self.log.get_last();
                 self.broadcast(Priority::Control, &Message::RequestPreVote { last });
@@ -240,7 +257,8 @@ impl Raft {
         self.lead_if_elected(now);
         // Two replicas that both lack each other's marks would pass the vote back and forth forever.
         let may_vote = !has_leader && !self.is_leader() && self.is_intact();
-        if !may_vote || !self.log.get_members().is_voter(from) {
+        // The other votes may have raised this replica's above `ballot`.
+        if !may_vote || ballot < self.vote || !self.log.get_members().is_voter(from) {
             return;
         }
         if is_ahead(last, self.log.get_last()) {
@@ -323,6 +341,9 @@ impl Raft {
         if let Some(head) = head
             && let Some(recipients) = self.election.unsent_vote.take()
         {
+            if !self.election.has_leader {
+                (self.election.has_stored_vote, self.election.waiting_since) = (true, now);
+            }
             // A candidate offers its log, and a voter states what it requires.
             let last =
                 if ballot.leader == self.id { self.log.get_last() } else { self.get_vote_floor() };

@@ -251,6 +251,10 @@ impl Raft {
         self.commit_count
     }
 
+    pub fn get_durable_count(&self) -> u64 {
+        self.durable_count
+    }
+
     pub fn get_commit_mark(&self) -> Option<Mark> {
         self.log.get_mark_before(self.commit_count)
     }

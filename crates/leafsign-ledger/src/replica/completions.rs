@@ -20,6 +20,7 @@ const MAX_PEER_RETENTION_BYTES: usize = 16 << 20;
 
 impl Replica {
     pub(super) fn handle_completion(&mut self, completion: Completion, actions: &mut Vec<Action>) {
+        self.record_finished_task(&completion);
         match completion {
             Completion::Synced { log_generation, mark } => {
                 self.raft.handle_sync(log_generation, mark)
@@ -65,12 +66,12 @@ impl Replica {
     ) {
         let (mark, header) = (summary.mark.expect("an entry was applied"), summary.header);
         let applied = self.raft.get_log().iter_from(self.summary.get_applied_count());
-        let positions = applied
-            .map(|entry| entry.mark.position)
-            .take_while(|position| position.index <= mark.position.index);
         // The last entry of each leader's slot.
-        let mut last_indexes: BTreeMap<_, _> =
-            positions.map(|position| (position.leader.slot, position.index)).collect();
+        let mut last_indexes = BTreeMap::new();
+        for entry in applied.take_while(|entry| entry.mark.position.index <= mark.position.index) {
+            last_indexes.insert(entry.mark.position.leader.slot, entry.mark.position.index);
+            self.unapplied_bytes -= entry.bytes.len();
+        }
         let own_index = last_indexes.remove(&self.config.slot);
         let unchecked_index =
             self.replies.update_unchecked(own_index, self.raft.get_log(), header.refusal_hash);

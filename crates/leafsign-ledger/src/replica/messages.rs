@@ -148,6 +148,20 @@ pub struct StatusReport {
     pub backlog_ms: Appended<u32>,
     /// `None` from release 0.3.0.
     pub incarnation: Appended<Option<IncarnationReport>>,
+    /// `None` from release 0.3.0.
+    pub health: Appended<Option<HealthReport>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// Whether its applier or, as the leader, its commits have been stalled for longer than a handover.
+    pub is_blocking_peers: bool,
+    /// Its longest and its second longest recent stall.
+    pub longest_stalls_ms: [u32; 2],
+    /// Whether it hears a signer that builds trees.
+    pub has_tree_builder: bool,
+    /// A time that few writes of its head exceed.
+    pub head_latency_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

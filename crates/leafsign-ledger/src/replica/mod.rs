@@ -17,6 +17,7 @@ mod eligibility;
 mod evidence;
 #[cfg(test)]
 mod fuzz_tests;
+mod health_routing;
 mod incarnation_routing;
 mod io;
 mod job_queues;
@@ -42,15 +43,19 @@ mod revocation_routing;
 mod seal_cause;
 mod signer_routing;
 mod signers;
+mod stalls;
 mod status;
 mod store_routing;
 mod stores;
+#[cfg(test)]
+mod tests;
 mod timers;
 
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leafsign_protocol::operator::StalledStage;
 use leafsign_protocol::{Address, Ballot, Priority, ReplicaId, Slot, encode};
 
 use self::backlog::Backlog;
@@ -73,6 +78,7 @@ use self::requests::{ProposalTracker, ReplyQueue};
 use self::revocation_routing::LocalRevocations;
 use self::seal_cause::SealCause;
 use self::signers::Signers;
+use self::stalls::StallMonitor;
 use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft};
@@ -99,6 +105,11 @@ pub struct Replica {
     summary: AppliedSummary,
     /// The count of entries given to the applier.
     dispatched_count: u64,
+    /// The bytes of those that it has not applied yet.
+    unapplied_bytes: usize,
+    /// The lookups and the snapshots that the applier has not finished.
+    pending_lookup_count: usize,
+    stalls: StallMonitor,
     /// When this process last learned of a commit, or that nothing waits for one.
     committed_at: Option<Duration>,
     gate: CampaignGate,
@@ -172,6 +183,9 @@ impl Replica {
             timers: Timers::default(),
             raft: Raft::new(config.get_consensus_config(), id, log, now.monotonic),
             dispatched_count: summary.get_applied_count(),
+            unapplied_bytes: 0,
+            pending_lookup_count: 0,
+            stalls: StallMonitor::new(now.monotonic, config.timing.get_commit_timeout()),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
             disk_monitor: DiskMonitor::new(config.min_free_bytes),
             jobs: JobQueues::default(),
@@ -214,6 +228,7 @@ impl Replica {
         if matches!(self.phase, Phase::Stopped) {
             return;
         }
+        let action_count = actions.len();
         self.check_clocks(now, actions);
         let commit_count = self.raft.get_commit_count();
         match input {
@@ -242,8 +257,12 @@ impl Replica {
             Input::ShutDown => _ = self.draining_since.get_or_insert(now.monotonic),
         }
         self.process_consensus(actions);
+        self.record_started_tasks(&actions[action_count..]);
         let has_committed = self.raft.get_commit_count() > commit_count
             && self.raft.get_leader(now.monotonic).is_some();
+        if has_committed {
+            self.stalls.record_progress(StalledStage::Commit);
+        }
         if has_committed || self.raft.is_idle(now.monotonic) {
             self.committed_at = Some(now.monotonic);
         }
@@ -315,6 +334,8 @@ impl Replica {
         let now = self.now.monotonic;
         self.proposal_queue.remove_expired(now);
         self.signers.remove_timed_out(now);
+        self.measure_stalls();
+        self.raft.set_vote_latency(self.estimate_vote_latency());
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
         self.record_promotion(actions);
@@ -332,8 +353,8 @@ impl Replica {
             let cluster = self.create_cluster_view();
             self.with_leader(actions, |leader, context| leader.run_maintenance(context, &cluster));
             self.certify_trees(actions);
-            self.place_leadership();
         }
+        self.place_leadership();
         if let Some(since) = self.draining_since.filter(|since| now >= *since + DRAIN_NOTICE) {
             // A former leader's acknowledgement may be the nearest one for its successor's first entry.
             let has_work =
@@ -440,6 +461,7 @@ impl Replica {
                 }
             }
             self.dispatched_count += entries.len() as u64;
+            self.unapplied_bytes += byte_count;
             actions.push(Action::Run(Task::Apply(ApplyTask::Apply(entries))));
         }
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use leafsign_protocol::{Address, Priority, Slot};
 
 use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
-use super::{Action, Phase, Replica};
+use super::{Action, Replica};
 use crate::consensus::Message;
 
-/// A follower drops appends while this many entries wait for its applier.
+/// A follower drops appends while more entries, or more bytes, wait for its applier.
 const MAX_UNAPPLIED_COUNT: u64 = 4096;
+pub(super) const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
 
 impl Replica {
     pub(super) fn handle_peer_frame(
@@ -23,18 +24,17 @@ impl Replica {
             return;
         }
         // A replica whose clock is wrong is ignored, since the skip by time relies on the entries'
-        // times (S8). Data can be old from waiting in a link's queue, so it is judged by
-        // its sender's last report.
+        // times (S8). Data can be old from waiting in a link's queue, so it is also
+        // accepted if its sender's last report had a correct time.
         let is_data = matches!(
             message,
             PeerMessage::Forward(_)
                 | PeerMessage::CopyReply(_)
                 | PeerMessage::Consensus(Message::Append { .. } | Message::RelayAppend { .. })
         );
-        let clock_offset_ms = match self.peers.find_peer(from) {
-            Some(peer) if is_data => peer.clock_offset_ms,
-            _ => self.find_clock_offset(wall_time_ms),
-        };
+        let has_correct_clock =
+            is_data && self.peers.find_peer(from).is_some_and(|it| it.clock_offset_ms.is_none());
+        let clock_offset_ms = self.find_clock_offset(wall_time_ms).filter(|_| !has_correct_clock);
         let now = self.now.monotonic;
         if let PeerMessage::Forward(_) | PeerMessage::Consensus(Message::Append { .. }) = message {
             self.backlog.record_data_frame(from, self.now.wall_time_ms, wall_time_ms);
@@ -52,8 +52,9 @@ impl Replica {
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
             PeerMessage::Consensus(message) => {
-                let is_backlogged =
-                    self.dispatched_count - self.summary.get_applied_count() > MAX_UNAPPLIED_COUNT;
+                let is_backlogged = self.dispatched_count - self.summary.get_applied_count()
+                    > MAX_UNAPPLIED_COUNT
+                    || self.unapplied_bytes > MAX_UNAPPLIED_BYTES;
                 // A resumed snapshot of an earlier release can elect itself without heads.
                 let is_outdated = self.peers.find_peer(from).is_some_and(|peer| {
                     peer.get_status().head.0.is_none() && self.summary.header.has_heads()
@@ -93,7 +94,7 @@ impl Replica {
     }
 
     pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
-        let status = self.get_peer_status();
+        let (status, health) = (self.get_peer_status(), self.create_health_report());
         let leader_delay =
             if self.raft.is_leader() { self.get_backlog_delay() } else { Duration::ZERO };
         let backlogs_ms = (self.config.list_peer_slots())
@@ -102,6 +103,7 @@ impl Replica {
             self.peers.create_reports(self.now.monotonic, backlogs_ms, &status)
         {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
+            report.health.0 = Some(health);
             let message = PeerMessage::Status(Box::new(report));
             self.send_to_peer(slot, Priority::Control, message, actions);
         }
@@ -124,14 +126,6 @@ impl Replica {
         }
         let follower_count = usize::from(self.config.replica_count / 2);
         self.backlog.get_leader_delay(now, &self.peers.list_ready_slots(now), follower_count)
-    }
-
-    pub(super) fn place_leadership(&mut self) {
-        if matches!(self.phase, Phase::Leading(_)) && self.raft.is_leader() {
-            let (now, own) = (self.now.monotonic, self.get_peer_status());
-            let Self { leader_placement, raft, peers, draining_since, .. } = self;
-            leader_placement.place_leadership(now, raft, peers, &own, *draining_since);
-        }
     }
 
     /// Returns how far `wall_time_ms` is ahead of this replica's clock, if that exceeds the tolerance.

@@ -8,7 +8,7 @@ use leafsign_protocol::signer::CONGESTION_DELAY;
 use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
-use super::messages::{Echo, IncarnationReport, PeerStatus, StatusReport};
+use super::messages::{Echo, HealthReport, IncarnationReport, PeerStatus, StatusReport};
 use crate::timing::NODE_TIMEOUT;
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
@@ -159,8 +159,8 @@ impl Peers {
             });
             let (counter, sent_us) = (self.counter, now.as_micros() as u64);
             let (status, backlog_ms) = (status.clone(), Appended(backlog_ms));
-            let incarnation = Appended(None);
-            (slot, StatusReport { counter, sent_us, echo, status, backlog_ms, incarnation })
+            let (incarnation, health) = Default::default();
+            (slot, StatusReport { counter, sent_us, echo, status, backlog_ms, incarnation, health })
         };
         backlogs_ms.map(create_report).collect()
     }
@@ -183,9 +183,13 @@ impl Peers {
         // An earlier process, with another monotonic clock, sent the report that it repeats.
         let echo = echo.filter(|echo| echo.counter >= self.first_counter);
         let Self { peers, progress, .. } = self;
-        // Keeping the highest counter is what lets a reverted peer notice.
         if peers.get(&id.slot).is_some_and(|peer| {
-            peer.report.status.disk.id == id && peer.report.counter >= report.counter
+            // Keeping the highest counter is what lets a reverted peer notice.
+            let is_old = peer.report.status.disk.id == id && peer.report.counter >= report.counter;
+            // A clone with a wrong clock must not hide its original.
+            let is_clone =
+                clock_offset_ms.is_some() && peer.clock_offset_ms.is_none() && peer.is_heard(now);
+            is_old || is_clone
         }) {
             return ReportOutcome { is_new: false, has_unsent_echo };
         }
@@ -233,6 +237,16 @@ impl Peer {
 
     pub fn find_incarnation(&self) -> Option<IncarnationReport> {
         self.report.incarnation.0
+    }
+
+    pub fn find_health(&self) -> Option<HealthReport> {
+        self.report.health.0
+    }
+
+    /// See [`HealthReport::longest_stalls_ms`].
+    pub fn get_longest_stalls(&self) -> [Duration; 2] {
+        let stalls_ms = self.find_health().map_or([0; 2], |health| health.longest_stalls_ms);
+        stalls_ms.map(|stall_ms| Duration::from_millis(stall_ms.into()))
     }
 
     /// Returns whether its status is newer than this replica's report with `counter`.

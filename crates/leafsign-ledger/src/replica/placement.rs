@@ -1,38 +1,66 @@
 //! Which replica should lead, and which should succeed it. Raft alone decides who wins.
+//!
+//! A leader hands over only to a peer that lacks its fault, so a fault of all replicas moves nothing.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::messages::PeerStatus;
+use super::messages::{HealthReport, PeerStatus};
 use super::peers::{Peer, Peers};
-use crate::consensus::Raft;
-use crate::timing::{DRAIN_NOTICE, HANDOVER_DELAY, STATUS_INTERVAL};
+use crate::consensus::{Raft, is_majority};
+use crate::timing::{DRAIN_NOTICE, HANDOVER_DELAY, SIGNER_HANDOVER_DELAY, STATUS_INTERVAL};
 
 /// Round trips that differ by less count as equal.
 const ROUND_TRIP_STEP_US: u64 = 10_000;
+/// A peer that has stalled repeatedly takes over only from a stall that is longer by this factor. If
+/// leading itself causes the stalls, the time between two handovers therefore grows exponentially.
+const STALL_BACKOFF_FACTOR: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct LeaderPlacement {
-    /// Since when a better replica than this leader has been ready.
-    outranked_since: Option<Duration>,
+    /// Why, and since when, a better replica than this leader has been ready.
+    outranked: Option<(HandoverCause, Duration)>,
+}
+
+/// The leader, as its peers' reports would describe it.
+pub struct LeaderView {
+    pub status: PeerStatus,
+    pub health: HealthReport,
+    pub stall_duration: Duration,
+    pub draining_since: Option<Duration>,
+    pub replica_count: u8,
+}
+
+/// The most urgent one comes first.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+enum HandoverCause {
+    Stall,
+    /// The leader slows every commit down, or runs out of reserved leaves.
+    UnusableStores,
+    /// Only the leader assigns tree jobs, so every key runs out of built leaves.
+    NoTreeBuilder,
+    Latency,
 }
 
 impl LeaderPlacement {
     /// Names the leader's successor, and hands over to a better replica, or if this one shuts down.
-    /// `own` is the leader's status.
     pub fn place_leadership(
         &mut self,
         now: Duration,
         raft: &mut Raft,
         peers: &Peers,
-        own: &PeerStatus,
-        draining_since: Option<Duration>,
+        own: &LeaderView,
     ) {
         let members = raft.get_log().get_members();
         let candidates = peers.list_answering(now).filter(|peer| {
             peer.get_status().is_ready && members.is_promoted(peer.get_status().disk.id)
         });
         let best = candidates.clone().min_by_key(|peer| get_rank(peer));
+        // A replica whose reports pause would lose the lead again.
+        let better = (candidates.clone())
+            .filter(|peer| peers.get_idle_duration(now, peer.get_slot()) < 2 * STATUS_INTERVAL)
+            .filter_map(|peer| Some((find_handover_cause(own, peer)?, peer)))
+            .min_by_key(|(cause, peer)| (*cause, get_rank(peer)));
         // A replica in the leader's region may fail with it.
         let max_round_trip_us =
             candidates.clone().filter_map(|peer| peer.round_trip_us).max().unwrap_or(0);
@@ -42,37 +70,68 @@ impl LeaderPlacement {
         let successor = candidates.min_by_key(|peer| (is_near(peer), get_rank(peer)));
         raft.set_successor(successor.map(|peer| peer.get_status().disk.id));
 
-        // Every region's latency depends on the leader's round trips.
-        let is_better = |peer: &Peer| {
-            let status = peer.get_status();
-            let is_more_central = estimate_round_trip_sum_us(peer) + ROUND_TRIP_STEP_US
-                < own.round_trip_sum_us * 9 / 10;
-            // A replica that stalls would lose the lead again.
-            peers.get_idle_duration(now, status.disk.id.slot) < 2 * STATUS_INTERVAL
-                && !status.is_lagging
-                && status.heard_count >= own.heard_count
-                && status.can_use_stores()
-                && (is_more_central || own.is_lagging || !own.can_use_stores())
-        };
-        let since = best.is_some_and(is_better).then(|| self.outranked_since.unwrap_or(now));
-        self.outranked_since = since;
-        // Without its stores, this leader slows every commit down or runs out of reserved leaves.
-        let delay = if own.can_use_stores() { HANDOVER_DELAY } else { DRAIN_NOTICE };
-        let is_due = since.is_some_and(|since| now >= since + delay)
-            || draining_since.is_some_and(|since| now >= since + DRAIN_NOTICE);
-        if let Some(id) = best.filter(|_| is_due).map(|peer| peer.get_status().disk.id) {
-            tracing::info!(successor = %id, "handing leadership over");
+        self.outranked = better.map(|(cause, _)| {
+            self.outranked.filter(|(earlier, _)| *earlier == cause).unwrap_or((cause, now))
+        });
+        let due = self.outranked.filter(|(cause, since)| now >= *since + cause.get_delay());
+        let is_drained = own.draining_since.is_some_and(|since| now >= since + DRAIN_NOTICE);
+        let target = due.and(better).map(|(_, peer)| peer).or(best.filter(|_| is_drained));
+        if let Some(id) = target.map(|peer| peer.get_status().disk.id) {
+            let cause = due.map(|(cause, _)| tracing::field::debug(cause));
+            tracing::info!(successor = %id, cause, "handing leadership over");
             raft.hand_over(now, id);
         }
     }
 }
 
-/// Lower is better. Writes pause until the successor has the whole log, so one that lags comes last.
+impl HandoverCause {
+    /// The shortest delay lets the peers report that they have the same fault.
+    fn get_delay(self) -> Duration {
+        match self {
+            Self::Stall | Self::UnusableStores => DRAIN_NOTICE,
+            Self::NoTreeBuilder => SIGNER_HANDOVER_DELAY,
+            Self::Latency => HANDOVER_DELAY,
+        }
+    }
+}
+
+/// Returns why the ready `peer` should lead instead of `own`, if it should.
+fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
+    let (status, [longest_stall, repeated_stall]) = (peer.get_status(), peer.get_longest_stalls());
+    if !is_majority(usize::from(status.heard_count) + 1, own.replica_count) {
+        return None;
+    }
+    if own.stall_duration > STALL_BACKOFF_FACTOR * repeated_stall {
+        return Some(HandoverCause::Stall);
+    }
+    if status.is_lagging || !status.can_use_stores() {
+        return None;
+    }
+    if !own.status.can_use_stores() {
+        return Some(HandoverCause::UnusableStores);
+    }
+    match (own.health.has_tree_builder, peer.find_health().map(|it| it.has_tree_builder)) {
+        (false, Some(true)) => return Some(HandoverCause::NoTreeBuilder),
+        (true, Some(false)) => return None,
+        _ => {}
+    }
+    // Every region's latency depends on the leader's round trips.
+    let is_more_central = estimate_round_trip_sum_us(peer) + ROUND_TRIP_STEP_US
+        < own.status.round_trip_sum_us * 9 / 10;
+    let is_faster = (is_more_central || own.status.is_lagging)
+        && status.heard_count >= own.status.heard_count
+        && longest_stall.is_zero();
+    is_faster.then_some(HandoverCause::Latency)
+}
+
+/// Lower is better. Writes pause until the successor has the whole log, so one that lags comes late.
 fn get_rank(peer: &Peer) -> impl Ord + use<> {
     let status = peer.get_status();
     (
         !status.can_use_stores(),
         status.is_lagging,
+        peer.find_health().is_some_and(|health| !health.has_tree_builder),
+        peer.get_longest_stalls(),
         Reverse(status.heard_count),
         estimate_round_trip_sum_us(peer) / ROUND_TRIP_STEP_US,
         status.disk.id,

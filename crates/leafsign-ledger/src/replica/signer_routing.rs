@@ -205,6 +205,7 @@ impl Replica {
             evidence,
             clock_offset_ms,
             tree_job_count: jobs.len() as u32,
+            is_tree_builder: job_capacity > 0 || !jobs.is_empty(),
             release,
             has_continuous_uptime: has_continuous_uptime.0,
         };

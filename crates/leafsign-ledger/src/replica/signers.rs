@@ -24,6 +24,8 @@ pub struct Connection {
     /// How far its clock is ahead of this replica's, if that exceeds the tolerance.
     pub clock_offset_ms: Option<i64>,
     pub tree_job_count: u32,
+    /// Whether it runs or accepts tree jobs.
+    pub is_tree_builder: bool,
     pub release: CompactString,
     pub has_continuous_uptime: bool,
 }

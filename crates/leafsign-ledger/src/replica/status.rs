@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use leafsign_protocol::operator::{
-    NodeVersion, ReplicaStatus, Role, SignerStatus, StoreState, StoreStatus,
+    NodeVersion, OperatorReply, ReplicaStatus, Role, SignerStatus, StalledStage, StoreState,
+    StoreStatus,
 };
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Appended, Slot};
@@ -17,7 +18,7 @@ use super::store_routing::find_record_conflict;
 use super::{Action, Replica};
 use crate::state::{HEADS_VERSION, Seal};
 use crate::timing::HEAD_IDLE_TIMEOUT;
-use crate::work::{Read, StatusRecipient};
+use crate::work::{Metrics, Read, StatusRecipient};
 
 impl Replica {
     /// Returns the status without the figures that need the whole applied state.
@@ -60,6 +61,7 @@ impl Replica {
             suspect_keys: Vec::new(),
             version: own.version,
             head: Appended(Some(self.stores.get_head_status())),
+            stall: Appended(self.stalls.find_stalled_stage()),
         }
     }
 
@@ -68,7 +70,20 @@ impl Replica {
         recipient: StatusRecipient,
         actions: &mut Vec<Action>,
     ) {
-        self.start_read(Read::Status { recipient, status: Box::new(self.get_status()) }, actions);
+        let status = Box::new(self.get_status());
+        // The other figures would wait for the disk or the applier.
+        let is_stalled = matches!(status.stall.0, Some(StalledStage::Log | StalledStage::Applier));
+        match recipient {
+            _ if !is_stalled => _ = self.start_read(Read::Status { recipient, status }, actions),
+            StatusRecipient::Operator(caller) => {
+                self.answer_caller(caller, Ok(OperatorReply::Status(status)), actions)
+            }
+            StatusRecipient::Metrics => {
+                let (keys, filter_bytes, stages) = Default::default();
+                let metrics = Metrics { status: *status, keys, filter_bytes, stages };
+                actions.push(Action::Metrics(Box::new(metrics)));
+            }
+        }
     }
 
     /// Returns the applied state's seal, unless the log holds the restore that ends it.
@@ -108,7 +123,11 @@ impl Replica {
         if let Some(cause) = self.get_seal_cause() {
             return Readiness::Sealed(self.describe_seal_cause(cause));
         }
-        if self.is_ready() { Readiness::Ready } else { Readiness::NotReady }
+        if self.is_ready() && !self.is_blocked_by_peers() {
+            Readiness::Ready
+        } else {
+            Readiness::NotReady
+        }
     }
 
     pub(super) fn get_observed_marks(&self) -> ObservedMarks {
@@ -266,6 +285,7 @@ impl Replica {
         let max_time_ms =
             self.summary.header.clock.wall_time_ms + HEAD_IDLE_TIMEOUT.as_millis() as u64;
         self.is_serving()
+            && self.stalls.find_stalled_stage().is_none()
             && self.raft.has_head()
             && (self.raft.is_confirmed() || !self.summary.header.has_version_4())
             && self.eligibility.is_eligible()

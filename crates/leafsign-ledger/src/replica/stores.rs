@@ -85,6 +85,11 @@ impl Stores {
         self.find_head_object().and_then(Object::get_latency).unwrap_or_default()
     }
 
+    /// See [`Object::get_max_latency`].
+    pub fn get_max_head_latency(&self) -> Duration {
+        self.find_head_object().and_then(Object::get_max_latency).unwrap_or_default()
+    }
+
     /// The cold start of a new epoch has written the head and the records.
     pub fn set_log_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.log_epoch, epoch) != epoch {
@@ -261,11 +266,18 @@ impl Stores {
         self.records.is_majority(records.filter(|(object, _)| object.get_error().is_none()).count())
     }
 
-    /// Returns whether a majority of the stores answers, whatever it holds.
+    /// Returns false if a majority of the stores fails or is empty. Empty stores alone do not count:
+    /// they are empty for every replica, and a refill or a move may be filling them.
     pub fn can_write_records(&self) -> bool {
-        let objects = self.records.list_objects(&self.objects);
-        let failing_count = objects.filter(|(_, object)| object.get_error().is_some()).count();
-        !self.records.is_majority(failing_count)
+        let (mut failing_count, mut empty_count) = (0, 0);
+        for (store_id, object) in self.records.list_objects(&self.objects) {
+            match (object.get_error(), self.classify_record(store_id, object)) {
+                (Some(_), _) => failing_count += 1,
+                (None, RecordState::Empty) => empty_count += 1,
+                _ => {}
+            }
+        }
+        failing_count == 0 || !self.records.is_majority(failing_count + empty_count)
     }
 
     pub fn list_valid_records(&self) -> impl Iterator<Item = (&Object, &Record)> {

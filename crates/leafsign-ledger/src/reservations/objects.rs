@@ -372,6 +372,12 @@ impl Object {
         self.write_latency.get_smoothed().or(self.read_latency.get_smoothed())
     }
 
+    /// Returns a time that few writes exceed, or few reads if there was no write.
+    pub fn get_max_latency(&self) -> Option<Duration> {
+        let latency = self.write_latency.get_upper_bound().or(self.read_latency.get_upper_bound());
+        latency.map(|latency| latency.min(STORE_TIMEOUT))
+    }
+
     pub fn can_write(&self, now: Duration) -> bool {
         self.can_start(now) && self.find_content_since(0).is_some()
     }

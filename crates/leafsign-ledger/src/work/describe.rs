@@ -109,7 +109,7 @@ impl Applier {
                         .filter(|_| is_ready)
                         .map(|(index, _)| snapshot.describe_key(index));
                     let (keys, filter_bytes) =
-                        (keys.collect(), context.get_archive().get_filter_len());
+                        (keys.collect(), Some(context.get_archive().get_filter_len()));
                     JobOutput::Metrics(Box::new(Metrics {
                         keys,
                         filter_bytes,

@@ -63,8 +63,8 @@ pub struct Metrics {
     pub status: ReplicaStatus,
     /// Empty unless the replica is ready: it reports no figure that it cannot confirm (I6).
     pub keys: Vec<KeyStatus>,
-    /// Memory of the archive's request filters.
-    pub filter_bytes: u64,
+    /// Memory of the archive's request filters; `None` while the replica is stalled.
+    pub filter_bytes: Option<u64>,
     /// The driver adds these.
     pub stages: Vec<leafsign_flow::StageMetrics>,
 }

@@ -182,6 +182,11 @@ impl World {
             match source {
                 CopySource::Backup(backup) => self.restore_backup(node, backup),
                 CopySource::Disk(snapshot) => self.restore_disk(node, snapshot),
+                CopySource::DiskWithOldClock(snapshot) => {
+                    self.restore_disk(node, snapshot);
+                    let age_ms = self.now_ms - self.snapshots[snapshot].taken_at_ms;
+                    self.get_replica(node).clock.set_wall_offset(-(age_ms as i64), end_ms);
+                }
                 CopySource::Memory { snapshot, lag_duration_ms } => {
                     self.revert_memory(node, snapshot, lag_duration_ms)
                 }

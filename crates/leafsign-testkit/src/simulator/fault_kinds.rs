@@ -52,6 +52,12 @@ pub enum Fault {
         offset_ms: i64,
         duration_ms: u64,
     },
+    /// The running processes of `slots` finish no task of `workers` for `duration_ms`.
+    StallWorkers {
+        slots: Vec<Slot>,
+        workers: StalledWorkers,
+        duration_ms: u64,
+    },
     FailSyncs(Slot),
     FillDisk {
         slot: Slot,
@@ -145,6 +151,16 @@ pub enum Stop {
     PowerLoss,
 }
 
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum StalledWorkers {
+    /// An fsync hangs.
+    Log,
+    /// A lookup waits for the rebuild of an index.
+    Applier,
+    /// The whole disk hangs.
+    Both,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
     FlipBit,
@@ -178,6 +194,8 @@ pub struct Copies {
 pub enum CopySource {
     Backup(usize),
     Disk(SnapshotIndex),
+    /// Their wall clocks continue from the snapshot's time.
+    DiskWithOldClock(SnapshotIndex),
     /// Their wall clocks stay behind for `lag_duration_ms`.
     Memory {
         snapshot: SnapshotIndex,

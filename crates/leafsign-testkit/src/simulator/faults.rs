@@ -8,7 +8,7 @@ use leafsign_ledger::storage::{FileSystem, MemoryFileSystem, StorageError};
 use leafsign_protocol::Slot;
 use leafsign_signer::core::Input;
 
-use super::fault_kinds::{AlteredState, Damage, Fault, Stop};
+use super::fault_kinds::{AlteredState, Damage, Fault, StalledWorkers, Stop};
 use super::network::{BandwidthLimit, Cut, NodeId};
 use super::store::StoreDegradation;
 use super::world::World;
@@ -60,6 +60,9 @@ impl World {
                     .into_iter()
                     .for_each(|node| self.set_wall_clock(node, offset_ms, now_ms + duration_ms));
             }
+            Fault::StallWorkers { slots, workers, duration_ms } => slots
+                .into_iter()
+                .for_each(|slot| self.stall_workers(slot, workers, now_ms + duration_ms)),
             Fault::FailSyncs(slot) => self.break_disk(slot).set_sync_failure(true),
             Fault::FillDisk { slot, free_len } => {
                 let disk = self.break_disk(slot);
@@ -137,6 +140,9 @@ impl World {
             self.set_wall_clock(node, 0, 0);
         }
         self.replicas.values_mut().for_each(|replica| replica.suspended_until_ms = 0);
+        for slot in self.list_slots() {
+            self.stall_workers(slot, StalledWorkers::Both, 0);
+        }
         self.stores.iter_mut().for_each(|store| store.degradation = StoreDegradation::default());
         for signer in &mut self.signers {
             signer.suspended_until_ms = 0;
@@ -209,6 +215,16 @@ impl World {
                 self.signers[index].clock.set_wall_offset(offset_ms, corrected_at_ms)
             }
             _ => self.get_replica(node).clock.set_wall_offset(offset_ms, corrected_at_ms),
+        }
+    }
+
+    fn stall_workers(&mut self, slot: Slot, stalled: StalledWorkers, until_ms: u64) {
+        let Some(process) = &mut self.get_replica(NodeId::Replica(slot)).process else { return };
+        if stalled != StalledWorkers::Applier {
+            process.workers.log_stalled_until_ms = until_ms;
+        }
+        if stalled != StalledWorkers::Log {
+            process.workers.applier_stalled_until_ms = until_ms;
         }
     }
 

@@ -52,7 +52,9 @@ use rayon::prelude::*;
 
 pub use self::call::{ADMIN_TOKEN, Answer, Request};
 pub use self::client_state::CallResult;
-pub use self::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
+pub use self::fault_kinds::{
+    AlteredState, Copies, CopySource, Damage, Fault, StalledWorkers, Stop,
+};
 pub use self::network::{Cut, NodeId, Noise};
 pub use self::report::{Property, Report, SimulationSummary, Violation};
 use self::schedule::Schedule;

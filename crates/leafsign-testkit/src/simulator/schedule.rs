@@ -10,7 +10,7 @@ use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
-use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, Stop};
+use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, StalledWorkers, Stop};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, Settings, choose};
 use super::store::{ROLLED_BACK_STORE_INDEX, STORE_SETS, StoreDegradation};
@@ -64,6 +64,16 @@ const BENIGN_KINDS: &[Kind] = &[
     }),
     (35, Schedule::generate_store_degradation),
     (25, Schedule::generate_disk_failure),
+    (30, |schedule, world| {
+        let kinds = [StalledWorkers::Log, StalledWorkers::Applier, StalledWorkers::Both];
+        let (slots, workers) = (schedule.choose_slots(world), choose(&mut schedule.rng, &kinds));
+        Some(Fault::StallWorkers { slots, workers, duration_ms: schedule.rng.u64(..8000) })
+    }),
+    (15, |schedule, world| {
+        let senders = (0..world.signers.len()).map(NodeId::Signer).collect();
+        let (receivers, cut) = (schedule.choose_replicas(world), schedule.choose_cut());
+        Some(Fault::CutLinks { senders, receivers, cut, duration_ms: schedule.rng.u64(..8000) })
+    }),
     (30, Schedule::generate_upgrade),
     (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..STORE_SETS.len())))),
     (15, |schedule, _| Some(Fault::ForceMove(schedule.rng.usize(..STORE_SETS.len())))),
@@ -121,6 +131,11 @@ const COPY_KINDS: &[Kind] = &[
     (15, |schedule, world| schedule.generate_revert(world, world.list_nodes())),
     (20, Schedule::generate_drill),
     (25, Schedule::generate_clones),
+    (15, |schedule, world| {
+        let source = CopySource::DiskWithOldClock(schedule.choose_snapshot(world)?);
+        let slots = vec![schedule.choose_slot(world)];
+        schedule.generate_copies(world, slots, source, None)
+    }),
     (20, |schedule, world| {
         let (snapshot, slots) = (schedule.choose_snapshot(world)?, schedule.choose_slots(world));
         let lag_duration_ms = choose(&mut schedule.rng, &[0, 4000]);

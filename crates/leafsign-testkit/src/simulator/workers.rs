@@ -18,6 +18,10 @@ pub struct Workers {
     pub applier: Applier,
     /// Added to each fsync of the log and to each checkpoint.
     pub disk_delay_ms: u64,
+    /// The log writer finishes no task before this time.
+    pub log_stalled_until_ms: u64,
+    /// The same for the applier.
+    pub applier_stalled_until_ms: u64,
     /// The states that the applier has reached since they were last taken.
     pub applied_states: Vec<AppliedState>,
     log_writer: LogWriter,
@@ -72,6 +76,8 @@ impl Workers {
                 Rng::with_seed(seed).fill(output)
             })?,
             disk_delay_ms: 0,
+            log_stalled_until_ms: 0,
+            applier_stalled_until_ms: 0,
             applied_states: Vec::new(),
             log_writer: LogWriter::new(disk, log_files),
             rng,
@@ -159,7 +165,7 @@ impl Workers {
         completions: &mut Vec<Completion>,
     ) -> Result<(), ReplicaError> {
         let mut jobs = Vec::new();
-        while !self.log_tasks.is_empty() {
+        while due_ms >= self.log_stalled_until_ms && !self.log_tasks.is_empty() {
             let new_group =
                 (now_ms + self.disk_delay_ms + self.draw_delay_ms(), self.log_tasks.len());
             let (end_ms, task_count) = *self.log_group.get_or_insert(new_group);
@@ -170,7 +176,9 @@ impl Workers {
             completions
                 .extend(self.log_writer.run_tasks(self.log_tasks.drain(..task_count), &mut jobs)?);
         }
-        while self.apply_end_times_ms.pop_front_if(|end_ms| *end_ms <= due_ms).is_some() {
+        while due_ms >= self.applier_stalled_until_ms
+            && self.apply_end_times_ms.pop_front_if(|end_ms| *end_ms <= due_ms).is_some()
+        {
             let task = self.apply_tasks.pop_task().expect("each end time has a task");
             for output in self.run_apply_task(task)? {
                 match output {

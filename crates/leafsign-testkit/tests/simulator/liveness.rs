@@ -16,12 +16,12 @@ const FAULT_DURATION_MS: u64 = 16_000;
 /// `LIVENESS_SEED_COUNT` overrides it.
 const SEED_COUNT: u64 = 150;
 
-fn create_regional_settings(replica_count: u8) -> Settings {
+pub fn create_regional_settings(replica_count: u8) -> Settings {
     Settings { signer_count: 3, has_regions: true, ..create_tolerant_settings(replica_count) }
 }
 
 /// Sends ten requests per second through a retrying client, and returns the longest latency.
-fn measure_max_latency(world: &mut World, duration_ms: u64) -> Outcome<u64> {
+pub fn measure_max_latency(world: &mut World, duration_ms: u64) -> Outcome<u64> {
     let request_count = duration_ms / 100;
     for _ in 0..request_count {
         let request = world.create_sign_request(MAIN_KEY);

@@ -9,7 +9,6 @@ mod failover;
 mod forced_moves;
 mod interrupted_moves;
 mod kept_entries;
-mod known_issues;
 mod limits;
 mod liveness;
 mod lost_keys;
@@ -29,6 +28,7 @@ mod slowest_request;
 mod store_responses;
 mod team_limits;
 mod time_skips;
+mod unhealthy_leaders;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
 

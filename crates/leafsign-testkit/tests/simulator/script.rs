@@ -19,6 +19,9 @@ const SEED_COUNT: u64 = 4;
 /// Time for the signers to hear that a seal has ended.
 pub const UNSEAL_NOTICE_MS: u64 = 500;
 
+/// Outlasts every scenario.
+pub const FAULT_DURATION_MS: u64 = 3_600_000;
+
 pub type Outcome<T = ()> = Result<T, Violation>;
 pub type Scenario = fn(&mut World) -> Outcome;
 
@@ -122,6 +125,18 @@ pub fn try_sign(
 ) -> Outcome<bool> {
     let request = world.create_sign_request(key_name);
     Ok(matches!(world.call_signer(signer_index, request, timeout_ms)?, Some(Answer::Signature(..))))
+}
+
+/// Sends new requests until one is signed, and returns whether that took at most `timeout_ms`.
+pub fn try_sign_within(world: &mut World, timeout_ms: u64) -> Outcome<bool> {
+    let deadline_ms = world.now_ms + timeout_ms;
+    while world.now_ms < deadline_ms {
+        if try_sign(world, 0, MAIN_KEY, deadline_ms - world.now_ms)? {
+            return Ok(true);
+        }
+        world.run_for(50)?;
+    }
+    Ok(false)
 }
 
 pub fn sign(world: &mut World, key_name: &str) -> Outcome {

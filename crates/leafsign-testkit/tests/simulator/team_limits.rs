@@ -2,12 +2,26 @@
 
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::{AdminRequest, TeamUpdate};
-use leafsign_testkit::simulator::{Answer, Fault, MAIN_KEY, Request, Stop, TEAM, World};
+use leafsign_testkit::simulator::{
+    Answer, Fault, MAIN_KEY, Request, Settings, Stop, TEAM, World, run_scenario,
+};
 
-use crate::known_issues::{FAULT_DURATION_MS, observe_scenario};
 use crate::script::*;
+use crate::seals::create_tolerant_settings;
 
 const TEAM_TOKEN: TokenHash = TokenHash([77; 32]);
+
+/// Returns the result of `scenario`, which must violate none of the simulator's properties.
+fn observe_scenario<T>(scenario: fn(&mut World) -> Outcome<T>) -> T {
+    let mut result = None;
+    let settings = Settings { has_regions: true, ..create_tolerant_settings(3) };
+    let report = run_scenario(0, settings, |world| {
+        keep_signing(world, 1000)?;
+        scenario(world).map(|value| result = Some(value))
+    });
+    assert_eq!(report.violation, None);
+    result.expect("the scenario ran to its end")
+}
 
 /// Sets the `rate_limit` of [`TEAM`], and creates [`TEAM_TOKEN`].
 fn set_up_team(

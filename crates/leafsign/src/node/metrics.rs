@@ -88,7 +88,9 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     let skewed_count =
         status.clock_offsets_ms.len() as u64 + count_signers(|s| s.clock_offset_ms.is_some());
     add_gauge("skewed_nodes", "Nodes whose clocks differ too much from its own", skewed_count);
-    add_gauge("archive_filter_bytes", "Memory of the request filters", metrics.filter_bytes);
+    if let Some(filter_bytes) = metrics.filter_bytes {
+        add_gauge("archive_filter_bytes", "Memory of the request filters", filter_bytes);
+    }
     let is_damaged = status.damaged_archive_offset.is_some();
     add_gauge("archive_damaged", "1 while a record waits for a peer's copy", is_damaged.into());
     if let Some(space) = status.disk_space {

@@ -216,3 +216,23 @@ fn gives_consecutive_nonces_different_campaign_times() {
         assert_eq!(deadlines.len(), 5, "first_nonce {first_nonce}");
     }
 }
+
+#[test]
+fn ignores_a_vote_below_the_ballot_that_earlier_votes_have_won() {
+    let mut group = Group::with_leader();
+    let ids = [0, 1, 2].map(|slot| group.heads[slot].id);
+    let first = get_next_ballot(group.get_raft(1).get_vote(), ids[1]);
+    let second = get_next_ballot(first, ids[1]);
+    let last = group.get_raft(1).get_log().get_last();
+    let ahead = Some(group.propose(0, b"unsent"));
+    let create_vote = |from, ballot, last| {
+        let (mark, incarnation) = Default::default();
+        Frame { from, to: Slot(1), message: Message::Vote { ballot, last, mark, incarnation } }
+    };
+    let forbidden = Permissions { may_campaign: false, ..PERMITTED };
+    group.call_raft(1, |raft, _| raft.set_permissions(forbidden));
+    group.deliver_frame(1, create_vote(ids[2], get_next_ballot(second, ids[1]), last));
+    group.call_raft(1, |raft, _| raft.set_permissions(PERMITTED));
+    group.deliver_frame(1, create_vote(ids[0], first, ahead));
+    assert_eq!(group.get_raft(1).get_vote(), get_next_ballot(second, ids[1]));
+}

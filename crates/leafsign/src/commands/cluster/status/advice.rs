@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{ReplicaStatus, SignerStatus, StoreState, StoreStatus};
+use leafsign_protocol::operator::{
+    ReplicaStatus, SignerStatus, StalledStage, StoreState, StoreStatus,
+};
 use leafsign_protocol::signer::Readiness;
 
 use super::{ReplicaRow, State};
@@ -21,8 +23,10 @@ pub fn assess_cluster(
     };
     let slots = (0..replicas.len() as u8).map(Slot);
     let idle: Vec<_> = slots.filter(|slot| !is_voting(slot)).map(|slot| slot.to_string()).collect();
+    let (fault, stall) =
+        (describe_store_fault(stores).or(describe_head_fault(statuses)), describe_stall(statuses));
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
-        if let Some(advice) = describe_store_fault(stores).or(describe_head_fault(statuses)) {
+        if let Some(advice) = fault.or(stall) {
             return (State::Degraded, Some(advice));
         }
         if !idle.is_empty() {
@@ -39,6 +43,9 @@ pub fn assess_cluster(
         if !signers.iter().any(|signer| signer.is_connected && signer.has_session) {
             return (State::Degraded, Some("no signer has a session; start a signer.".into()));
         }
+        if let Some(advice) = describe_leader_without_signer(statuses) {
+            return (State::Degraded, Some(advice));
+        }
         return (State::Ready, None);
     }
     // The replica with the highest log would found the next epoch, so it knows the most.
@@ -49,13 +56,12 @@ pub fn assess_cluster(
     if let Some((_, _, cause)) = seals.max() {
         return (State::Sealed, Some(cause.clone()));
     }
-    let fault = describe_store_fault(stores).or(describe_head_fault(statuses));
     let has_history = statuses.iter().any(|status| status.last_log.is_some());
     let advice = match fault.filter(|_| has_history && 2 * statuses.len() > replicas.len()) {
         Some(advice) => format!("signing needs a majority of the reservation stores; {advice}"),
-        None if 2 * statuses.len() > replicas.len() => {
+        None if 2 * statuses.len() > replicas.len() => stall.unwrap_or_else(|| {
             "the replicas are starting, electing a leader, or cannot reach each other; check again.".into()
-        }
+        }),
         None if replicas.iter().any(ReplicaRow::has_version_mismatch) => {
             "replicas have another wire version than this command; use the `leafsign` of their release.".into()
         }
@@ -85,6 +91,33 @@ fn describe_head_fault(statuses: &[&ReplicaStatus]) -> Option<String> {
         // The error can quote the store's response.
         let error = head.error.as_ref()?.replace(char::is_control, " ");
         Some(format!("{} cannot vote with its head in {}: {error}.", status.id.slot, head.url))
+    })
+}
+
+/// A stalled disk explains a stalled commit, so it is named first.
+fn describe_stall(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let stalls = statuses.iter().filter_map(|status| Some((status.stall.0?, status.id.slot)));
+    stalls.min().map(|(stage, slot)| match stage {
+        StalledStage::Log => {
+            format!("the writes to the log of {slot} do not finish; check its disk.")
+        }
+        StalledStage::Applier => format!(
+            "{slot} applies no entries; check its disk, and its log for a rebuild or a repair."
+        ),
+        StalledStage::Commit => format!(
+            "the entries of the leader {slot} do not commit; check the other replicas' disks, the \
+             stores and the network."
+        ),
+    })
+}
+
+fn describe_leader_without_signer(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let leader = statuses.iter().find(|status| status.leader == Some(status.id.slot))?;
+    (!leader.signers.iter().any(|signer| signer.is_connected)).then(|| {
+        format!(
+            "no signer reaches the leader {}, so no tree is built; repair the network.",
+            leader.id.slot
+        )
     })
 }
 

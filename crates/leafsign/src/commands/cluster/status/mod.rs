@@ -207,7 +207,7 @@ fn merge_signers(statuses: &[&ReplicaStatus]) -> Vec<SignerStatus> {
 #[cfg(test)]
 mod tests {
     use leafsign_protocol::ReplicaId;
-    use leafsign_protocol::operator::{NodeVersion, Role};
+    use leafsign_protocol::operator::{NodeVersion, Role, StalledStage};
     use leafsign_protocol::signer::Readiness;
 
     use super::*;
@@ -241,6 +241,7 @@ mod tests {
             last_refused_index: None,
             suspect_keys: Vec::new(),
             head: Default::default(),
+            stall: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {
@@ -271,6 +272,36 @@ mod tests {
             let rows = vec![create_row(0, |_| {}), create_row(1, |_| {}), create_row(2, edit)];
             let warnings = ClusterStatus::combine(rows).warnings;
             assert!(warnings.len() == 1 && warnings[0].contains(expected), "{warnings:?}");
+        }
+    }
+
+    #[test]
+    fn names_a_stalled_replica() {
+        for (ready_count, expected) in [(2, "degraded"), (0, "unavailable")] {
+            let rows = (0..3).map(|slot| {
+                create_row(slot, |status| {
+                    status.stall.0 = (slot == 2).then_some(StalledStage::Log);
+                    if slot >= ready_count {
+                        status.readiness = Readiness::NotReady;
+                    }
+                })
+            });
+            let text = ClusterStatus::combine(rows.collect()).to_string();
+            let expected = format!("{expected}: the writes to the log of ledger-2 do not finish");
+            assert!(text.starts_with(&expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn is_ready_only_if_a_signer_reaches_the_leader() {
+        for (is_connected, expected) in [(true, "ready"), (false, "degraded: no signer reaches")] {
+            let rows = (0..3).map(|slot| {
+                let is_connected = is_connected || slot > 0;
+                let signer = SignerStatus { is_connected, has_session: true, ..Default::default() };
+                create_row(slot, |status| status.signers.push(signer))
+            });
+            let text = ClusterStatus::combine(rows.collect()).to_string();
+            assert!(text.starts_with(expected), "{text}");
         }
     }
 

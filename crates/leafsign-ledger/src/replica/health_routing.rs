@@ -1,0 +1,97 @@
+//! Measures whether this replica can serve, and passes that to its peers and to the placement.
+
+use std::time::Duration;
+
+use leafsign_protocol::operator::StalledStage;
+
+use super::backlog::convert_to_millis;
+use super::messages::HealthReport;
+use super::placement::LeaderView;
+use super::{Action, Phase, Replica};
+use crate::timing::STATUS_INTERVAL;
+use crate::work::{ApplyTask, Completion, Task};
+
+impl Replica {
+    /// Call it with the new actions of each step.
+    pub(super) fn record_started_tasks(&mut self, actions: &[Action]) {
+        let is_lookup = |action: &&Action| {
+            matches!(
+                action,
+                Action::Run(Task::Apply(ApplyTask::LookUp { .. } | ApplyTask::TakeSnapshot))
+            )
+        };
+        self.pending_lookup_count += actions.iter().filter(is_lookup).count();
+    }
+
+    pub(super) fn record_finished_task(&mut self, completion: &Completion) {
+        match completion {
+            Completion::Synced { .. } => self.stalls.record_progress(StalledStage::Log),
+            Completion::Applied { .. } => self.stalls.record_progress(StalledStage::Applier),
+            Completion::LookedUp { .. } | Completion::Snapshot(_) => {
+                self.pending_lookup_count -= 1;
+                self.stalls.record_progress(StalledStage::Applier)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn measure_stalls(&mut self) {
+        let next_index = self.raft.get_log().get_next_index();
+        self.stalls.record_sample(self.now.monotonic, |stage| match stage {
+            StalledStage::Log => self.raft.get_durable_count() < next_index,
+            StalledStage::Applier => self.unapplied_bytes > 0 || self.pending_lookup_count > 0,
+            StalledStage::Commit => {
+                self.raft.is_leader() && self.raft.get_commit_count() < next_index
+            }
+        });
+    }
+
+    pub(super) fn create_health_report(&self) -> HealthReport {
+        HealthReport {
+            is_blocking_peers: self.stalls.is_blocking_peers(),
+            longest_stalls_ms: self.stalls.get_longest_stalls().map(convert_to_millis),
+            has_tree_builder: self.signers.list_connected().any(|signer| signer.is_tree_builder),
+            head_latency_ms: convert_to_millis(self.stores.get_max_head_latency()),
+        }
+    }
+
+    /// Returns whether answers wait for stalled peers.
+    /// A follower needs its leader's decision, and a leader one peer's check of it (D2).
+    pub(super) fn is_blocked_by_peers(&self) -> bool {
+        let mut needed = self.peers.list_answering(self.now.monotonic).filter(|peer| {
+            self.raft.is_leader() || peer.get_slot() == self.raft.get_vote().leader.slot
+        });
+        needed.clone().next().is_some()
+            && needed.all(|peer| peer.find_health().is_some_and(|it| it.is_blocking_peers))
+    }
+
+    /// Returns how long the fastest majority of the running replicas takes to store a vote.
+    pub(super) fn estimate_vote_latency(&self) -> Duration {
+        let (now, own_latency) = (self.now.monotonic, self.stores.get_max_head_latency());
+        let voters = self.peers.list_answering(now).filter(|peer| {
+            self.peers.get_idle_duration(now, peer.get_slot()) < 3 * STATUS_INTERVAL
+                && peer.get_status().find_owned_head().is_some()
+        });
+        let peer_latencies = voters.map(|peer| match peer.find_health() {
+            Some(health) => Duration::from_millis(health.head_latency_ms.into()),
+            None => own_latency,
+        });
+        let mut latencies = Vec::from_iter(peer_latencies.chain([own_latency]));
+        latencies.sort_unstable();
+        latencies.get(usize::from(self.config.replica_count / 2)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn place_leadership(&mut self) {
+        if matches!(self.phase, Phase::Preparing(_) | Phase::Leading(_)) && self.raft.is_leader() {
+            let own = LeaderView {
+                status: self.get_peer_status(),
+                health: self.create_health_report(),
+                stall_duration: self.stalls.get_stall_duration(),
+                draining_since: self.draining_since,
+                replica_count: self.config.replica_count,
+            };
+            let Self { leader_placement, raft, peers, now, .. } = self;
+            leader_placement.place_leadership(now.monotonic, raft, peers, &own);
+        }
+    }
+}

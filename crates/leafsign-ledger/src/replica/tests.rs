@@ -1,0 +1,46 @@
+//! A replica whose workers never answer.
+
+use std::sync::Arc;
+
+use leafsign_protocol::{Ballot, ReplicaId, Slot, Term};
+
+use super::messages::{PeerFrame, PeerMessage};
+use super::peer_routing::MAX_UNAPPLIED_BYTES;
+use super::{Action, Input, Now, Replica};
+use crate::consensus::{Entry, Message};
+use crate::disk::Disk;
+use crate::storage::{FileSystem, MemoryFileSystem};
+use crate::work::{Applier, ApplyTask, Task};
+use crate::{KeyEncryptionKey, ReplicaConfig};
+
+#[test]
+fn follower_bounds_the_bytes_that_wait_for_its_applier() {
+    const PAYLOAD_BYTES: usize = 1 << 20;
+    let mut config = ReplicaConfig::new(Slot(1), 3, KeyEncryptionKey::new(&[0; 32]));
+    config.reservation_stores = vec!["store".into()];
+    let file_system: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
+    let Disk { metadata, state, archive, log, .. } =
+        Disk::open(&file_system, &config.storage, config.max_cluster_version).unwrap();
+    let applier = Applier::new(&config, file_system, (state, archive, 0), |_| {}).unwrap();
+    let mut replica = Replica::new(config, Now::default(), metadata, applier.get_summary(), log);
+
+    let sender = ReplicaId { slot: Slot(0), nonce: 0 };
+    let ballot = Ballot { term: Term { number: 1, ..Term::default() }, leader: sender };
+    let (mut previous, mut actions) = (None, Vec::new());
+    for index in 0..2 * (MAX_UNAPPLIED_BYTES / PAYLOAD_BYTES) as u64 {
+        let entry = Entry::new(previous, ballot, index, None, &vec![0; PAYLOAD_BYTES]);
+        let (entries, unmarked_count) = (vec![entry.bytes], Default::default());
+        let append = Message::Append { ballot, stream: 1, previous, entries, unmarked_count };
+        let frame = PeerFrame { sender, wall_time_ms: 0, message: PeerMessage::Consensus(append) };
+        for input in [Input::Peer(sender.slot, frame.into()), Input::Poll] {
+            replica.handle_input(Now::default(), input, &mut actions);
+        }
+        previous = Some(entry.mark);
+    }
+    let count_entries = |action: &Action| match action {
+        Action::Run(Task::Apply(ApplyTask::Apply(entries))) => entries.len(),
+        _ => 0,
+    };
+    let entry_count: usize = actions.iter().map(count_entries).sum();
+    assert_eq!(entry_count, MAX_UNAPPLIED_BYTES / PAYLOAD_BYTES);
+}
