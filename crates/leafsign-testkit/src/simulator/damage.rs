@@ -8,6 +8,8 @@ use super::network::NodeId;
 use super::workload::MAIN_KEY;
 use super::world::World;
 
+const SEGMENT_HEADER_LEN: u64 = 32;
+
 impl World {
     /// Flips a bit of the first `text` in each file of `slot` whose name starts with `file_prefix`.
     /// Returns whether a file had it.
@@ -34,7 +36,6 @@ impl World {
 
     /// Flips a bit of each blob of `blob_kind` on every replica. All must be running and intact.
     pub fn damage_blobs(&mut self, blob_kind: BlobKind) -> Result<(), StorageError> {
-        const SEGMENT_HEADER_LEN: u64 = 32;
         for replica in self.replicas.values_mut() {
             let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
             let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
@@ -50,6 +51,25 @@ impl World {
             replica.truth.is_corrupted = true;
         }
         Ok(())
+    }
+
+    /// Overwrites the last binding of `slot` with the one before, which must have the same length.
+    pub fn misplace_binding(&mut self, slot: Slot) -> Result<(), StorageError> {
+        let replica = self.get_replica(NodeId::Replica(slot));
+        let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
+        let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
+        let bindings = parse_records_at(&records, 0).flatten();
+        let bindings =
+            Vec::from_iter(bindings.filter(|(_, record)| matches!(record, Record::Binding(_))));
+        let [.., (source, _), (target, _)] = &bindings[..] else {
+            panic!("{slot} has no two bindings")
+        };
+        assert_eq!(source.len(), target.len());
+        let (offset, segment_len) = (target.start as u64, archive.get_segment_len());
+        let file = replica.disk.open_file(&Archive::format_segment_name(offset / segment_len))?;
+        replica.truth.is_corrupted = true;
+        let position = SEGMENT_HEADER_LEN + offset % segment_len;
+        file.expect("the segment exists").write_at(position, &records[source.clone()])
     }
 
     /// Returns whether every replica lacks one summary or certificate of the main key, which then

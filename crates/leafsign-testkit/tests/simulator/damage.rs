@@ -98,6 +98,20 @@ fn repairs_a_record_after_one_that_no_replica_has() {
 }
 
 #[test]
+fn answers_a_retry_after_a_majority_restarts_with_a_misplaced_record() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let [_, hidden] = sign_requests(world)?;
+        let slots = &rank_slots(world)[..2];
+        slots.iter().for_each(|slot| world.misplace_binding(*slot).unwrap());
+        kill(world, slots.iter().copied().map(NodeId::Replica).collect(), 100);
+        world.run_for(5000)?;
+        assert_signed(world, &hidden)?;
+        assert_eq!(world.list_exit_errors(), []);
+        Ok(())
+    });
+}
+
+#[test]
 fn replaces_every_disk_in_turn_while_no_replica_has_a_record() {
     assert_passes(&create_checkpointing_settings(), |world| {
         let [lost, intact] = sign_requests(world)?;

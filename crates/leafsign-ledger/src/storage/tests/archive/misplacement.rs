@@ -129,16 +129,32 @@ fn known_issue_rebuilt_index_hides_no_binding_of_release_0_3() {
     );
 }
 
-#[test]
-fn rebuilds_index_of_another_history_that_ends_with_the_same_blob() {
-    let [(disk, len), (other_disk, _)] = [(401, [1; 4]), (501, [2; 4])].map(|(number, hash)| {
+/// Returns two disks whose only chunks have another binding and the same blob, with their lengths.
+fn create_two_histories() -> [(MemoryFileSystem, u64); 2] {
+    [(401, [1; 4]), (501, [2; 4])].map(|(number, hash)| {
         let disk = MemoryFileSystem::new();
         let mut archive = open_archive(&disk, 0).unwrap();
         archive.set_history_hash(Some(hash));
         archive.append_binding(&create_binding(number, 0)).unwrap();
         archive.append_blob(1, &[0; SEGMENT_LEN as usize]).unwrap();
         (disk, fill_archive(&mut archive, 0..0))
-    });
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: another history's segment hides bindings")]
+fn known_issue_segment_of_another_history_hides_no_binding() {
+    let [(disk, len), (other_disk, _)] = create_two_histories();
+    for name in list_files(&other_disk, "archive-0") {
+        replace_file(&disk, &name, &read_file(&other_disk, &name));
+    }
+    let result = open_archive(&disk, len).and_then(|archive| find_number(&archive, 401));
+    assert!(!matches!(result, Ok(None)), "known issue: another history's segment hides bindings");
+}
+
+#[test]
+fn rebuilds_index_of_another_history_that_ends_with_the_same_blob() {
+    let [(disk, len), (other_disk, _)] = create_two_histories();
     let [name] = &list_files(&other_disk, "archive-index")[..] else { panic!("expected one run") };
     replace_file(&disk, name, &read_file(&other_disk, name));
     assert!(find_number(&open_archive(&disk, len).unwrap(), 401).unwrap().is_some());
