@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use leafsign_ledger::state::EXTENSION_4_VERSION;
 use leafsign_lms::{HssPublicKey, HssSignature, SignError, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::signer::SignRequest;
@@ -225,7 +226,15 @@ impl Checker {
             skipped_by_faulty_tree,
             ..
         } = *status;
-        let used_count = used.count() as u64;
+        let mut used_count = used.count() as u64;
+        // A ledger that release 0.3.0 must be able to apply logs no check of the counters.
+        if used_count > spent + skipped_by_restore
+            && self.causes.has_altered_state
+            && self.history.get_outline(observation.mark).cluster_version < EXTENSION_4_VERSION
+        {
+            used_count = 0;
+            self.count_event("exemption.AlteredCountersBeforeVersion4");
+        }
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
         let is_correct = spent + skipped + leased + remaining == capacity
             && spent + skipped_by_restore >= used_count
