@@ -17,4 +17,4 @@ Such an entry has up to 11 more bytes, and the leader and each replica read thre
 
 ## Tests
 
-`reports_no_altered_counter` in the simulator, whose checker no longer has the exemption.
+`reports_no_altered_counter` in the simulator, whose checker now exempts only a ledger before cluster version 4: release 0.3.0 could not apply the check.

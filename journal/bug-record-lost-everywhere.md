@@ -34,6 +34,7 @@ Each checkpoint writes one more file, with about 13 bytes per binding of the lat
 
 - A key cannot sign with a tree whose summary or certificate is lost. The simulator counts that as `TreeRecordLost`, and still requires every replica to be ready.
 - A search that could match a lost record gets 503, and no backup passes one.
+- Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.
 - If the record's index is lost too, no placeholder is made, as any request could be in it.
 
 ## Tests

@@ -4,7 +4,7 @@ Model-made tests of release 0.3.0 found these cases on real processes.
 
 | how it showed | cause | fix |
 |---|---|---|
-| A damaged replica on a disk that was 70% full exited with ENOSPC at every start. | The quarantine stayed whole until the copy had finished. | When space is short, the copy removes quarantined indexes, and each quarantined segment whose bytes it has received. |
+| A damaged replica on a disk that was 70% full exited with ENOSPC at every start. | The quarantine stayed whole until the copy had finished. | When space is short, the copy removes quarantined indexes, and each quarantined segment whose bytes it has received. If the copy is dropped, those segments move back. |
 | One block of the log, a small file or the archive's end that read with EIO stopped every start. | Only a wrong checksum counted as damage. | An unreadable file quarantines the directory, and an unreadable watermark is removed. A start reads the archive's last block. |
 | An empty replica stayed empty beside three healthy peers. | Its nearest source hung. The catch-up gave up at its first timeout, and the next one chose the same source. | A catch-up tries every ready peer before it gives up. |
 | A replica on a disk from before a move could not vote once the retired stores were offline. | It looked for its head only where its own state named it. | While it commits nothing and a peer has applied a later move, it starts from the configured stores, as an empty replica does. |

@@ -384,4 +384,5 @@ Another replica with the same log had applied index 125. Preferring it as the fo
 |---|---|
 | `LostInRestore`, `VoidedByRestore`, `RevocationLostInRestore` | A restore lost the binding or the revocation, or voided a binding of release 0.2.0. |
 | `UnreportedStoreRollback` | A store was rolled back, and the ledger went on without `--stores-lost`. This is the only exemption for a reused leaf. |
+| `AlteredCountersBeforeVersion4` | A status comes from a run with altered memory, before the cluster version that checks the counters. |
 | `TreeRecordLost` | Every replica is ready, and none has one summary or certificate of the main key, which cannot sign. |
