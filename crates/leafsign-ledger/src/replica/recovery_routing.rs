@@ -160,8 +160,10 @@ impl Replica {
         let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
         let result = self.check_coordinator(is_bootstrap).and_then(|()| match &mut self.phase {
             Phase::Recovering(cold_start) => cold_start.start_attempt(
-                self.now.monotonic,
+                self.now,
                 self.stores.get_objects(),
+                &self.config,
+                self.summary.placement.as_deref(),
                 caller,
                 recovery,
             ),
@@ -196,20 +198,13 @@ impl Replica {
             return;
         }
         let Some(nodes) = self.create_node_report() else { return };
-        let Self { phase: Phase::Recovering(cold_start), config, raft, marks, stores, now, .. } =
-            self
+        let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, now, .. } = self
         else {
             return;
         };
         let (log, objects) = (raft.get_log(), stores.get_objects());
-        match cold_start.advance_attempt(ColdStartContext {
-            now: *now,
-            config,
-            log,
-            marks,
-            objects,
-            nodes,
-        }) {
+        match cold_start.advance_attempt(ColdStartContext { now: *now, log, marks, objects, nodes })
+        {
             Some(ColdStartEvent::Answer(caller, result)) => {
                 self.answer_caller(caller, result, actions)
             }
@@ -230,13 +225,13 @@ impl Replica {
 
     /// Returns `None` if the log or the head has changed since the epoch was planned.
     fn start_epoch(&mut self, new_epoch: NewEpoch) -> Option<()> {
-        let NewEpoch { vote, voters, previous, version, decisions } = new_epoch;
+        let NewEpoch { vote, head_address, voters, previous, version, decisions } = new_epoch;
         let kept_count = previous.map_or(0, |mark| mark.position.index + 1);
         let is_planned = self.raft.get_log().can_continue(previous)
             && self.raft.get_commit_count() <= kept_count
             && self.raft.get_vote() <= vote
             && voters.contains(&vote.leader);
-        let head = is_planned.then(|| self.stores.adopt_claim(vote))??;
+        let head = is_planned.then(|| self.stores.adopt_claim(vote, head_address))??;
         tracing::warn!(epoch = %vote.term.epoch, "starting a new epoch");
         let batch =
             Batch { version, wall_time_ms: self.now.wall_time_ms, elapsed_us: 0, decisions };

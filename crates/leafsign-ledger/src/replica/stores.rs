@@ -221,10 +221,10 @@ impl Stores {
         self.head.abandon_head()
     }
 
-    /// Returns to the configured stores, and adopts the head that a cold start has claimed there.
-    pub fn adopt_claim(&mut self, vote: Ballot) -> Option<StoredHead> {
+    /// Returns to the configured stores, and adopts the head that a cold start has claimed at `address`.
+    pub fn adopt_claim(&mut self, vote: Ballot, address: ObjectAddress) -> Option<StoredHead> {
         self.select_placement(None);
-        self.select_head(self.configured.get_head_address(self.slot));
+        self.select_head(address);
         self.head.adopt_claim(&self.objects, vote)
     }
 

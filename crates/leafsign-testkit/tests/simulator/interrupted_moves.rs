@@ -126,3 +126,19 @@ fn inherits_nothing_into_a_destination_that_was_used() {
         assert_refused(reply.unwrap(), "--stores-lost");
     }
 }
+
+/// No ceiling rises before every new store is filled.
+#[test]
+#[should_panic(expected = "known issue: signing stops while one new store cannot be filled")]
+fn known_issue_signing_continues_while_one_new_store_refuses_the_fill() {
+    let are_all_signed = crate::divergence::run_to_result(|world| {
+        stall_fill(world, DESTINATION, vec![5], 60_000)?;
+        for _ in 0..300 {
+            if !try_sign(world, 0, MAIN_KEY, 5000)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    });
+    assert!(are_all_signed, "known issue: signing stops while one new store cannot be filled");
+}

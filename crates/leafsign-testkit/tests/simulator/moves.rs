@@ -3,7 +3,7 @@
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    Build, CopySource, Fault, MAIN_KEY, NodeId, Settings, Stop, World, run_scenario,
+    Build, CopySource, Cut, Fault, MAIN_KEY, NodeId, Settings, Stop, World, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -283,4 +283,35 @@ fn names_the_store_that_refuses_the_head_of_a_restore_s_coordinator() {
         world.end_faults();
         recover_restored(world).map(drop)
     });
+}
+
+#[test]
+fn resumed_coordinator_does_not_claim_the_stores_again() {
+    for (delay_ms, take_over) in [30, 100].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let report = run_scenario(delay_ms, create_settings(), |world| {
+            keep_signing(world, 500)?;
+            world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+            wait_for_seal(world)?;
+            world.run_for(8000)?;
+            let mut request = RestoreRequest { take_over, ..world.create_restore_request() };
+            request.abandoned_replicas.0.extend(world.list_slots().iter().map(Slot::to_string));
+            // At the snapshot, the attempt still waits for this store.
+            world.set_latency(NodeId::Replica(Slot(0)), NodeId::Store(2), 100);
+            world.send_to_replica(Slot(0), OperatorRequest::PrepareRestore(request));
+            world.run_for(delay_ms)?;
+            world.inject_fault(Fault::TakeSnapshot);
+            world.set_latency(NodeId::Replica(Slot(0)), NodeId::Store(2), 0);
+            world.run_for(500)?;
+            recover_restored(world)?;
+            keep_signing(world, 1500)?;
+            let nodes = vec![NodeId::Replica(Slot(0))];
+            // It reads the stores before it hears of a later log.
+            cut_links(world, world.list_nodes(), nodes.clone(), Cut::Drop, 3000);
+            world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+            world.run_for(3000)?;
+            assert!(try_sign(world, 0, MAIN_KEY, 3000)?, "the ledger has stopped");
+            Ok(())
+        });
+        assert_eq!(report.violation, None, "delay_ms {delay_ms}, take_over {take_over}");
+    }
 }

@@ -184,6 +184,35 @@ fn refuses_a_move_to_a_second_url_of_a_new_or_current_store() {
 }
 
 #[test]
+fn refill_works_between_a_move_and_its_rolling_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut recorded = RecordedCluster::start();
+    set_spec_stores(&mut recorded, &list_directory_stores(directory.path()));
+    recorded.run_shell(MOVE);
+    recorded.fixture.cluster.wait_until_ready();
+    let replicas = &recorded.fixture.cluster.ledgers;
+    replicas.iter().for_each(|node| node.pause());
+    recorded.run_shell(&format!("rm '{}'/*/*", directory.path().display()));
+    replicas.iter().for_each(|node| node.resume());
+    recorded.wait_for_status("", "--stores-lost");
+    recorded.run_shell("leafsign cluster refill-stores --stores-lost");
+    recorded.assert_nothing_lost();
+    assert!(directory.path().join("2/head-2").exists());
+}
+
+#[test]
+fn refills_one_store_after_another_without_a_pause() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut recorded = RecordedCluster::start_with_directories(directory.path());
+    let (epoch, parent) = (recorded.get_epoch(), directory.path().display());
+    for index in [0, 1, 2, 0, 1, 2] {
+        recorded.run_shell(&format!("mv '{parent}/{index}' \"$(mktemp -d -p '{parent}')\""));
+        recorded.run_shell("leafsign cluster refill-stores");
+    }
+    recorded.assert_resumed(epoch);
+}
+
+#[test]
 fn moves_a_head_between_the_same_stores() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());

@@ -19,7 +19,9 @@ use crate::consensus::Log;
 use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
-use crate::reservations::{Head, Objects};
+use crate::reservations::{
+    Head, ObjectAddress, Objects, Record, StoreLayout, StorePlacement, compute_store_ids,
+};
 use crate::state::{Decision, LedgerState};
 use crate::timing::{HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, OPERATOR_TIMEOUT, STEP_TIMEOUT};
 use crate::work::Caller;
@@ -29,6 +31,10 @@ use crate::{ReplicaConfig, ReplicaError};
 #[derive(Clone, Debug)]
 pub struct ColdStart {
     lost_since: Duration,
+    /// The replica's configuration, with the stores of the latest attempt.
+    config: Arc<ReplicaConfig>,
+    /// Whether those are the log's stores, and not the configured ones.
+    follows_log: bool,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
     /// Of the latest complete read.
@@ -55,7 +61,6 @@ struct StoredMark {
 /// The parts of the replica that a cold start uses.
 pub struct ColdStartContext<'a> {
     pub now: Now,
-    pub config: &'a ReplicaConfig,
     pub log: &'a Log,
     pub marks: &'a mut Marks,
     pub objects: &'a mut Objects,
@@ -73,6 +78,8 @@ pub enum ColdStartEvent {
 #[derive(Clone, Debug)]
 pub struct NewEpoch {
     pub vote: Ballot,
+    /// Of the leader's claimed head.
+    pub head_address: ObjectAddress,
     pub voters: Vec<ReplicaId>,
     /// The last entry that it keeps.
     pub previous: Option<Mark>,
@@ -84,7 +91,9 @@ pub struct NewEpoch {
 struct Attempt {
     recovery: Recovery,
     caller: Caller,
-    started_at: Duration,
+    started_at: Now,
+    /// The highest epoch that the stores had shown before the request, if they had been read.
+    known_epoch: Option<Epoch>,
     kept: Option<Arc<KeptHistory>>,
     step: Step,
     deadline: Duration,
@@ -122,6 +131,8 @@ impl ColdStart {
         let stores = ClaimedStores::new(&config.get_store_layout());
         Self {
             lost_since: now,
+            config: Arc::new(config.clone()),
+            follows_log: false,
             stores,
             stored_mark: None,
             stores_report: StoresReport::default(),
@@ -172,8 +183,10 @@ impl ColdStart {
     /// Starts an attempt, which then needs [`Self::set_snapshot`].
     pub fn start_attempt(
         &mut self,
-        now: Duration,
+        started_at: Now,
         objects: &Objects,
+        config: &ReplicaConfig,
+        placement: Option<&StorePlacement>,
         caller: Caller,
         recovery: Recovery,
     ) -> Result<(), OperatorError> {
@@ -181,12 +194,35 @@ impl ColdStart {
         if self.attempt.as_ref().is_some_and(|attempt| !matches!(attempt.step, Step::Prepared(_))) {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
+        let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill));
+        let moved_config = placement.filter(|it| is_refill && self.has_moved_to(it));
+        let moved_config = moved_config.and_then(|it| replace_stores(config, &it.layout));
+        let follows_log = moved_config.is_some();
+        let config = moved_config.unwrap_or_else(|| config.clone());
+        if config.get_store_layout() != self.config.get_store_layout() {
+            *self = Self { lost_since: self.lost_since, follows_log, ..Self::new(now, &config) };
+        }
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
+        let known_epoch =
+            self.stored_mark.map(|_| self.stores_report.find_highest_epoch().unwrap_or_default());
         self.attempt =
-            Some(Attempt { recovery, caller, started_at: now, kept: None, step, deadline });
+            Some(Attempt { recovery, caller, started_at, known_epoch, kept: None, step, deadline });
         self.snapshot = None;
         Ok(())
+    }
+
+    /// Returns whether the stores in use are those of `placement`, or were retired in their favour. A
+    /// move changes no configuration, so a refill before the next restart must follow the log.
+    fn has_moved_to(&self, placement: &StorePlacement) -> bool {
+        let store_ids = compute_store_ids(&placement.layout.record_urls);
+        let is_retired = |record: &Arc<Record>| {
+            record.generation <= placement.generation
+                && record.successor_urls.as_deref().map(compute_store_ids).as_ref()
+                    == Some(&store_ids)
+        };
+        placement.pending_move.is_none()
+            && (self.follows_log || self.stores_report.moved_records.iter().any(is_retired))
     }
 
     pub fn set_snapshot(&mut self, state: LedgerState) {
@@ -203,7 +239,7 @@ impl ColdStart {
 
     pub fn advance_attempt(&mut self, mut context: ColdStartContext<'_>) -> Option<ColdStartEvent> {
         let mut attempt = self.attempt.take()?;
-        let (caller, slot) = (attempt.caller, context.config.slot);
+        let (caller, slot) = (attempt.caller, self.config.slot);
         let describe_store = |(url, error)| format!(" {url}: {error}.");
         let error = match self.advance_step(&mut attempt, &mut context) {
             Ok(Some(event)) => {
@@ -252,6 +288,12 @@ impl ColdStart {
                     if let Recovery::Restore { is_dry_run: true, .. } = attempt.recovery {
                         let reply = OperatorReply::RecoveryPlan(Box::new(plan.description));
                         return Ok(Some(ColdStartEvent::Answer(attempt.caller, Ok(reply))));
+                    }
+                    // A resumed snapshot can continue this attempt after a later one has finished.
+                    if let Some(epoch) = report.stores.find_highest_epoch()
+                        && attempt.known_epoch.is_some_and(|known| known < epoch)
+                    {
+                        check_progress(ClaimProgress::Overtaken(epoch))?;
                     }
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
                     Step::ClaimingHeads(self.create_claim(context, plan, report.stores)?)
@@ -303,11 +345,12 @@ impl ColdStart {
         stores.loss = find_stored_loss(&stores, &kept.state, context)?;
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
         let epoch = claim.map_or_else(
-            || choose_epoch(context.now, &report, &attempt.recovery),
+            || choose_epoch(attempt.started_at, &report, &attempt.recovery),
             Claim::get_epoch,
         );
-        let recovery = attempt.recovery.advance_time(context.now.monotonic - attempt.started_at);
-        let plan = plan_recovery(&report, &kept, &recovery, epoch, context.config)?;
+        let recovery =
+            attempt.recovery.advance_time(context.now.monotonic - attempt.started_at.monotonic);
+        let plan = plan_recovery(&report, &kept, &recovery, epoch, &self.config)?;
         Ok((report, plan))
     }
 
@@ -335,7 +378,7 @@ impl ColdStart {
         if let Some(kept) = attempt.kept.as_ref().filter(|_| kept_count == known_count) {
             return Ok(kept.clone());
         }
-        let max_version = context.config.max_cluster_version;
+        let max_version = self.config.max_cluster_version;
         let kept = KeptHistory::new(LedgerState::clone(applied), log, kept_count, max_version);
         Ok(attempt.kept.insert(Arc::new(kept.map_err(AttemptError::Failed)?)).clone())
     }
@@ -370,7 +413,7 @@ impl ColdStart {
         plan: Plan,
         StoresReport { inherited_record, .. }: StoresReport,
     ) -> Result<Claim, AttemptError> {
-        let (slot, entropy) = (context.config.slot, context.now.entropy);
+        let (slot, entropy) = (self.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
         let vote = vote.ok_or_else(|| create_own_head_error(slot))?;
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
@@ -386,6 +429,7 @@ impl ColdStart {
     ) -> ColdStartEvent {
         let new_epoch = NewEpoch {
             vote: claim.vote,
+            head_address: self.config.get_store_layout().get_head_address(self.config.slot),
             voters: self.stores.list_voters(context.objects, claim),
             previous: attempt.kept.as_ref().and_then(|kept| kept.get_last_mark()),
             version: plan.version,
@@ -409,6 +453,14 @@ impl RecoveryError {
     fn needs_stores(&self) -> bool {
         matches!(self, Self::Sealed(SealCause::StoresUnavailable) | Self::NeedsAllStores)
     }
+}
+
+/// Returns `config` with the stores of `layout`, unless a head is outside its records' stores.
+fn replace_stores(config: &ReplicaConfig, layout: &StoreLayout) -> Option<ReplicaConfig> {
+    let StoreLayout { record_urls, head_urls } = layout.resolve_urls(&config.reservation_stores);
+    let indexes = head_urls.iter().map(|url| record_urls.iter().position(|other| other == url));
+    let head_stores = indexes.collect::<Option<_>>()?;
+    Some(ReplicaConfig { reservation_stores: record_urls, head_stores, ..config.clone() })
 }
 
 fn create_own_head_error(slot: Slot) -> AttemptError {
@@ -449,6 +501,7 @@ fn find_stored_loss(
 }
 
 /// Returns an epoch above every known one, and above the receipt's even if no node remembers it.
+/// `now` is the time of the request, so that a resumed snapshot stays below every later cold start.
 fn choose_epoch(now: Now, report: &ClusterReport, recovery: &Recovery) -> Epoch {
     let receipt = match recovery {
         Recovery::Restore { request, .. } => request.earlier_receipt.as_ref(),
