@@ -8,13 +8,15 @@ use leafsign_protocol::operator::Checkpoint;
 use super::checkpoint::decode_checkpoint;
 use super::keys::list_keys;
 use super::{Backup, Generation, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
-use crate::disk::{Metadata, write_checkpoint, write_metadata};
+use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
 use crate::storage::{
     Archive, FileSystem, Record, StorageError, StorageOptions, get_whole_records_len,
     parse_records_at,
 };
 use crate::{KeyEncryptionKey, ReplicaError};
 
+/// Exists while a restore writes to a data directory.
+pub(super) const RESTORE_MARKER: &str = "unfinished-restore";
 const VERSION_1_HEADER_LEN: u64 = 16;
 const VERSION_1_READ_LEN: u64 = 8 << 20;
 
@@ -87,10 +89,16 @@ impl Backup {
         target: Arc<dyn FileSystem>,
         options: &StorageOptions,
     ) -> Result<()> {
-        if let Some(name) = target.list_files()?.first() {
+        let mut names = target.list_files()?;
+        let is_interrupted = names.extract_if(.., |name| name == RESTORE_MARKER).count() > 0;
+        // A replica that has run here has left other files, and its data must stay.
+        if let Some(name) = names.iter().find(|name| !(is_interrupted && is_restored_file(name))) {
             return Err(refuse(format!("the data directory is not empty: it holds {name}")));
         }
         let copy_files = || {
+            names.iter().try_for_each(|name| target.remove_file(name))?;
+            target.create_file(RESTORE_MARKER)?;
+            target.sync_directory()?;
             let checkpoint = self.read_checkpoint(generation)?;
             let mut archive = Archive::open(target.clone(), options, 0)?;
             self.read_records(generation, |records, offset| {
@@ -103,7 +111,9 @@ impl Backup {
             archive.wait_for_indexes()?;
             write_checkpoint(&*target, Some(&checkpoint))?;
             // Last: a replica treats data without metadata as damaged.
-            write_metadata(&*target, &Metadata::default())
+            write_metadata(&*target, &Metadata::default())?;
+            target.remove_file(RESTORE_MARKER)?;
+            Ok(target.sync_directory()?)
         };
         copy_files().inspect_err(|_| {
             target.list_files().iter().flatten().for_each(|name| _ = target.remove_file(name));

@@ -69,6 +69,28 @@ fn restore_generation(disk: &MemoryFileSystem, number: Option<u64>) -> Result<u6
     Ok(len)
 }
 
+#[test]
+fn replaces_only_the_files_of_an_interrupted_restore() {
+    let (backup, target) = (open_backup(&create_backup_disk(1)).unwrap(), MemoryFileSystem::new());
+    let options = StorageOptions { archive_segment_len: SEGMENT_LEN, ..Default::default() };
+    let generation = backup.select_generation(None).unwrap();
+    let restore = || backup.restore_into(generation, Arc::new(target.clone()), &options);
+    restore().unwrap();
+    let expected_names = target.list_files().unwrap();
+    assert!(!expected_names.contains(&restore::RESTORE_MARKER.into()));
+    for (has_marker, has_metadata) in [(false, true), (true, true), (false, false), (true, false)] {
+        if has_marker {
+            target.create_file(restore::RESTORE_MARKER).unwrap();
+        }
+        if !has_metadata {
+            target.remove_file("metadata").unwrap();
+        }
+        assert_eq!(restore().is_ok(), has_marker && !has_metadata);
+        target.remove_file(restore::RESTORE_MARKER).unwrap();
+    }
+    assert_eq!(target.list_files().unwrap(), expected_names);
+}
+
 fn verify_latest(disk: &MemoryFileSystem, key: &KeyEncryptionKey) -> Result<Verification> {
     let backup = open_backup(disk)?;
     backup.verify_generation(backup.select_generation(None)?, Some(key))

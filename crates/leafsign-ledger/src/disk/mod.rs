@@ -239,6 +239,13 @@ fn create_metadata(file_system: &dyn FileSystem) -> Result<Metadata, ReplicaErro
 
 /// Returns whether a replica has written the file `name`, unless that is the metadata. A replica
 /// never renames or removes a file of anyone else.
+/// Returns whether a restore writes `name` before the metadata.
+pub(crate) fn is_restored_file(name: &str) -> bool {
+    let final_name = get_final_name(name);
+    let is_unfinished_metadata = final_name == METADATA_FILE && name != final_name;
+    final_name == CHECKPOINT_FILE || Archive::is_own_file(final_name) || is_unfinished_metadata
+}
+
 fn is_data_file(name: &str) -> bool {
     let name = get_final_name(name);
     [CHECKPOINT_FILE, replacement::FILE_NAME].contains(&name)

@@ -90,6 +90,12 @@ impl Replica {
                 let error = OperatorError::Refused(format!("the ledger is sealed: {cause}"));
                 return self.answer_caller(caller, Err(error), actions);
             }
+            // The request depends on the state, which an empty replica lacks.
+            OperatorRequest::RefillStores { .. } | OperatorRequest::MoveStores { .. }
+                if self.summary.header.cluster_version == 0 =>
+            {
+                false
+            }
             OperatorRequest::RefillStores { are_stores_lost } => self
                 .propose_for(caller, self.create_store_request(None, are_stores_lost, certificate)),
             OperatorRequest::MoveStores { urls, options: Appended(options) } => {
@@ -193,7 +199,8 @@ impl Replica {
     }
 
     pub(super) fn answer_awaited_epoch(&mut self, actions: &mut Vec<Action>) {
-        let Some(&AwaitedEpoch { epoch, deadline, .. }) = self.awaited_epoch.as_ref() else {
+        let Some(&AwaitedEpoch { epoch, deadline, ref reply, .. }) = self.awaited_epoch.as_ref()
+        else {
             return;
         };
         let applied_epoch = self.summary.header.epoch;
@@ -213,6 +220,8 @@ impl Replica {
             {
                 Some(format!("the ledger is sealed again before epoch {epoch} served: {cause}"))
             }
+            // After a restore, the peers may copy the whole archive. The caller has its own timeout.
+            _ if matches!(reply, OperatorReply::Done) => return,
             _ if self.now.monotonic > deadline => Some(format!(
                 "epoch {epoch} did not serve within {OPERATOR_TIMEOUT:?}; check `leafsign cluster status`"
             )),

@@ -199,9 +199,14 @@ async fn recover_restored(
     if let Err(error) =
         operator.call_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch }).await
     {
+        let token_text = admin_token.map_or(String::new(), |token| {
+            format!(
+                "\nIf it has taken effect, this is the new admin token, shown only now:\n{token}"
+            )
+        });
         bail!(
             "{}. The restore may have taken effect, so {} is now the latest receipt. If the ledger \
-             is still sealed, run the command again",
+             is still sealed, run the command again{token_text}",
             operator.insert_config_path(&error.to_string()),
             quote_path(&receipt_path)
         );

@@ -9,7 +9,7 @@ use leafsign_testkit::cluster::{WAIT_TIMEOUT, wait_until};
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use leafsign_testkit::s3::{FaultProxy, S3Server, StoreFault};
 
-use crate::signing_fixture::Fixture;
+use crate::signing_fixture::{Fixture, create_builder};
 
 #[test]
 fn finishes_although_an_upload_outlasts_the_timeout_of_an_export() {
@@ -64,9 +64,35 @@ fn retries_a_stalled_upload_like_any_stalled_request() {
     );
 }
 
-/// Each batch adds more than 1 MiB of annotations.
+#[test]
+fn records_a_backup_whose_checkpoint_has_left_the_log_in_memory() {
+    let builder = create_builder()
+        .ledger_toml("log_retention_len = 1048576\ntiming.checkpoint_interval_ms = 500");
+    let (fixture, server) = (Fixture::start_with(builder, "h10w2/h15w2"), S3Server::start());
+    let proxy = FaultProxy::start(&server);
+    proxy.set_fault(StoreFault::Slow(Duration::from_secs(1)));
+    let url = proxy.get_store_url("backup");
+    let backup = fixture.cluster.spawn_command(["cluster", "backup", "--output", &url]);
+    // The second request is an upload, so the command has its checkpoint.
+    wait_until("an upload starts", || (proxy.get_counters().request_count >= 2).then_some(()));
+    backup.pause();
+    grow_archive(&fixture, 6);
+    // Only a checkpoint lets a replica compact its log.
+    fixture.cluster.ledgers.iter().for_each(|ledger| ledger.wait_for_checkpoint());
+    proxy.set_fault(StoreFault::None);
+    backup.resume();
+    assert!(backup.wait_for_exit().success());
+    assert_eq!(fixture.run_json("key status key")["backed_up"], true, "{}", backup.read_log());
+}
+
 fn start_with_archive(batch_count: usize) -> Fixture {
     let fixture = Fixture::start("h10w2/h15w2");
+    grow_archive(&fixture, batch_count);
+    fixture
+}
+
+/// Each batch adds more than 1 MiB of annotations.
+pub fn grow_archive(fixture: &Fixture, batch_count: usize) {
     let annotations: Attributes =
         (0..8).map(|index| (index.to_string(), "x".repeat(256))).collect();
     let client = fixture.client.with_annotations(annotations).unwrap();
@@ -79,5 +105,4 @@ fn start_with_archive(batch_count: usize) -> Fixture {
         let results = fixture.runtime.block_on(client.sign_batch("key", &requests)).unwrap();
         assert!(results.iter().all(Result::is_ok));
     }
-    fixture
 }

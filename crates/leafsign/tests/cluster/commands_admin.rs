@@ -284,3 +284,16 @@ fn lost_reply_creates_no_second_token() {
     assert_eq!(list_tokens().len(), 1);
     fixture.run_shell(&format!("LEAFSIGN_TOKEN={} leafsign key list", token.token));
 }
+
+#[test]
+fn empty_replica_gives_no_final_answer_to_a_move() {
+    let fixture = Fixture::start("h5w4");
+    let (cluster, ledger) = (&fixture.cluster, fixture.cluster.get_ledger(0));
+    cluster.ledgers.iter().for_each(|ledger| ledger.kill());
+    ledger.wipe_data();
+    ledger.start();
+    let spec_path = cluster.directory().join("spec.toml");
+    let error =
+        fixture.find_error(&format!("leafsign cluster move-stores {spec_path:?} --timeout 3"));
+    assert!(!error.as_ref().unwrap().contains("finish the upgrade"), "{error:?}");
+}

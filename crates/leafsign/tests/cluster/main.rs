@@ -38,6 +38,7 @@ mod recovery_moves;
 mod recovery_rollbacks;
 mod recovery_stores;
 mod repeated_random;
+mod restores_slow;
 mod revocations;
 mod roles;
 mod rolling_upgrade;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
@@ -29,6 +29,9 @@ use crate::time::format_time;
 /// Attempts of a single backup, each of which may fail because its replica stops.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A replica is unavailable for recording a backup while it looks an old checkpoint's entry up on
+/// its disk, or elects a leader.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A single backup reads all its objects, and can be interrupted after those that a continuous one
 /// reads in this time.
@@ -371,8 +374,15 @@ impl ReplicaSource<'_> {
 
     async fn record_backup(&self, checkpoint: &Checkpoint) {
         let Checkpoint { mark, wall_time_ms, .. } = *checkpoint;
-        let request = OperatorRequest::RecordBackup { checkpoint: mark, wall_time_ms };
-        if let Err(error) = self.operator.call_replica(self.slot, request).await {
+        let deadline = Instant::now() + RECORD_TIMEOUT;
+        let result = loop {
+            let request = OperatorRequest::RecordBackup { checkpoint: mark, wall_time_ms };
+            match self.operator.call_replica(self.slot, request).await {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => break result,
+            }
+        };
+        if let Err(error) = result {
             eprintln!("warning: the backup is complete, but the ledger did not record it: {error}");
         }
     }

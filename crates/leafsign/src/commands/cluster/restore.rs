@@ -20,7 +20,7 @@ use crate::time::format_time;
 pub struct Args {
     #[command(flatten)]
     source: SourceOptions,
-    /// The replica's `data_dir`, which must be empty or absent
+    /// The replica's `data_dir`, which must be empty, absent or left by an interrupted restore
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// If given, the restore is refused while the ledger serves
@@ -34,7 +34,8 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         ensure!(
             matches!(status.state, State::Sealed | State::Unavailable),
             "the ledger serves, so it needs no restore: a replica with an empty data directory \
-             rejoins by itself"
+             rejoins by itself. To restore into a spare directory, omit --operator-config and \
+             unset LEAFSIGN_OPERATOR_CONFIG"
         );
     }
     let data_dir_name = args.data_dir.display();

@@ -1,0 +1,52 @@
+//! Restores whose data reaches the other replicas slowly.
+
+use leafsign_testkit::cluster::{Node, wait_until};
+use leafsign_testkit::faults::network::Network;
+
+use crate::backups_uploads::grow_archive;
+use crate::signing_fixture::{Fixture, create_builder};
+
+const RECOVER: &str = "leafsign recover --restored --yes --replace-admin-tokens";
+
+/// Restores a backup of 6 MB on one replica, and limits the loopback interface to 4 Mbit/s.
+fn start_restored_cluster() -> (Fixture, Network) {
+    let network = Network::enter_namespace();
+    let options = "--params h10w2/h10w2 --hash sha256-192 --max-rate 10000";
+    let fixture = Fixture::start_with_key(create_builder().signer_count(1), options);
+    grow_archive(&fixture, 6);
+    fixture.run_shell("leafsign cluster backup --output-directory backup");
+    let cluster = &fixture.cluster;
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    let data_dir = &cluster.get_ledger(0).data_dir;
+    fixture.run_shell(&format!("leafsign cluster restore --backup backup --data-dir {data_dir:?}"));
+    cluster.ledgers.iter().for_each(Node::start);
+    wait_until("the replicas hear each other", || {
+        fixture.is_successful("leafsign recover --restored --dry-run").then_some(())
+    });
+    fixture.run_shell(
+        "ip link set lo mtu 1500; tc qdisc add dev lo root tbf rate 4mbit burst 32k latency 100ms",
+    );
+    (fixture, network)
+}
+
+fn check_admin_token(fixture: &Fixture, output: &str) {
+    let token = output.split_whitespace().find(|word| word.starts_with("leafsign_")).expect(output);
+    fixture.run_shell("tc qdisc del dev lo root");
+    fixture.cluster.wait_until_ready();
+    fixture.run_shell(&format!("LEAFSIGN_TOKEN={token} leafsign team list"));
+}
+
+#[test]
+fn restore_waits_for_the_copies_until_its_timeout() {
+    let (fixture, _network) = start_restored_cluster();
+    check_admin_token(&fixture, &fixture.run_shell(&format!("{RECOVER} --timeout 140")));
+}
+
+#[test]
+fn restore_that_times_out_prints_its_admin_token() {
+    let (fixture, _network) = start_restored_cluster();
+    let error =
+        fixture.find_error(&format!("{RECOVER} --timeout 15")).expect("the copies take over 25 s");
+    check_admin_token(&fixture, &error);
+}
