@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::quarantine::{
     HistoryEpochs, list_renamed_files, remove_copied_files, remove_replaced_files,
-    rename_discarded_segments,
+    rename_discarded_segments, return_copied_segments,
 };
 use self::quarantine::{has_quarantined_files, quarantine_files, revert_quarantine};
 pub use self::replacement::replace_entries;
@@ -127,6 +127,7 @@ impl Disk {
             RaftLog::open_from(file_system.clone(), options, state.history.get_next_index())?;
         replacement::finish_replacement(&**file_system, &mut log_files)?;
         let log = read_log(&mut log_files, &state)?;
+        return_copied_segments(&**file_system, archive_len.div_ceil(options.archive_segment_len))?;
         let archive = Archive::open(file_system.clone(), options, archive_len)?;
         Ok(Self { metadata, state, archive, log_files, log })
     }

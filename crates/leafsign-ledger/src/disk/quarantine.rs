@@ -1,7 +1,8 @@
 //! Renames the files of a damaged directory, and removes them once peers have supplied their history.
 //!
 //! The files of the first quarantine are `damaged-NAME`, and those of later ones `damaged-NUMBER-NAME`.
-//! The segments of a discarded history are `discarded-NAME`.
+//! The segments of a discarded history are `discarded-NAME`. An empty `NAME.tmp` among either marks a
+//! segment that was removed because the archive has an equal one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use leafsign_protocol::Epoch;
 
 use super::{CHECKPOINT_FILE, METADATA_FILE, is_data_file, read_checkpoint_file};
 use crate::ReplicaError;
-use crate::storage::{Archive, FileSystem};
+use crate::storage::{Archive, FileSystem, get_final_name};
 
 const PREFIX: &str = "damaged-";
 const DISCARDED_PREFIX: &str = "discarded-";
@@ -70,7 +71,11 @@ pub fn revert_quarantine(file_system: &dyn FileSystem) -> Result<(), ReplicaErro
 /// a record that both share. Those of an earlier call stay instead, if no promotion has removed them.
 pub fn rename_discarded_segments(file_system: &dyn FileSystem) -> Result<(), ReplicaError> {
     if list_discarded_segments(file_system)?.is_empty() {
-        for name in file_system.list_files()?.iter().filter(|name| Archive::is_segment_file(name)) {
+        for name in file_system
+            .list_files()?
+            .iter()
+            .filter(|name| Archive::parse_segment_name(name).is_some())
+        {
             file_system.rename_file(name, &format!("{DISCARDED_PREFIX}{name}"))?;
         }
     }
@@ -87,7 +92,7 @@ pub fn list_renamed_files(
     Ok(quarantines.chain([discarded]).filter(|(_, names)| !names.is_empty()).collect())
 }
 
-/// Makes room for a copy, which has filled the segments `segment_numbers`. It removes only the
+/// Makes room for a copy, which has filled and synced the segments `segment_numbers`. It removes only the
 /// quarantined indexes, and the quarantined segments that equal the copied ones.
 pub fn remove_copied_files(
     file_system: &dyn FileSystem,
@@ -101,8 +106,32 @@ pub fn remove_copied_files(
             let is_copied = segment_names.contains(&name)
                 && read_file(&name)
                     .is_some_and(|bytes| Some(bytes) == read_file(&quarantined_name));
+            if is_copied {
+                file_system.create_file(&format!("{quarantined_name}.tmp"))?;
+                file_system.sync_directory()?;
+            }
             if is_copied || Archive::is_index_file(&name) {
                 file_system.remove_file(&quarantined_name)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Call it before the archive is truncated to `segment_count` segments. It moves each later one that
+/// [`remove_copied_files`] has relied on to the place of the removed segment.
+pub fn return_copied_segments(
+    file_system: &dyn FileSystem,
+    segment_count: u64,
+) -> Result<(), ReplicaError> {
+    for (prefix, names) in list_renamed_files(file_system)? {
+        for name in names.iter().filter_map(|name| name.strip_suffix(".tmp")) {
+            if Archive::parse_segment_name(name).is_some_and(|number| number >= segment_count) {
+                if file_system.open_file(name)?.is_some() {
+                    file_system.rename_file(name, &format!("{prefix}{name}"))?;
+                    file_system.sync_directory()?;
+                }
+                file_system.remove_file(&format!("{prefix}{name}.tmp"))?;
             }
         }
     }
@@ -156,7 +185,10 @@ fn list_quarantines(
 fn list_discarded_segments(file_system: &dyn FileSystem) -> Result<Vec<String>, ReplicaError> {
     let names = file_system.list_files()?;
     let names = names.iter().filter_map(|name| name.strip_prefix(DISCARDED_PREFIX));
-    Ok(names.filter(|name| Archive::is_segment_file(name)).map(str::to_owned).collect())
+    Ok(names
+        .filter(|name| Archive::parse_segment_name(get_final_name(name)).is_some())
+        .map(str::to_owned)
+        .collect())
 }
 
 fn is_quarantinable(name: &str) -> bool {

@@ -204,8 +204,9 @@ fn makes_room_only_by_removing_indexes_and_copied_segments() {
         files.create_file(name).unwrap().write_at(0, content.as_bytes()).unwrap();
     }
     remove_copied_files(&files, 0..2).unwrap();
-    let names = files.list_files().unwrap();
-    assert_eq!(names[2..], ["damaged-archive-00000001", "damaged-archive-00000002"]);
+    let expected =
+        ["damaged-archive-00000000.tmp", "damaged-archive-00000001", "damaged-archive-00000002"];
+    assert_eq!(files.list_files().unwrap()[2..], expected);
 }
 
 #[test]
@@ -225,10 +226,21 @@ fn copies_an_archive_to_a_disk_whose_quarantine_leaves_no_room_for_it() {
         ApplyTask::AppendCopy { offset, records }
     };
     let tasks = Vec::from_iter((0..100).map(create_task));
+    let read_segments = |files: &MemoryFileSystem, prefix: &str| {
+        let names = (0..archive.len().div_ceil(SEGMENT_LEN)).map(Archive::format_segment_name);
+        Vec::from_iter(names.map(|name| read_file(files, &format!("{prefix}{name}"))))
+    };
+    let segments = read_segments(&files, "");
     mark_damaged(&files).unwrap();
     let Disk { state, archive, .. } = open_disk();
     files.set_capacity(Some(files.get_used_len() + 5 * SEGMENT_LEN));
     let mut applier =
         Applier::new(&config, file_system.clone(), (state, archive, 0), |_| ()).unwrap();
     tasks.into_iter().for_each(|task| applier.run_task(task, &mut Vec::new()).unwrap());
+
+    // Neither a restart nor an abandoned copy loses the quarantined segments.
+    let restarted = files.deep_copy();
+    Disk::open(&(Arc::new(restarted.clone()) as _), &config.storage, CLUSTER_VERSION).unwrap();
+    applier.run_task(ApplyTask::RemoveCopy, &mut Vec::new()).unwrap();
+    assert!([restarted, files].iter().all(|files| read_segments(files, "damaged-") == segments));
 }

@@ -17,7 +17,7 @@ use super::jobs::{
 };
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
-use crate::disk::read_checkpoint;
+use crate::disk::{read_checkpoint, return_copied_segments};
 use crate::state::{
     Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply, SignBatch,
     SignItem, Verdict,
@@ -264,7 +264,11 @@ impl Applier {
         self.state.history.contains(mark, &Records::Archive(&mut self.archive))
     }
 
-    pub(super) fn truncate_archive(&mut self, len: u64) -> Result<(), StorageError> {
+    pub(super) fn truncate_archive(&mut self, len: u64) -> Result<(), ReplicaError> {
+        return_copied_segments(
+            &*self.context.file_system,
+            len.div_ceil(self.archive.get_segment_len()),
+        )?;
         self.archive.truncate(len)?;
         self.compared_segment_count = 0;
         *self.context.archive.lock() = self.archive.create_reader();

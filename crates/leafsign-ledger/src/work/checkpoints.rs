@@ -83,6 +83,7 @@ impl Applier {
             self.min_free_bytes.saturating_add(COPY_MARGIN_SEGMENT_COUNT * segment_len);
         if !segment_numbers.is_empty() && file_system.get_free_bytes()? < needed_bytes {
             self.compared_segment_count = segment_numbers.end;
+            self.archive.create_sync_job()?.run()?;
             remove_copied_files(file_system, segment_numbers)?;
         }
         Ok(())

@@ -84,8 +84,9 @@ impl Archive {
         index::parse_file_name(name).is_some()
     }
 
-    pub fn is_segment_file(name: &str) -> bool {
-        segments::parse_file_name(name).is_some()
+    /// Reverses [`Self::format_segment_name`].
+    pub fn parse_segment_name(name: &str) -> Option<u64> {
+        segments::parse_file_name(name)
     }
 
     pub fn get_segment_len(&self) -> u64 {
