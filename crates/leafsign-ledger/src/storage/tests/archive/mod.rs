@@ -408,7 +408,7 @@ proptest! {
     }
 
     #[test]
-    fn parses_arbitrary_payload_with_valid_checksum(tag in 0..5u8, payload: Vec<u8>) {
+    fn parses_arbitrary_payload_with_valid_checksum(tag in 0..6u8, payload: Vec<u8>) {
         let body = [&[payload.len() as u8, 0, 0, tag][..], &payload].concat();
         let frame = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
         let is_valid = match tag {
@@ -418,6 +418,7 @@ proptest! {
                 let start = 70 + usize::from(u16::from_le_bytes([len[0], len[1]]));
                 payload.get(start..).is_some_and(|request_id| str::from_utf8(request_id).is_ok())
             }),
+            4 => leafsign_protocol::decode::<Option<([u8; 16], u64)>>(&payload).is_ok(),
             _ => false,
         };
         let results: Vec<bool> = parse_records_at(&frame, 0).map(|item| item.is_ok()).collect();
