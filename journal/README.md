@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [MinIO lost acknowledged writes in a power loss](bug-minio-loses-writes.md).
 - [A move to a second URL of one store never ended](bug-move-to-one-store-twice.md).
 - [An older build discarded every replica's data](bug-older-build-discards-data.md).
+- [Operator commands reported the wrong outcome, or could not be repeated](bug-operator-commands-wrong-outcome.md).
 - [Output files were empty after a power loss](bug-output-lost-in-power-loss.md).
 - [The ledger had proof of a lost history, and reused its leaves](bug-proven-lost-history.md).
 - [A quoted request ID found the wrong binding](bug-quoted-request-id.md).
