@@ -1,6 +1,7 @@
 //! Upgrades from the real binaries of earlier releases, returns to them, and restores of their data.
 
 use std::collections::BTreeSet;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -105,6 +106,7 @@ fn known_issue_partly_upgraded_cluster_signs_only_after_a_store_write() {
 }
 
 fn check_return_after_version_rises(release: Release) {
+    const SIGABRT: i32 = 6;
     // Only the log may name the new version, so no checkpoint is due during the test.
     let mut fixture = start_release(release, "timing.checkpoint_interval_ms = 600000");
     let signatures = Signatures::default();
@@ -120,7 +122,8 @@ fn check_return_after_version_rises(release: Release) {
             node.get_exit_status()
         });
         assert_no_damage(node);
-        assert_eq!(status.code(), Some(1));
+        // Release 0.3.0 sometimes aborts while it exits, after it has printed the error.
+        assert!(status.code() == Some(1) || status.signal() == Some(SIGABRT), "{status}");
         assert!(node.read_log().contains("but this build supports up to"));
     }
 
