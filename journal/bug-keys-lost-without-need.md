@@ -54,3 +54,6 @@ The `known_issue_*` tests in `time_skips.rs` show what remains.
 
 A majority of replicas that still run 0.2.0 cannot be fixed either. They commit and answer without a store write, and need no message from an upgraded node, so no new code runs between a snapshot and the reuse.
 `known_issue_partly_upgraded_cluster_signs_only_after_a_store_write` shows such a signature.
+
+A later model-made test interrupted two skips by time, the second before its receipt, and a true `--stopped-at` was refused again. The second claim had replaced the first in the record,
+which now lists every claim since a leader wrote it (`accepts_a_stop_time_after_two_interrupted_restores`).

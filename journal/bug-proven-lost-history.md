@@ -31,12 +31,32 @@ Rejected:
 - **Older marks in each signer, at growing intervals.** They prove a shared prefix, but overstate its age by the ratio of the intervals, and a clone's new signer has none.
 
 The model `restore::timeline` checks the coverage and the branch. Writing it showed that a rollback can repeat a ballot, so that a later outage in that ballot passed for the branch.
-The gap must now contain the mark's time, and without that time the branch is the epoch's first gap. The model also shows that a restore can cover a mark that an earlier rollback lost, since it compares positions.
+The gap must now contain the mark's time, and without that time the branch is the epoch's first gap.
+
+## Order is not ancestry
+
+A model-made test of that fix reused leaves in five more ways. One was the repeated ballot above.
+
+| symptom | cause | fix |
+|---|---|---|
+| A restore of the lost history's backup trusted the stores, and erased the suspect mark | Heads of a higher term counted as continuing the kept entry | The lineage |
+| A second restore of one backup covered the lost mark | It covered every position up to the heads, and the first one's coverage was in the log that it discarded | The lineage |
+| A replica proved the lost history, and no key was frozen | A signer's higher mark hid the replica's, and a seal for a commit mark froze nothing | A commit mark counts as an answer, and a restore adds the keys that a seal lacks |
+| With a backup of cluster version 3, an answer after `--stopped-at` sealed nothing | That version covered every answer up to the restore | It covers them up to the stop time, and a restore with every replica raises the version first |
+
+The *lineage* is in the records, which outlive every log. Each leader adds the positions between its predecessor's last entry and its own ballot, and the mark of one of its batches.
+Each restore adds the positions after the claimed heads. With intact heads no committed entry is in such a range, and the simulator checks that at each write.
+The model `restore::lineage` shows that a restore then trusts only stores whose history contains the kept entries.
+
+Rejected: taking a head with a higher ballot and a lower index as proof, which misses a longer history.
+
+Still open: if both histories reach one position in one ballot, and the restore keeps neither, no log remains to compare their hashes. Release 0.3.0 removes the lineage when it writes a record.
 
 ## Cost
 
 A seal for a missing mark always needs the skip by time. If the lost history had an election, every key used in the epoch becomes suspect, and without `--diverged-at` the skip covers the epoch.
-The same holds for a branch from before cluster version 4.
+The same holds for a branch from before cluster version 4. If the lineage is the proof, every key becomes suspect.
+An election costs up to one more write of the record, which grows by about 90 bytes per election, up to 6 kB.
 
 ## Tests
 

@@ -32,3 +32,6 @@ A restore without every replica, or without every record, needs one more option.
 ## Tests
 
 `tests/simulator/kept_entries.rs`, with `known_issue_restore_keeps_the_last_binding_of_a_snapshot` and `known_issue_restore_refuses_a_secret_that_the_lost_history_revoked` for the open cases.
+
+A later model-made test abandoned a replica with a higher log behind one broken link: it heard a majority, but not the coordinator. The command now compares the highest log
+with what each possible coordinator hears, and with the actual one's log before it commits (`finds_a_higher_log_behind_one_broken_link`).

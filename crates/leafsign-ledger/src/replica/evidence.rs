@@ -41,9 +41,11 @@ impl Replica {
                     disputing_ids.extend(
                         (kept.position.ballot() <= self.raft.get_vote()).then_some(report.id),
                     );
+                    // With heads, a committed entry may have been answered.
+                    let answered = AnsweredMark { mark: kept, wall_time_ms: 0 };
                     suspicion.get_or_insert(Suspicion {
                         seal: Seal::MissingMark(kept),
-                        uncovered_answer: None,
+                        uncovered_answer: header.has_heads().then_some(answered),
                     });
                 }
                 // A deposed leader lacks its successor's entries, and must not have them discarded.

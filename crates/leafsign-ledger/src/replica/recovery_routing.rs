@@ -358,8 +358,15 @@ impl Replica {
                 Relation::Unknown => {}
                 Relation::Contained => commit_count = commit_count.max(mark.position.index + 1),
                 Relation::Missing => {
+                    // A replica's commit mark has no time, and counts unless a timed one stands for it.
+                    let is_known =
+                        |it: &AnsweredMark| it.mark.position.ballot() == mark.position.ballot();
+                    let is_untimed_answer = header.has_heads()
+                        && !is_superseded(mark.epoch())
+                        && !lost_marks.iter().any(is_known);
+                    let wall_time_ms = answer_time_ms.or(is_untimed_answer.then_some(0));
                     lost_marks.extend(
-                        answer_time_ms.map(|wall_time_ms| AnsweredMark { mark, wall_time_ms }),
+                        wall_time_ms.map(|wall_time_ms| AnsweredMark { mark, wall_time_ms }),
                     );
                     loss = loss
                         .or((!is_superseded(mark.epoch()))
@@ -401,6 +408,7 @@ impl Replica {
             highest_commit,
             voters: has_comparable_heads.then(|| self.raft.get_log().get_members().clone()),
             lost_marks,
+            common_version: self.find_common_version(),
         })
     }
 

@@ -149,16 +149,19 @@ impl Replica {
         observed
     }
 
-    pub(super) fn create_cluster_view(&self) -> ClusterView {
+    /// Returns the highest cluster version that every slot supports, if all answer.
+    pub(super) fn find_common_version(&self) -> Option<u32> {
         let statuses = self.peers.list_statuses(self.now.monotonic);
-        let refusals = statuses
-            .clone()
-            .filter(|status| status.is_committing)
-            .map(|status| status.last_refused_index);
         let versions = statuses.clone().map(|status| status.version.max_cluster_version);
         let do_all_answer = statuses.count() + 1 == usize::from(self.config.replica_count);
-        let common_version =
-            do_all_answer.then(|| versions.fold(self.config.max_cluster_version, u32::min));
+        do_all_answer.then(|| versions.fold(self.config.max_cluster_version, u32::min))
+    }
+
+    pub(super) fn create_cluster_view(&self) -> ClusterView {
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        let refusals =
+            statuses.filter(|status| status.is_committing).map(|status| status.last_refused_index);
+        let common_version = self.find_common_version();
         let settled_slots = self.list_settled_slots();
         let can_switch = settled_slots.len() == usize::from(self.config.replica_count)
             && common_version >= Some(HEADS_VERSION)

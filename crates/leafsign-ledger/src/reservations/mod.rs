@@ -21,6 +21,7 @@ mod head_proxy;
 mod head_redirect;
 mod head_transfer;
 mod head_writer;
+mod lineage;
 mod objects;
 mod placement;
 mod record;
@@ -40,6 +41,7 @@ pub use self::head_proxy::HeadProxy;
 pub use self::head_redirect::HeadRedirect;
 pub use self::head_transfer::{HeadLocation, HeadSearch, LocationState, advance_transfer};
 pub use self::head_writer::{HeadEvent, HeadState, HeadUpdate, HeadWriter, StoredHead};
+pub use self::lineage::{Lineage, SkippedRange};
 pub use self::objects::{
     Content, Object, ObjectAddress, Objects, StoreOperation, StoreRequest, StoreResponse,
     StoreResult,

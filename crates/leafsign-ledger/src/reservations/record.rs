@@ -15,6 +15,7 @@ use super::ceiling_id::{CeilingId, SeedId};
 use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
+use super::lineage::Lineage;
 
 const HEADER_BYTES: usize = 640;
 
@@ -53,6 +54,12 @@ pub struct Record {
     /// By slot, where the search for the voters' heads starts. Empty before the switch to heads.
     #[serde(skip)]
     pub head_urls: Vec<String>,
+    /// Appended like [`RecordedKey::seed_id`].
+    #[serde(skip)]
+    pub lineage: Lineage,
+    /// The values that `pending_restore` has had since a leader last wrote the record. Appended too.
+    #[serde(skip)]
+    pub earlier_pending_restores: Vec<Epoch>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -113,6 +120,11 @@ impl Record {
         }
     }
 
+    /// Returns the restores that have claimed the record since a leader last wrote it.
+    pub fn list_pending_restores(&self) -> impl Iterator<Item = Epoch> {
+        self.earlier_pending_restores.iter().copied().chain(self.pending_restore)
+    }
+
     /// Raises each ceiling to at least that in `keys`, keeps all other keys, and returns whether
     /// that changed the record's bytes.
     pub fn merge_keys(&mut self, keys: impl IntoIterator<Item = RecordedKey>) -> bool {
@@ -149,7 +161,8 @@ impl Record {
             false => {
                 let Self { keys, generation, successor_urls, resumed_epoch, head_urls, .. } = self;
                 let seed_ids = Vec::from_iter(keys.iter().map(|key| key.seed_id));
-                encode(&(keys, generation, successor_urls, resumed_epoch, head_urls, seed_ids))
+                let appended = (seed_ids, &self.lineage, &self.earlier_pending_restores);
+                encode(&(keys, generation, successor_urls, resumed_epoch, head_urls, appended))
             }
         });
         append_tag(&mut bytes, key);
@@ -167,15 +180,18 @@ impl Record {
                 Ok(Self { is_format_1: true, keys, ..decode(fields)? })
             }
             (2, fields) => {
-                let (mut keys, generation, successor_urls, resumed_epoch, head_urls, seed_ids) =
-                    decode::<(Vec<RecordedKey>, _, _, _, _, Appended<Vec<_>>)>(body)?;
-                keys.iter_mut().zip(seed_ids.0).for_each(|(key, seed_id)| key.seed_id = seed_id);
+                let (mut keys, generation, successor_urls, resumed_epoch, head_urls, appended) =
+                    decode::<(Vec<RecordedKey>, _, _, _, _, Appended<(Vec<_>, _, _)>)>(body)?;
+                let (seed_ids, lineage, earlier_pending_restores) = appended.0;
+                keys.iter_mut().zip(seed_ids).for_each(|(key, seed_id)| key.seed_id = seed_id);
                 Ok(Self {
                     keys,
                     generation,
                     successor_urls,
                     resumed_epoch,
                     head_urls,
+                    lineage,
+                    earlier_pending_restores,
                     ..decode(fields)?
                 })
             }

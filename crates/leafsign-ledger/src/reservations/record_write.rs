@@ -126,6 +126,7 @@ impl RecordWrite {
                 self.set.classify_record(store_id, object.get_content(), origin, generation)
             {
                 record.merge_keys(stored.keys.iter().cloned());
+                record.lineage.merge(&stored.lineage);
             }
         }
         record
@@ -166,6 +167,7 @@ impl RecordWrite {
             mark: stored.mark.max(value.mark),
             term: if is_recorded_term { stored.term } else { value.term },
             pending_restore: None,
+            earlier_pending_restores: Vec::new(),
             resumed_epoch: None,
             lost_epoch: stored.lost_epoch.max(value.lost_epoch),
             head_urls: value.head_urls.clone(),
@@ -173,6 +175,7 @@ impl RecordWrite {
             successor_urls: value.successor_urls.clone(),
             ..Record::clone(stored)
         };
+        record.lineage.merge(&value.lineage);
         let has_new_header = record != **stored;
         match record.merge_keys(value.keys.iter().cloned()) || has_new_header {
             true => Comparison::Behind(Box::new(record)),

@@ -86,7 +86,10 @@ impl LedgerState {
         records: &mut Records<'_>,
         effects: &mut Effects,
     ) -> Result<(), StorageError> {
-        if self.header.seal.is_some() && !matches!(decision, Decision::StartEpoch(_)) {
+        // A restore adds the suspect keys that the first seal lacks.
+        let passes_seal = matches!(decision, Decision::StartEpoch(_))
+            || (matches!(decision, Decision::Seal { .. }) && self.header.has_version_4());
+        if self.header.seal.is_some() && !passes_seal {
             return Ok(());
         }
         match self.check_and_record(decision, records, effects) {

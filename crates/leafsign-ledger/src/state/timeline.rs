@@ -31,7 +31,7 @@ struct Gap {
 }
 
 /// A cold start of this history.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EpochRecord {
     pub epoch: Epoch,
     pub started_at_ms: u64,
@@ -39,11 +39,12 @@ pub struct EpochRecord {
     pub coverage: Option<Coverage>,
 }
 
-/// The histories whose leaves a restore has skipped: those with a mark in either range.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The histories whose leaves a restore has skipped: those with a mark in one of these ranges.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Coverage {
-    /// From after the last kept entry to the highest mark in the claimed heads.
-    pub positions: Option<(LogPosition, LogPosition)>,
+    /// The positions that the stores have passed since the last kept entry, each range from after
+    /// its start up to its end.
+    pub positions: Vec<(LogPosition, LogPosition)>,
     /// The wall times at which a node got the mark, both inclusive.
     pub answer_times_ms: Option<(u64, u64)>,
 }
@@ -54,6 +55,16 @@ pub struct Branch {
     pub time_ms: u64,
     /// Whether the log shows where the histories parted. Otherwise `time_ms` is an epoch's start.
     pub is_located: bool,
+}
+
+impl Branch {
+    /// The other history had branched off by `answer_time_ms`, unless that is 0.
+    pub fn limit_to_answer(self, answer_time_ms: u64) -> Self {
+        match answer_time_ms {
+            0 => self,
+            _ => Self { time_ms: self.time_ms.min(answer_time_ms), ..self },
+        }
+    }
 }
 
 /// In its methods, `position` is that of a committed mark which this history lacks, and
@@ -70,14 +81,14 @@ impl Timeline {
             return Vec::new();
         }
         let coverage = Coverage {
-            positions: covered_position.map(|position| (LogPosition::default(), position)),
+            positions: Vec::from_iter(covered_position.map(|it| (LogPosition::default(), it))),
             answer_times_ms: covered_position.is_none().then_some((0, header.covered_until_ms)),
         };
         let earlier_restore = header.last_restore.filter(|epoch| *epoch != header.epoch);
         let create_record = |epoch: Epoch| EpochRecord {
             epoch,
             started_at_ms: epoch.number,
-            coverage: (header.last_restore == Some(epoch)).then_some(coverage),
+            coverage: (header.last_restore == Some(epoch)).then(|| coverage.clone()),
         };
         earlier_restore.into_iter().chain([header.epoch]).map(create_record).collect()
     }
@@ -93,8 +104,8 @@ impl Timeline {
         let unrecorded = self.list_unrecorded_epochs(header, covered_position);
         let epochs = self.epochs.iter().chain(&unrecorded);
         let later_epochs = epochs.filter(|record| record.epoch > position.term.epoch);
-        later_epochs.filter_map(|record| record.coverage).any(|coverage| {
-            coverage.positions.is_some_and(|(kept, highest)| kept < position && position <= highest)
+        later_epochs.filter_map(|record| record.coverage.as_ref()).any(|coverage| {
+            coverage.positions.iter().any(|(start, end)| *start < position && position <= *end)
                 || coverage.answer_times_ms.is_some_and(|(first_ms, last_ms)| {
                     answer_time_ms == 0 || (first_ms..=last_ms).contains(&answer_time_ms)
                 })
@@ -126,9 +137,14 @@ impl Timeline {
             let is_located = answer_time_ms > 0 || is_in_ballot(first);
             return Branch { time_ms: first.start_ms, is_located };
         }
+        self.find_epoch_start(header, position.term.epoch)
+    }
+
+    /// Returns the branch of a history of which only its `epoch` is known.
+    pub fn find_epoch_start(&self, header: &Header, epoch: Epoch) -> Branch {
         let unrecorded = self.list_unrecorded_epochs(header, None);
         let mut epochs = self.epochs.iter().chain(&unrecorded);
-        let time_ms = match epochs.find(|record| record.epoch == position.term.epoch) {
+        let time_ms = match epochs.find(|record| record.epoch == epoch) {
             Some(record) => record.started_at_ms,
             None => header.origin.unwrap_or_default().number,
         };

@@ -74,7 +74,8 @@ impl History {
         let Batch { version, mut decisions, .. } = batch.unwrap_or_default();
         outline.cluster_version = outline.cluster_version.max(version);
         decisions.retain(|decision| {
-            let has_effect = !outline.is_sealed || matches!(decision, Decision::StartEpoch(_));
+            let has_effect = !outline.is_sealed
+                || matches!(decision, Decision::StartEpoch(_) | Decision::Seal { .. });
             has_effect.then(|| self.record_decision(mark, decision, &mut outline)).is_some()
         });
         let parent_branch = parent.map(|parent| self.get_entry(parent).branch);
@@ -122,6 +123,11 @@ impl History {
 
     pub fn get_outline(&self, mark: Mark) -> &Outline {
         &self.get_entry(mark).outline
+    }
+
+    pub fn list_committed_marks(&self) -> impl Iterator<Item = Mark> {
+        let entries = self.entries.iter().filter(|(_, entry)| entry.committed_at_ms.is_some());
+        entries.map(|(mark, _)| *mark)
     }
 
     pub fn list_marks_at(&self, index: u64) -> impl Iterator<Item = Mark> {

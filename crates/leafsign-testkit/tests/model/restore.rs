@@ -181,3 +181,30 @@ mod timeline {
         ]
     }
 }
+
+mod lineage {
+    use leafsign_testkit::model::restore::lineage::Mutant::*;
+    use leafsign_testkit::model::restore::lineage::{Config, LineageModel, TRUSTS};
+    use leafsign_testkit::model::restore::timeline::{SEALS, SPARES};
+
+    const TWO_RESTORES: Config = Config {
+        entry_count: 3,
+        election_count: 3,
+        restore_count: 2,
+        includes_repeated_ballots: false,
+    };
+
+    crate::define_model_tests! {
+        LineageModel;
+        safe: [(TWO_RESTORES)]
+        counterexamples: [
+            shows_limit_of_a_repeated_ballot:
+                (Config { includes_repeated_ballots: true, ..TWO_RESTORES }) => SEALS,
+            catches_order_taken_for_ancestry: (TWO_RESTORES, IgnoresRanges) => TRUSTS,
+            catches_ballot_taken_for_ancestry: (TWO_RESTORES, IgnoresMarks) => TRUSTS,
+            catches_coverage_of_skipped_positions: (TWO_RESTORES, CoversSkippedRanges) => SEALS,
+            catches_forgotten_restore: (TWO_RESTORES, OmitsRangeOfRestore) => SEALS,
+            catches_range_from_the_kept_entry: (TWO_RESTORES, StartsRangeAtKeptEntry) => SPARES,
+        ]
+    }
+}

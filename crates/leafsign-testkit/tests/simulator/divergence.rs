@@ -3,8 +3,8 @@
 //! The simulator exempts a run after such a denial, so each test checks its result outside the run.
 
 use leafsign_protocol::admin::KeyStatus;
-use leafsign_protocol::operator::{RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
+use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_testkit::simulator::{Cut, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
 
 use crate::script::*;
 
@@ -19,6 +19,10 @@ const MAX_RATE: u64 = 40;
 /// The only node that remembers the lost history.
 const WITNESS: NodeId = NodeId::Signer(1);
 
+/// The backups that `roll_back` takes before and after the snapshot.
+const SHARED_BACKUP: usize = 1;
+const LOST_BACKUP: usize = 2;
+
 pub fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
     let (settings, mut result) = (Settings { signer_count: 2, ..create_settings() }, None);
     let report = run_scenario(0, settings, |world| scenario(world).map(|it| result = Some(it)));
@@ -31,6 +35,7 @@ fn roll_back(world: &mut World, has_election: bool, absence_ms: u64) -> Outcome<
     create_key(world, UNUSED_KEY, "h10w2/h5w2")?;
     create_key(world, IDLE_KEY, "h10w2/h5w2")?;
     sign(world, IDLE_KEY)?;
+    take_backup(world)?;
     world.run_for(SHARED_HISTORY_MS)?;
     let snapshot_ms = world.now_ms;
     world.inject_fault(Fault::TakeSnapshot);
@@ -38,6 +43,8 @@ fn roll_back(world: &mut World, has_election: bool, absence_ms: u64) -> Outcome<
         kill(world, rank_replicas(world)[..1].to_vec(), 1000);
         world.run_for(3000)?;
     }
+    world.run_for(snapshot_ms + LOST_HISTORY_MS - 1000 - world.now_ms)?;
+    take_backup(world)?;
     world.run_for(snapshot_ms + LOST_HISTORY_MS - world.now_ms)?;
     kill(world, vec![WITNESS], absence_ms);
     drop_frames_in_flight(world)?;
@@ -195,4 +202,133 @@ fn refuses_an_asserted_time_after_the_histories_had_parted() {
         }
         Ok(())
     });
+}
+
+fn restore_with_intact_stores(
+    world: &mut World,
+    backup: usize,
+) -> Outcome<Result<RecoveryPlan, OperatorError>> {
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+    wait_for_seal(world)?;
+    world.recover_restored(RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() })
+}
+
+/// Asserts that a restore of `backup` after the rollback does not trust the stores, and suspects every key.
+fn assert_records_prove_divergence(backup: usize, has_election: bool, witness_absence_ms: u64) {
+    let (reply, statuses) = run_to_result(|world| {
+        let snapshot_ms = roll_back(world, has_election, witness_absence_ms)?;
+        recover_nothing_lost(world)?;
+        keep_signing(world, 2000)?;
+        kill(world, list_replicas(world), 8000);
+        world.run_for(snapshot_ms + LOST_HISTORY_MS + 14_000 - world.now_ms)?;
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+        world.run_for(2000)?;
+        let reply = restore_with_intact_stores(world, backup)?;
+        if reply.is_err() {
+            skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        }
+        Ok((reply, list_key_statuses(world)?))
+    });
+    assert_refused(reply, "--stores-lost");
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY, UNUSED_KEY]);
+}
+
+#[test]
+fn distrusts_stores_whose_history_skipped_the_kept_entries() {
+    assert_records_prove_divergence(LOST_BACKUP, false, 600_000);
+}
+
+/// The kept entries have the higher term, so only the hash in the lineage shows the other history.
+#[test]
+fn suspects_keys_if_the_kept_entries_lack_a_mark_of_the_stores() {
+    assert_records_prove_divergence(LOST_BACKUP, true, 600_000);
+}
+
+#[test]
+fn distrusts_stores_whose_history_skipped_the_mark_of_a_node() {
+    assert_records_prove_divergence(SHARED_BACKUP, false, 15_000);
+}
+
+/// Asserts that `WITNESS` seals the ledger after `prepare_stores` and a restore that trusts them.
+fn assert_restore_does_not_cover_witness(prepare_stores: Scenario) {
+    let is_sealed = run_to_result(|world| {
+        let snapshot_ms = roll_back(world, false, 40_000)?;
+        prepare_stores(world)?;
+        world.run_for(1000)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
+        world.run_for(snapshot_ms + LOST_HISTORY_MS + 45_000 - world.now_ms)?;
+        Ok(world.find_seal().is_some())
+    });
+    assert!(is_sealed, "the restore covered a mark that the stores never passed");
+}
+
+#[test]
+fn seals_after_two_restores_of_one_backup() {
+    assert_restore_does_not_cover_witness(|world| {
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
+        Ok(())
+    });
+}
+
+#[test]
+fn seals_after_a_restore_that_discarded_the_denial() {
+    assert_restore_does_not_cover_witness(recover_nothing_lost);
+}
+
+#[test]
+fn seals_after_a_restore_that_followed_a_move() {
+    assert_restore_does_not_cover_witness(|world| {
+        recover_nothing_lost(world)?;
+        world.inject_fault(Fault::MoveStores(1));
+        world.run_for(10_000)
+    });
+}
+
+#[test]
+fn freezes_keys_when_only_a_replica_proves_the_lost_history() {
+    let statuses = run_to_result(|world| {
+        create_key(world, UNUSED_KEY, "h10w2/h5w2")?;
+        create_key(world, IDLE_KEY, "h10w2/h5w2")?;
+        let (snapshot_ms, mut others) = (world.now_ms, rank_replicas(world));
+        let witness = others.pop().unwrap();
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(10_000)?;
+        kill(world, vec![witness], 12_000);
+        drop_frames_in_flight(world)?;
+        let signers = vec![NodeId::Signer(0), NodeId::Signer(1)];
+        let nodes = [others.clone(), world.list_stores(), signers].concat();
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        wait_for_seal(world)?;
+        recover_nothing_lost(world)?;
+        sign(world, MAIN_KEY)?;
+        // It hears the signers first, whose marks have a higher term than its own.
+        let duration_ms = snapshot_ms + 25_000 - world.now_ms;
+        cut_links(world, vec![witness], others, Cut::Drop, duration_ms);
+        world.run_for(duration_ms)?;
+        wait_for_seal(world)?;
+        skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        list_key_statuses(world)
+    });
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY]);
+}
+
+/// The restore keeps neither history, and the one of the stores reaches the position of the lost mark.
+#[test]
+#[should_panic(expected = "known issue: a restore covers a lost mark of a repeated ballot")]
+fn known_issue_seals_on_a_lost_mark_whose_position_the_stores_repeated() {
+    let is_sealed = run_to_result(|world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        world.run_for(2000)?;
+        kill(world, vec![WITNESS], 30_000);
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_stores(), snapshot: 0 });
+        let nodes = [list_replicas(world), vec![NodeId::Signer(0)]].concat();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        world.run_for(10_000)?;
+        restore_with_intact_stores(world, 0)?.expect("nothing shows the rollback");
+        world.run_for(25_000)?;
+        Ok(world.find_seal().is_some())
+    });
+    assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }

@@ -2,7 +2,7 @@
 
 use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Fault, NodeId, World};
+use leafsign_testkit::simulator::{Build, Fault, NodeId, Settings, World, run_scenario};
 
 use crate::divergence::run_to_result;
 use crate::script::*;
@@ -72,6 +72,41 @@ fn restore_with_false_stop_time(world: &mut World) -> Outcome<bool> {
     lose_everything(world, 0)?;
     let request = RestoreRequest { stopped_at_ms, ..world.create_restore_request() };
     Ok(world.recover_restored(request)?.is_ok())
+}
+
+#[test]
+fn accepts_a_stop_time_after_two_interrupted_restores() {
+    assert_passes(&create_settings(), |world| {
+        lose_everything(world, 0)?;
+        let stopped_at_ms = Some(get_wall_time_ms(world));
+        world.run_for(3000)?;
+        let first = RestoreRequest { stopped_at_ms, ..world.create_restore_request() };
+        world.prepare_restore(first)?.expect("the stop time is true");
+        // The second restore ends before its receipt is saved.
+        let request = RestoreRequest { stopped_at_ms, ..world.create_restore_request() };
+        world.prepare_restore(request.clone())?.expect("the stop time is still true");
+        world.recover_restored(request)?.expect("no restore has taken effect");
+        Ok(())
+    });
+}
+
+#[test]
+fn seals_on_an_answer_after_the_stop_time_with_a_backup_of_version_3() {
+    let settings = Settings { signer_count: 2, first_version: 3, ..create_settings() };
+    for is_upgraded in [false, true] {
+        let mut is_sealed = false;
+        let report = run_scenario(0, settings.clone(), |world| {
+            for slot in world.list_slots().into_iter().filter(|_| is_upgraded) {
+                world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
+                world.run_for(3000)?;
+            }
+            assert!(restore_with_false_stop_time(world)?);
+            world.run_for(20_000)?;
+            is_sealed = world.find_seal().is_some();
+            Ok(())
+        });
+        assert!(report.violation.is_none() && is_sealed, "is_upgraded {is_upgraded}: {report:?}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
 use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Appended, TokenHash};
+use leafsign_protocol::{Appended, Slot, TokenHash};
 use serde_json::{Value, json};
 
 use crate::GlobalOptions;
@@ -158,7 +158,7 @@ async fn recover_restored(
         ..request.clone()
     };
 
-    check_highest_log(operator).await?;
+    check_highest_log(operator, None).await?;
     let (_, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
@@ -180,7 +180,7 @@ async fn recover_restored(
         ensure!(std::io::stdin().is_terminal(), "nothing was changed; pass --yes to accept this");
         let answer = read_answer("Skip these leaves permanently? Type yes:")?;
         ensure!(answer == "yes", "nothing was changed");
-        check_highest_log(operator).await?;
+        check_highest_log(operator, None).await?;
     }
     let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PrepareRestore(stamp_request())).await?;
@@ -190,6 +190,8 @@ async fn recover_restored(
         "the replica with the latest log stopped answering, so more entries would be lost than \
          were shown; run the command again"
     );
+
+    check_highest_log(operator, Some(slot)).await?;
 
     // The receipt must be durable before any leaf past the skip can be used.
     let default_path =
@@ -229,9 +231,9 @@ async fn recover_restored(
 }
 
 /// The coordinator cannot compare its log with that of a replica which only this command reaches.
-async fn check_highest_log(operator: &Operator) -> anyhow::Result<()> {
-    match ClusterStatus::collect(operator).await.describe_isolated_log() {
-        Some(advice) => bail!("nothing was changed: {advice}"),
+async fn check_highest_log(operator: &Operator, coordinator: Option<Slot>) -> anyhow::Result<()> {
+    match ClusterStatus::collect(operator).await.describe_isolated_log(coordinator) {
+        Some(advice) => bail!("nothing was restored: {advice}"),
         None => Ok(()),
     }
 }

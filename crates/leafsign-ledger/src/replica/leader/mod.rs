@@ -177,7 +177,7 @@ impl Leader {
             rule_index: Default::default(),
             revocations: Revocations::default(),
             certification: Certification::new(&state),
-            reserving: Reserving::new(&state, context.config.policy.reserved_seconds),
+            reserving: Reserving::new(&state, log, context.config.policy.reserved_seconds),
             store_commands: StoreCommands::default(),
             sessions: SessionMonitor::default(),
             key_sweep: KeySweep::default(),

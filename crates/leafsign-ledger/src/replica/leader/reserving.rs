@@ -11,9 +11,11 @@ use leafsign_protocol::TeamId;
 use super::Context;
 use super::certification::Certification;
 use super::entry::EntryBuilder;
+use crate::consensus::Log;
 use crate::replica::migration;
 use crate::reservations::{
-    CreationRule, MoveStep, Record, RecordWrite, RecordedKey, StoreLayout, StorePlacement,
+    CreationRule, MoveStep, Record, RecordWrite, RecordedKey, SkippedRange, StoreLayout,
+    StorePlacement,
 };
 use crate::state::{
     AcceptedMark, Answer, CeilingId, Decision, HEADS_VERSION, Key, KeyIndex, LedgerState, Origin,
@@ -32,8 +34,10 @@ pub(super) struct Reserving {
     is_write_due: bool,
     /// The stores' next sequence at this leader's first write.
     first_sequence: Option<u64>,
-    /// The keys and ceilings of the latest write.
+    /// The keys, the ceilings and the lineage of the latest write.
     record: Record,
+    /// The index of this leader's first batch, until the lineage has a mark at or after it.
+    first_batch_index: Option<u64>,
     /// By key index; the record lacks the later keys.
     ceiling_ids: Vec<CeilingId>,
     /// The keys that have been used since the latest write began.
@@ -72,14 +76,17 @@ pub fn get_max_reserve(key: &Key) -> u64 {
 }
 
 impl Reserving {
-    pub fn new(state: &LedgerState, reserved_seconds: u64) -> Self {
-        let keys = state.list_absent_keys().collect();
+    pub fn new(state: &LedgerState, log: &Log, reserved_seconds: u64) -> Self {
+        let mut record = Record { keys: state.list_absent_keys().collect(), ..Record::default() };
+        let range = find_election_range(log).filter(|_| state.header.has_heads());
+        range.into_iter().for_each(|range| record.lineage.add_range(range));
         Self {
             reserved_seconds,
             write: None,
             is_write_due: true,
             first_sequence: None,
-            record: Record { keys, ..Record::default() },
+            record,
+            first_batch_index: range.map(|_| log.get_next_index()),
             ceiling_ids: Vec::new(),
             active_keys: BTreeSet::new(),
             waiting_ids: BTreeMap::new(),
@@ -143,6 +150,10 @@ impl Reserving {
         let write = self.write.as_ref();
         if write.is_some_and(|write| write.placement.as_ref() != summary.placement.as_deref()) {
             self.restart_write();
+        }
+        if self.first_batch_index.take_if(|index| *index < summary.get_applied_count()).is_some() {
+            summary.mark.into_iter().for_each(|mark| self.record.lineage.add_mark(mark));
+            self.is_write_due = true;
         }
         if self.is_write_due(now, entry.get_state(), summary) {
             self.start_write(now, entry.get_state(), refill_rule, context);
@@ -252,6 +263,10 @@ impl Reserving {
         let answers = std::mem::take(&mut self.answers);
         let mut effects = WriteEffects { answers, ..WriteEffects::default() };
         self.add_new_keys(state);
+        // A move takes it to the next stores.
+        for (_, stored) in context.stores.list_valid_records() {
+            self.record.lineage.merge(&stored.lineage);
+        }
         // Between the two sets of stores, no ceiling rises.
         if matches!(step, None | Some(MoveStep::MovingHeads)) {
             effects.ceilings = self.raise_recorded_ceilings(state, summary);
@@ -350,6 +365,17 @@ impl Reserving {
             entry.place_stores(StorePlacement { layout, ..StorePlacement::default() });
         }
     }
+}
+
+/// Returns what the last ballot of `log` skips, unless it starts an epoch. That holds once one of its
+/// entries is committed, which every write of the record waits for.
+fn find_election_range(log: &Log) -> Option<SkippedRange> {
+    let ballot = log.get_last_ballot();
+    let marks = (log.get_first_index()..=log.get_next_index()).rev();
+    let mut positions = marks.filter_map(|index| Some(log.get_mark_before(index)?.position));
+    let previous = positions.find(|position| position.ballot() != ballot)?;
+    let range = SkippedRange { ballot, previous, is_time_skip: false };
+    (previous.term.epoch == ballot.term.epoch).then_some(range)
 }
 
 /// Returns how many more of a team's requests for a key the limits of `choose_leaf` admit.

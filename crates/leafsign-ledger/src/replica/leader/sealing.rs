@@ -67,7 +67,7 @@ impl Sealing {
             let timeline = &context.summary.timeline;
             let branch =
                 timeline.find_branch(&state.header, mark.position, wall_time_ms, margin_ms);
-            let since_ms = branch.time_ms.min(wall_time_ms).saturating_sub(margin_ms);
+            let since_ms = branch.limit_to_answer(wall_time_ms).time_ms.saturating_sub(margin_ms);
             suspect_keys = list_suspect_keys(state, since_ms);
         }
         tracing::error!(

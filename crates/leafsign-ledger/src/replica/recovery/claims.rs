@@ -242,9 +242,14 @@ impl ClaimedStores {
                     mark: stored.mark,
                     term: stored.term,
                     pending_restore: stored.pending_restore.max(value.pending_restore),
+                    earlier_pending_restores: match value.pending_restore {
+                        Some(_) => stored.list_pending_restores().collect(),
+                        None => stored.earlier_pending_restores.clone(),
+                    },
                     lost_epoch: stored.lost_epoch.max(value.lost_epoch),
                     ..value.clone()
                 };
+                record.lineage.merge(&stored.lineage);
                 record.merge_keys(stored.keys);
                 objects.write_record(now, address, record);
                 self.replaced.insert(store_id, content);

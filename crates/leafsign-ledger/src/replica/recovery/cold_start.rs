@@ -20,7 +20,8 @@ use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{
-    Head, ObjectAddress, Objects, Record, StoreLayout, StorePlacement, compute_store_ids,
+    Head, ObjectAddress, Objects, Record, SkippedRange, StoreLayout, StorePlacement,
+    compute_store_ids,
 };
 use crate::state::{Decision, LedgerState};
 use crate::timing::{HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, OPERATOR_TIMEOUT, STEP_TIMEOUT};
@@ -298,13 +299,16 @@ impl ColdStart {
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
                     Step::ClaimingHeads(self.create_claim(context, plan, report.stores)?)
                 }
-                Step::ClaimingHeads(claim) => {
+                Step::ClaimingHeads(mut claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
                     let entropy = context.now.entropy ^ context.now.wall_time_ms;
                     check_progress(self.stores.claim_heads(now, context.objects, &claim, entropy))?;
                     let leader = claim.vote.leader;
                     if !self.stores.list_voters(context.objects, &claim).contains(&leader) {
                         return Err(create_own_head_error(leader.slot));
+                    }
+                    if let Some(range) = self.find_skipped_range(attempt, context, &claim) {
+                        claim.record.lineage.add_range(range);
                     }
                     Step::ClaimingRecords(claim)
                 }
@@ -320,6 +324,27 @@ impl ColdStart {
             };
             attempt.deadline = now + STEP_TIMEOUT;
         }
+    }
+
+    /// Returns the positions that no history of these stores can reach, now that a restore has claimed
+    /// their heads. Any other cold start can commit entries beyond the heads.
+    fn find_skipped_range(
+        &self,
+        attempt: &Attempt,
+        context: &ColdStartContext<'_>,
+        claim: &Claim,
+    ) -> Option<SkippedRange> {
+        let kept = attempt.kept.as_ref().filter(|_| attempt.recovery.is_restore())?;
+        let origin = Some(claim.record.origin);
+        let stores = self.stores.create_report(context.objects, origin, 0, Some(claim));
+        let is_time_skip = claim.record.lost_epoch == Some(claim.get_epoch());
+        let highest = match is_time_skip {
+            true => stores.find_highest_mark(),
+            false if kept.state.header.has_heads() => Some(stores.find_covered_position()?),
+            false => return None,
+        };
+        let previous = highest.max(kept.get_last_mark().map(|mark| mark.position))?;
+        Some(SkippedRange { ballot: claim.vote, previous, is_time_skip })
     }
 
     fn plan_attempt(
@@ -343,6 +368,7 @@ impl ColdStart {
         let heads = Vec::from_iter(stores.list_heads().copied());
         let kept = self.replay_kept_entries(attempt, context, &heads)?;
         stores.loss = find_stored_loss(&stores, &kept.state, context)?;
+        stores.conflicting_mark = find_conflicting_mark(&stores, &kept, context)?;
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
         let epoch = claim.map_or_else(
             || choose_epoch(attempt.started_at, &report, &attempt.recovery),
@@ -498,6 +524,21 @@ fn find_stored_loss(
         loss = loss.or(later_term.map(|term| Loss::LaterLeader(term.ballot.term)));
     }
     Ok(loss)
+}
+
+/// Returns a committed mark of the stores' history that `kept` goes beyond, but lacks.
+fn find_conflicting_mark(
+    stores: &StoresReport,
+    kept: &KeptHistory,
+    context: &mut ColdStartContext<'_>,
+) -> Result<Option<Mark>, AttemptError> {
+    let last = kept.get_last_mark();
+    let mark = last.and_then(|last| stores.merge_lineages().find_required_mark(last.position));
+    match mark.map(|mark| context.marks.classify(context.log, &mark)) {
+        Some(Relation::Pending) => Err(AttemptError::Pending),
+        Some(Relation::Missing) => Ok(mark),
+        _ => Ok(None),
+    }
 }
 
 /// Returns an epoch above every known one, and above the receipt's even if no node remembers it.

@@ -3,7 +3,9 @@
 //! Intact heads allow that only through a restore that covers the other history. So the stores
 //! cannot be trusted, and the skip by time must start at the branch, not at the log's end.
 
-use leafsign_protocol::Mark;
+use std::collections::BTreeSet;
+
+use leafsign_protocol::is_mutant;
 
 use super::kept_history::KeptHistory;
 use super::receipt::TimeSkipError;
@@ -14,38 +16,63 @@ use crate::state::{Branch, Decision, Seal};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Divergence {
-    /// Of the other history.
-    mark: Mark,
+    /// Names the other history.
+    seal: Seal,
     pub branch: Branch,
+    /// Whether the history of the stores is one of the two, and the restore discards its log. Nothing
+    /// then shows which keys it has used.
+    suspects_all_keys: bool,
 }
 
-/// Returns the earliest divergence that a seal or a node shows. `diverged_at_ms` is the operator's
-/// assertion, which counts only where the log does not locate the branch.
-pub fn find_divergence(
+/// Returns each divergence that a seal, a node or the records show, the earliest first.
+/// `diverged_at_ms` is the operator's assertion, which counts only where the log does not locate the branch.
+pub fn list_divergences(
     ClusterReport { nodes, stores }: &ClusterReport,
     kept: &KeptHistory,
     diverged_at_ms: Option<u64>,
-) -> Result<Option<Divergence>, TimeSkipError> {
+) -> Result<Vec<Divergence>, TimeSkipError> {
     let (header, timeline) = (&kept.state.header, &kept.state.extension_4.timeline);
-    if !header.has_heads() {
-        return Ok(None);
-    }
-    let margin_ms = nodes.timing.get_answer_margin_ms();
+    let Some(last) = kept.get_last_mark().map(|mark| mark.position).filter(|_| header.has_heads())
+    else {
+        return Ok(Vec::new());
+    };
+    let (margin_ms, lineage) = (nodes.timing.get_answer_margin_ms(), stores.merge_lineages());
     let sealing_mark = match kept.get_seal() {
         Some(Seal::MissingMark(mark)) => Some(mark),
         _ => None,
     };
+    let is_skipped = |position| position > last && lineage.find_contradiction(position).is_some();
     let is_proof = |AnsweredMark { mark, wall_time_ms }: &AnsweredMark| {
         // A node's clock can be wrong, so its time counts only for a mark beyond the heads (I9).
         let precedes_last_entry = *wall_time_ms > 0
             && wall_time_ms + margin_ms < header.clock.wall_time_ms
             && Some(mark.position) > stores.find_highest_mark();
         Some(*mark) == sealing_mark
-            || Some(mark.position) <= kept.get_last_mark().map(|last| last.position)
+            || mark.position <= last
             || precedes_last_entry
+            || is_skipped(mark.position)
     };
-    let locate_branch = |AnsweredMark { mark, wall_time_ms }| {
-        let mut branch = timeline.find_branch(header, mark.position, wall_time_ms, margin_ms);
+    let mut proofs = Vec::from_iter(list_uncovered_marks(nodes, kept).filter(is_proof));
+    let untimed_mark = sealing_mark.filter(|mark| proofs.iter().all(|proof| proof.mark != *mark));
+    proofs.extend(untimed_mark.map(|mark| AnsweredMark { mark, wall_time_ms: 0 }));
+    let node_proofs = proofs.into_iter().map(|AnsweredMark { mark, wall_time_ms }| {
+        let branch = timeline.find_branch(header, mark.position, wall_time_ms, margin_ms);
+        let suspects_all_keys = is_skipped(mark.position);
+        (Divergence { seal: Seal::MissingMark(mark), branch, suspects_all_keys }, wall_time_ms)
+    });
+    // The stores' history went on from a rollback, which left no gap in this one.
+    let skipping_range =
+        lineage.find_contradiction(last).filter(|_| !is_mutant!(KeepsUncommittedEntries));
+    let store_proofs = [
+        skipping_range.map(|it| (Seal::HigherBallot(it.ballot), it.previous.term.epoch)),
+        stores.conflicting_mark.map(|mark| (Seal::MissingMark(mark), mark.epoch())),
+    ];
+    let store_proofs = (store_proofs.into_iter().flatten()).map(|(seal, epoch)| {
+        let branch = timeline.find_epoch_start(header, epoch);
+        (Divergence { seal, branch, suspects_all_keys: true }, 0)
+    });
+    let apply_assertion = |(divergence, wall_time_ms): (Divergence, u64)| {
+        let mut branch = divergence.branch;
         if let Some(time_ms) = diverged_at_ms.filter(|_| !branch.is_located) {
             // Each history has logged an entry since the branch.
             let answer_time_ms = if wall_time_ms > 0 { wall_time_ms + margin_ms } else { u64::MAX };
@@ -55,16 +82,12 @@ pub fn find_divergence(
             }
             branch = Branch { time_ms: branch.time_ms.max(time_ms), is_located: true };
         }
-        if wall_time_ms > 0 {
-            branch.time_ms = branch.time_ms.min(wall_time_ms);
-        }
-        Ok(Divergence { mark, branch })
+        Ok(Divergence { branch: branch.limit_to_answer(wall_time_ms), ..divergence })
     };
-    let mut proofs = Vec::from_iter(list_uncovered_marks(nodes, kept).filter(is_proof));
-    let untimed_mark = sealing_mark.filter(|mark| proofs.iter().all(|proof| proof.mark != *mark));
-    proofs.extend(untimed_mark.map(|mark| AnsweredMark { mark, wall_time_ms: 0 }));
-    let divergences = proofs.into_iter().map(locate_branch).collect::<Result<Vec<_>, _>>()?;
-    Ok(divergences.into_iter().min_by_key(|divergence| divergence.branch.time_ms))
+    let divergences = node_proofs.chain(store_proofs).map(apply_assertion);
+    let mut divergences = divergences.collect::<Result<Vec<_>, _>>()?;
+    divergences.sort_by_key(|divergence| divergence.branch.time_ms);
+    Ok(divergences)
 }
 
 /// Returns the wall time from which a lost history can have leased leaves.
@@ -93,23 +116,33 @@ pub fn compute_skip_start_ms(
     gap_starts.chain(branch_time_ms).fold(header.clock.wall_time_ms, u64::min)
 }
 
-/// Returns the seal that the restore must log before its epoch, because no kept entry has frozen
-/// the suspect keys.
+/// Returns the seal that the restore must log before its epoch, because the kept entries have not
+/// frozen every suspect key.
 pub fn create_missing_seal(
     nodes: &NodeReport,
     kept: &KeptHistory,
-    divergence: Option<Divergence>,
+    divergences: &[Divergence],
 ) -> Option<Decision> {
-    let (seal, suspect_keys) = match (&kept.dropped_seal, divergence) {
-        _ if kept.state.header.seal.is_some() => return None,
-        (Some(dropped_seal), _) => dropped_seal.clone(),
-        (None, Some(Divergence { mark, branch })) => {
-            let since_ms = branch.time_ms.saturating_sub(nodes.timing.get_answer_margin_ms());
-            (Seal::MissingMark(mark), list_suspect_keys(&kept.state, since_ms))
-        }
-        (None, None) => return None,
-    };
-    Some(create_seal_decision(&kept.state, seal, suspect_keys))
+    let state = &kept.state;
+    // From cluster version 4, a leader has frozen the keys for the mark of its seal.
+    let handled_seal = kept.get_seal().filter(|_| state.header.has_version_4());
+    let divergence = divergences.iter().find(|divergence| Some(divergence.seal) != handled_seal);
+    let (dropped_seal, suspect_keys) = kept.dropped_seal.clone().unzip();
+    let mut suspect_keys = BTreeSet::from_iter(suspect_keys.unwrap_or_default());
+    if let Some(Divergence { branch, .. }) = divergence {
+        let since_ms = branch.time_ms.saturating_sub(nodes.timing.get_answer_margin_ms());
+        suspect_keys.extend(list_suspect_keys(state, since_ms));
+    }
+    if divergences.iter().any(|divergence| divergence.suspects_all_keys) {
+        suspect_keys.extend(state.list_keys().map(|(key_index, _)| key_index));
+    }
+    suspect_keys.retain(|key_index| {
+        let key = state.get_key(*key_index);
+        !(key.is_frozen && key.is_reuse_suspected)
+    });
+    let seal = dropped_seal.or(divergences.first().map(|divergence| divergence.seal))?;
+    (state.header.seal.is_none() || !suspect_keys.is_empty())
+        .then(|| create_seal_decision(state, seal, Vec::from_iter(suspect_keys)))
 }
 
 fn list_uncovered_marks(

@@ -74,6 +74,7 @@ impl<'a, F: Fn(&ObjectAddress) -> Option<&'a Content>> Inheritance<'a, F> {
         for record in sources.iter().chain(&records) {
             inherited.owner = inherited.owner.max(record.owner);
             inherited.lost_epoch = inherited.lost_epoch.max(record.lost_epoch);
+            inherited.lineage.merge(&record.lineage);
             inherited.merge_keys(record.keys.iter().cloned());
         }
         records.iter().all(is_usable).then_some(inherited)

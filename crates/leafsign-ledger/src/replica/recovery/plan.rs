@@ -6,7 +6,7 @@ use std::time::Duration;
 use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
-use super::divergence::{compute_skip_start_ms, create_missing_seal, find_divergence};
+use super::divergence::{compute_skip_start_ms, create_missing_seal, list_divergences};
 use super::kept_history::KeptHistory;
 use super::missing_keys::{
     create_freeze, format_missing_keys, list_missing_keys, list_seed_sharing_keys,
@@ -21,8 +21,8 @@ use crate::reservations::{
 };
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{
-    CeilingId, Coverage, Decision, EpochCause, EpochRecord, EpochStart, HEADS_VERSION, KeyIndex,
-    LedgerState,
+    CeilingId, Coverage, Decision, EXTENSION_4_VERSION, EpochCause, EpochRecord, EpochStart,
+    HEADS_VERSION, KeyIndex, LedgerState,
 };
 
 #[derive(Clone, Debug)]
@@ -194,7 +194,8 @@ pub fn plan_recovery(
     };
     let is_time_skip = restore.is_some() && !trusts_stores;
     let diverged_at_ms = restore.and_then(|request| request.diverged_at_ms.0);
-    let divergence = find_divergence(report, kept, diverged_at_ms)?;
+    let divergences = list_divergences(report, kept, diverged_at_ms)?;
+    let divergence = divergences.first().copied();
     if divergence.is_some() && !is_time_skip {
         return Err(SealCause::StoresRolledBack.into());
     }
@@ -242,7 +243,7 @@ pub fn plan_recovery(
     let covered_time_ms = match recovery {
         Recovery::Refill => 0,
         _ if trusts_stores => description.record_time_ms.unwrap_or(0),
-        _ => nodes.wall_time_ms,
+        _ => restore.map_or(nodes.wall_time_ms, |request| compute_stop_time_ms(report, request)),
     };
     let start = EpochStart {
         epoch,
@@ -269,12 +270,16 @@ pub fn plan_recovery(
         (None, Some(placement)) => epoch.number.max(placement.generation + 1),
         (None, None) => 0,
     };
-    let mut decisions = Vec::from_iter(create_missing_seal(nodes, kept, divergence));
+    let mut decisions = Vec::from_iter(create_missing_seal(nodes, kept, &divergences));
     decisions.push(Decision::StartEpoch(Box::new(start)));
     let freezes = frozen_keys.into_iter().map(|key_index| create_freeze(state, key_index));
     let changes = kept.protective_changes.iter().cloned().chain(freezes);
     decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
-    let version = header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
+    // Only version 4 can log what a restore covers, so a restore does not wait for its leader to raise it.
+    let common_version = nodes.common_version.filter(|_| restore.is_some()).unwrap_or(0);
+    let version = (header.get_entry_version())
+        .max(config.max_cluster_version.min(HEADS_VERSION))
+        .max(common_version.min(EXTENSION_4_VERSION));
     if version >= HEADS_VERSION {
         let placement = StorePlacement { layout: layout.clone(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
@@ -282,7 +287,7 @@ pub fn plan_recovery(
         let covered_position = stores.find_covered_position().filter(|_| trusts_stores);
         decisions.extend(restore.map(|_| Decision::SetCoveredPosition(covered_position)));
     }
-    if header.has_version_4() {
+    if version >= EXTENSION_4_VERSION {
         let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
         earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
         store_commands.enter_stores(&layout);
@@ -307,6 +312,7 @@ pub fn plan_recovery(
         lost_epoch: is_time_skip.then_some(epoch).or(header.stores_lost_epoch),
         generation,
         head_urls: layout.head_urls,
+        lineage: stores.merge_lineages(),
         resumed_epoch: (restore.is_none() && !is_bootstrap).then_some(header.epoch),
         ..record
     };
@@ -529,7 +535,7 @@ fn compute_bounds(
 
 /// Returns the histories whose leaves a restore skips. It has `skip_start_ms` if it skips by time.
 fn compute_coverage(
-    ClusterReport { nodes, stores }: &ClusterReport,
+    report @ ClusterReport { nodes, stores }: &ClusterReport,
     kept: &KeptHistory,
     request: &RestoreRequest,
     skip_start_ms: Option<u64>,
@@ -539,10 +545,7 @@ fn compute_coverage(
     let written_time_ms = stores.find_written_time_ms().unwrap_or(0);
     let marked_count = stores.list_heads().filter(|head| head.mark.is_some()).count();
     let times_ms = match skip_start_ms {
-        Some(start_ms) => {
-            let stop_time_ms = request.stopped_at_ms.unwrap_or(u64::MAX).min(nodes.wall_time_ms);
-            Some((start_ms, stop_time_ms.max(written_time_ms)))
-        }
+        Some(start_ms) => Some((start_ms, compute_stop_time_ms(report, request))),
         None if stores.find_covered_position().is_some() => None,
         // Without the marks of a majority, the heads do not show when the lost history stopped.
         None if !is_majority(marked_count, nodes.replica_count)
@@ -553,11 +556,23 @@ fn compute_coverage(
         None => Some((kept.state.header.clock.wall_time_ms, written_time_ms)),
     };
     let margin_ms = nodes.timing.get_answer_margin_ms();
+    let ends = kept.get_last_mark().map(|mark| mark.position).zip(highest_position);
+    let positions =
+        ends.map(|(last, highest)| stores.merge_lineages().list_passed_ranges(last, highest));
     Coverage {
-        positions: kept.get_last_mark().map(|mark| mark.position).zip(highest_position),
+        positions: positions.unwrap_or_default(),
         answer_times_ms: times_ms
             .map(|(start_ms, end_ms)| (start_ms.saturating_sub(margin_ms), end_ms + margin_ms)),
     }
+}
+
+/// Returns the wall time up to which a skip by time covers the lost histories.
+fn compute_stop_time_ms(
+    ClusterReport { nodes, stores }: &ClusterReport,
+    request: &RestoreRequest,
+) -> u64 {
+    let stop_time_ms = request.stopped_at_ms.unwrap_or(u64::MAX).min(nodes.wall_time_ms);
+    stop_time_ms.max(stores.find_written_time_ms().unwrap_or(0))
 }
 
 /// Adds the keys of `state` to `record`, and returns the keys that only `record` has.

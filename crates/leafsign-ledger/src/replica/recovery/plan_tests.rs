@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leafsign_protocol::operator::{Receipt, RestoreRequest, StoresAssertion};
-use leafsign_protocol::{Appended, Epoch, ReplicaId, Slot};
+use leafsign_protocol::{Appended, Epoch, Mark, ReplicaId, Slot};
 
 use super::kept_history::KeptHistory;
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
@@ -13,7 +13,10 @@ use crate::replica::messages::{AnsweredMark, DiskReport, ObservedMarks};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{Head, Record, RecordedKey, RecordedMark};
 use crate::state::tests::fixture::*;
-use crate::state::{CeilingId, Decision, EpochStart, HEADS_VERSION, PROVISIONAL_VERSION};
+use crate::state::{
+    CeilingId, Decision, EXTENSION_4_VERSION, EpochStart, HEADS_VERSION, PROVISIONAL_VERSION, Seal,
+    Verdict,
+};
 use crate::{KeyEncryptionKey, ReplicaConfig, Timing};
 
 const UPGRADE: Recovery = Recovery::Upgrade { take_over: false, accepted_key_losses: Vec::new() };
@@ -51,6 +54,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         highest_commit: None,
         voters: None,
         lost_marks: Vec::new(),
+        common_version: None,
     }
 }
 
@@ -563,4 +567,41 @@ fn trusts_heads_that_hold_a_lost_mark_whatever_its_time() {
     let mut report = report_loss(&lost);
     report.nodes.lost_marks.push(AnsweredMark { mark: lost.get_mark(), wall_time_ms: 1 });
     assert_eq!(get_start(&plan_with_stores(&report, &backup)).bounds, [100]);
+}
+
+/// Returns a history of cluster version 4 that has signed with its key.
+fn create_signed_history() -> Fixture {
+    let mut fixture = Fixture::with_lease(4);
+    fixture.apply_valid([Decision::RaiseVersion { cluster_version: EXTENSION_4_VERSION }]);
+    fixture.sign_one("first", Verdict::Bind(0)).unwrap();
+    fixture
+}
+
+fn is_suspect_after_skip(report: &ClusterReport, mut log: Fixture) -> bool {
+    let plan = plan_without_stores(report, &log, None).unwrap();
+    log.apply_valid(plan.decisions);
+    log.get_key().is_frozen && log.get_key().is_reuse_suspected
+}
+
+#[test]
+fn suspects_a_key_on_a_mark_that_arrives_after_the_seal() {
+    let mut log = create_signed_history();
+    let create_lost_mark = |byte| Mark { hash: [byte; 16], ..log.get_mark() };
+    let (seal, mark) = (Seal::MissingMark(create_lost_mark(1)), create_lost_mark(2));
+    log.apply_valid([Decision::Seal { seal, suspect_keys: Vec::new(), description: "".into() }]);
+    let mut report = report_loss(&log);
+    assert!(!is_suspect_after_skip(&report, Fixture::replay(&log.entries)));
+    report.nodes.lost_marks.push(AnsweredMark { mark, wall_time_ms: 0 });
+    assert!(is_suspect_after_skip(&report, log));
+}
+
+#[test]
+fn distrusts_stores_whose_history_repeated_the_kept_ballot() {
+    let log = create_signed_history();
+    let mut report = report_loss(&log);
+    report.stores.conflicting_mark = Some(Mark { hash: [1; 16], ..log.get_mark() });
+    let result =
+        plan_restore(&report, &log, create_request(&report, StoresAssertion::Intact, None));
+    assert_eq!(find_seal_cause(result), Some(SealCause::StoresRolledBack));
+    assert!(is_suspect_after_skip(&report, log));
 }

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::{Epoch, LogPosition, Slot};
+use leafsign_protocol::{Epoch, LogPosition, Mark, Slot};
 
 use crate::Timing;
 use crate::consensus::{Members, is_majority};
 use crate::replica::messages::{AnsweredMark, DiskReport, ObservedMarks};
 use crate::replica::seal_cause::Loss;
-use crate::reservations::{Content, Head, Record, RecordSet, RecordState, compute_store_ids};
+use crate::reservations::{
+    Content, Head, Lineage, Record, RecordSet, RecordState, compute_store_ids,
+};
 
 /// Everything that the coordinator of a cold start knows when it decides.
 #[derive(Clone, Debug)]
@@ -45,6 +47,8 @@ pub struct NodeReport {
     pub voters: Option<Arc<Members>>,
     /// The answers of the histories that this log lacks.
     pub lost_marks: Vec<AnsweredMark>,
+    /// The highest cluster version that every slot supports, if all answer.
+    pub common_version: Option<u32>,
 }
 
 /// The stores that answer, by what they hold.
@@ -65,6 +69,8 @@ pub struct StoresReport {
     pub heads: Vec<Option<Head>>,
     /// A mark in a head or a record that the log lacks.
     pub loss: Option<Loss>,
+    /// A mark in the lineage that the kept entries lack, although they go beyond its position.
+    pub conflicting_mark: Option<Mark>,
 }
 
 /// What the heads show about their stores.
@@ -137,6 +143,12 @@ impl StoresReport {
         self.heads.iter().flatten()
     }
 
+    pub fn merge_lineages(&self) -> Lineage {
+        let mut lineage = Lineage::default();
+        self.records.iter().for_each(|record| lineage.merge(&record.lineage));
+        lineage
+    }
+
     pub fn find_highest_mark(&self) -> Option<LogPosition> {
         self.list_heads().filter_map(|head| Some(head.mark?.position)).max()
     }
@@ -156,7 +168,8 @@ impl StoresReport {
 
     /// Returns whether the restore of `epoch` has claimed these stores, and has logged nothing.
     pub fn is_restore_pending(&self, epoch: Epoch) -> bool {
-        let records = self.records.iter().filter(|record| record.pending_restore == Some(epoch));
+        let records = self.records.iter();
+        let records = records.filter(|record| record.list_pending_restores().any(|it| it == epoch));
         self.is_majority(records.count())
             && self.find_highest_mark().is_none_or(|position| position.term.epoch < epoch)
     }

@@ -29,6 +29,8 @@ const HEAD: Head = Head {
 
 /// Returns a record whose header is as long as one can be.
 fn create_record() -> Record {
+    let mut lineage = crate::reservations::Lineage::default();
+    lineage.add_mark(MAX_MARK);
     Record {
         origin: MAX_EPOCH,
         store_id: u64::MAX,
@@ -49,6 +51,8 @@ fn create_record() -> Record {
         successor_urls: Some(vec!["s3://bucket/prefix".into()]),
         resumed_epoch: Some(ORIGIN),
         head_urls: vec!["s3://bucket/earlier".into()],
+        lineage,
+        earlier_pending_restores: vec![ORIGIN],
     }
 }
 

@@ -187,7 +187,7 @@ fn create_log() -> Vec<Entry> {
             epoch: fixture.state.header.epoch,
             started_at_ms: 7,
             coverage: Some(crate::state::Coverage {
-                positions: Some(Default::default()),
+                positions: vec![Default::default()],
                 answer_times_ms: Some((8, 9)),
             }),
         })),

@@ -3,10 +3,11 @@
 //! The key's rate is one leaf per time unit. The `records` model justifies one record instead of
 //! three stores, and a history that reserves nothing once the next one starts; after a loss of the
 //! stores the operator asserts that. Every history gives a lower tree a different root.
-//! [`kept_history`] and [`timeline`] model the log's entries, which this state lacks.
+//! [`kept_history`], [`timeline`] and [`lineage`] model the log's entries, which this state lacks.
 
 pub mod kept_history;
 mod ledger;
+pub mod lineage;
 mod state;
 pub mod timeline;
 

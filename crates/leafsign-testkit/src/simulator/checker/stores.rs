@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{
-    CeilingId, Content, Head, HeadRedirect, ObjectName, Record, RecordedMark,
+    CeilingId, Content, Head, HeadRedirect, Lineage, ObjectName, Record, RecordedMark,
 };
 use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot};
 
@@ -201,10 +201,23 @@ impl Checker {
         })
     }
 
+    /// Checks that no committed entry would count as proof of a rollback that did not happen (R3).
+    fn check_lineage(&self, lineage: &Lineage) -> Result<(), Violation> {
+        let mut positions = self.history.list_committed_marks().map(|mark| mark.position);
+        let skipped = positions.find_map(|it| Some((it, lineage.find_contradiction(it)?)));
+        let is_valid = skipped.is_none() || self.causes.store_rollback_ms.is_some();
+        ensure(is_valid, Property::Reservation, || {
+            format!("a record skips a committed entry: {skipped:?}")
+        })
+    }
+
     /// Checks that a write lowers neither the owner nor, within a generation, a ceiling (S1).
     fn check_record(&mut self, store_index: usize, record: Arc<Record>) -> Result<(), Violation> {
         self.count_event("record_writes");
         tracing::debug!(owner = %record.owner, record.generation, ?record.successor_urls, ?record.keys);
+        if self.stores.records.get(&store_index).is_none_or(|it| it.lineage != record.lineage) {
+            self.check_lineage(&record.lineage)?;
+        }
         let set = (record.generation, record.store_ids.clone());
         // A forced move retires a record under the next generation, which its set never had.
         if record.successor_urls.is_none() || self.stores.written_records.contains_key(&set) {

@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{
     ReplicaStatus, SignerStatus, StalledStage, StoreState, StoreStatus,
 };
 use leafsign_protocol::signer::Readiness;
+use leafsign_protocol::{LogPosition, Slot};
 
 use super::{ReplicaRow, State};
 
@@ -70,16 +70,28 @@ pub fn assess_cluster(
     (State::Unavailable, Some(advice))
 }
 
-/// Returns advice if only replicas without contact to a majority hold the highest log in `statuses`.
+/// Returns advice if a replica in contact with a majority, which can take itself for the coordinator
+/// of a restore, hears none that holds the highest log in `statuses`.
 pub fn describe_isolated_log(statuses: &[&ReplicaStatus], replica_count: usize) -> Option<String> {
-    let connected =
+    let mut connected =
         statuses.iter().filter(|status| 2 * status.missing_replicas.len() < replica_count);
-    let connected_log = connected.map(|status| status.last_log).max()?;
+    connected.find_map(|status| {
+        let heard = statuses.iter().filter(|it| !status.missing_replicas.contains(&it.id.slot));
+        describe_higher_log(statuses, status.id.slot, heard.filter_map(|it| it.last_log).max())
+    })
+}
+
+/// Returns advice if a log in `statuses` is above `kept_log`, from which `slot` would restore.
+pub fn describe_higher_log(
+    statuses: &[&ReplicaStatus],
+    slot: Slot,
+    kept_log: Option<LogPosition>,
+) -> Option<String> {
     let highest = statuses.iter().max_by_key(|status| status.last_log)?;
-    (highest.last_log > connected_log).then(|| {
+    (highest.last_log > kept_log).then(|| {
         format!(
-            "{} answers with a higher log than the connected replicas, which a restore would destroy. Correct \
-             the clocks or the network so that they follow it, and check `leafsign cluster status`.",
+            "{} answers with a higher log than the replicas that {slot} hears, which a restore would destroy. \
+             Correct the clocks or the network so that they follow it, and check `leafsign cluster status`.",
             highest.id.slot
         )
     })

@@ -126,10 +126,15 @@ impl ClusterStatus {
         status
     }
 
-    /// See [`advice::describe_isolated_log`].
-    pub fn describe_isolated_log(&self) -> Option<String> {
+    /// Returns advice if a restore by `coordinator`, or else by any possible one, would destroy the
+    /// highest log that answers.
+    pub fn describe_isolated_log(&self, coordinator: Option<Slot>) -> Option<String> {
         let statuses = Vec::from_iter(self.replicas.iter().filter_map(|row| row.status.as_ref()));
-        advice::describe_isolated_log(&statuses, self.replicas.len())
+        let Some(slot) = coordinator else {
+            return advice::describe_isolated_log(&statuses, self.replicas.len());
+        };
+        let own = statuses.iter().find(|status| status.id.slot == slot);
+        advice::describe_higher_log(&statuses, slot, own.and_then(|status| status.last_log))
     }
 
     fn combine(replicas: Vec<ReplicaRow>) -> Self {
@@ -315,13 +320,31 @@ mod tests {
                     status.missing_replicas = missing_slots.iter().copied().map(Slot).collect();
                 })
             });
-            ClusterStatus::combine(rows.collect()).describe_isolated_log()
+            ClusterStatus::combine(rows.collect()).describe_isolated_log(None)
         };
         assert!(describe_logs(&[1, 2], [9, 5, 6]).unwrap().starts_with("ledger-0 answers"));
-        assert_eq!(
-            [describe_logs(&[1, 2], [6, 5, 6]), describe_logs(&[], [9, 5, 6])],
-            [None, None]
-        );
+        assert_eq!(describe_logs(&[1, 2], [6, 5, 6]), None);
+        // The others do not hear it, so one of them can take itself for the coordinator.
+        assert!(describe_logs(&[], [9, 5, 6]).unwrap().starts_with("ledger-0 answers"));
+    }
+
+    #[test]
+    fn finds_a_higher_log_behind_one_broken_link() {
+        let create_status = |missing_slots: [&[u8]; 3]| {
+            let rows = (0..).zip([5, 5, 9]).zip(missing_slots).map(|((slot, index), missing)| {
+                create_row(slot, |status| {
+                    status.last_log.get_or_insert_default().index = index;
+                    status.missing_replicas = missing.iter().copied().map(Slot).collect();
+                })
+            });
+            ClusterStatus::combine(rows.collect())
+        };
+        let advice = create_status([&[2], &[], &[0]]).describe_isolated_log(None);
+        assert!(advice.unwrap().starts_with("ledger-2 answers"));
+        // The link can be down only while the restore is prepared.
+        let connected = create_status([&[]; 3]);
+        let is_refused = |slot: Option<Slot>| connected.describe_isolated_log(slot).is_some();
+        assert_eq!([None, Some(Slot(0)), Some(Slot(2))].map(is_refused), [false, true, false]);
     }
 
     #[test]

@@ -1,0 +1,126 @@
+//! Which log positions the history of a set of stores has passed through (R3).
+//!
+//! A head shows only where a history ends, and the order of two positions does not show that one
+//! continues the other. So each leader and each restore adds to the records what it has skipped.
+//! The records outlive the logs that restores discard.
+
+use std::collections::BTreeSet;
+
+use leafsign_protocol::{Ballot, LogPosition, Mark};
+use serde::{Deserialize, Serialize};
+
+/// Of ranges, and of marks. Forgetting one loses evidence, and never creates any.
+const MAX_ITEM_COUNT: usize = 64;
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    ranges: BTreeSet<SkippedRange>,
+    /// One committed batch of each leader. Its hash tells apart two histories that repeat a ballot.
+    marks: BTreeSet<Mark>,
+}
+
+/// The positions after `previous` and before `ballot`, for which the stores hold no ceilings.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct SkippedRange {
+    pub ballot: Ballot,
+    pub previous: LogPosition,
+    /// A skip by time expects other histories in its range. Otherwise intact heads rule them out.
+    pub is_time_skip: bool,
+}
+
+impl Lineage {
+    pub fn add_range(&mut self, range: SkippedRange) {
+        extend_bounded(&mut self.ranges, [range]);
+    }
+
+    pub fn add_mark(&mut self, mark: Mark) {
+        extend_bounded(&mut self.marks, [mark]);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        extend_bounded(&mut self.ranges, other.ranges.iter().copied());
+        extend_bounded(&mut self.marks, other.marks.iter().copied());
+    }
+
+    /// Returns the range by which a committed entry at `position` proves a rollback of the stores.
+    pub fn find_contradiction(&self, position: LogPosition) -> Option<SkippedRange> {
+        let mut ranges = self.ranges.iter().copied().filter(|range| !range.is_time_skip);
+        ranges.find(|range| range.previous < position && position.ballot() < range.ballot)
+    }
+
+    /// Returns the latest mark that a history with a committed entry at `position` must contain.
+    pub fn find_required_mark(&self, position: LogPosition) -> Option<Mark> {
+        let mut marks = self.marks.iter().copied();
+        marks.rfind(|mark| mark.epoch() == position.term.epoch && mark.position <= position)
+    }
+
+    /// Returns the parts of the positions after `kept` and up to `highest` that were not skipped,
+    /// in the same form.
+    pub fn list_passed_ranges(
+        &self,
+        kept: LogPosition,
+        highest: LogPosition,
+    ) -> Vec<(LogPosition, LogPosition)> {
+        let mut skipped_ranges = Vec::from_iter(&self.ranges);
+        skipped_ranges.sort_by_key(|range| range.previous);
+        let (mut passed_ranges, mut start) = (Vec::new(), kept);
+        for SkippedRange { ballot, previous, .. } in skipped_ranges {
+            passed_ranges.push((start, highest.min(*previous)));
+            // Only a bootstrap has index 0.
+            start = start.max(LogPosition { term: ballot.term, leader: ballot.leader, index: 0 });
+        }
+        passed_ranges.push((start, highest));
+        passed_ranges.retain(|(start, end)| start < end);
+        passed_ranges
+    }
+}
+
+fn extend_bounded<T: Ord>(set: &mut BTreeSet<T>, items: impl IntoIterator<Item = T>) {
+    set.extend(items);
+    while set.len() > MAX_ITEM_COUNT {
+        set.pop_first();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::Term;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn create_position((number, index): (u8, u64)) -> LogPosition {
+        let term = Term { number: number.into(), ..Term::default() };
+        LogPosition { term, index, ..LogPosition::default() }
+    }
+
+    fn create_range(previous: (u8, u64), number: u8) -> SkippedRange {
+        let ballot = create_position((number, 0)).ballot();
+        SkippedRange { ballot, previous: create_position(previous), is_time_skip: false }
+    }
+
+    #[test]
+    fn keeps_the_latest_ranges() {
+        let mut lineage = Lineage::default();
+        (0..=MAX_ITEM_COUNT as u8).for_each(|it| lineage.add_range(create_range((it, 1), it + 1)));
+        assert_eq!(lineage.find_contradiction(create_position((0, 2))), None);
+        assert!(lineage.find_contradiction(create_position((1, 2))).is_some());
+    }
+
+    proptest! {
+        #[test]
+        fn passes_exactly_the_positions_outside_the_ranges(
+            ranges in prop::collection::vec(((0..5u8, 1..5u64), 0..6u8), 0..4),
+            positions in prop::array::uniform3((0..6u8, 1..5u64)),
+        ) {
+            let mut lineage = Lineage::default();
+            ranges.into_iter().for_each(|(previous, it)| lineage.add_range(create_range(previous, it)));
+            let [kept, position, highest] = positions.map(create_position);
+            let mut passed_ranges = lineage.list_passed_ranges(kept, highest).into_iter();
+            prop_assert_eq!(
+                passed_ranges.any(|(start, end)| start < position && position <= end),
+                kept < position && position <= highest && lineage.find_contradiction(position).is_none()
+            );
+        }
+    }
+}
