@@ -12,6 +12,14 @@ A retired store that was rolled back did the same, and so did a late write that 
 A log knows the incarnations since its first checkpoint, and counts a vote from before that as unconfirmed. Until cluster version 4, a replica that is ready is confirmed, so the upgrade costs no pause.
 A process that finds its own last head again, as after stale reads, keeps its incarnation. S7 took one rolled-back head beside a lagging one for the loss of most stores; it now excuses one store if the other lagging heads are confirmed.
 
+A model-made test of the first fix, on real processes, found three gaps:
+
+| how it showed | cause | fix |
+|---|---|---|
+| Two disks went back to before the upgrade, with one store, and 99 of 100 leaves were reused | H10 applied only from an applied version 4, which the rollback took back | It applies unless an earlier release is heard |
+| `--nothing-lost` never ended the wait of a replica with an empty disk | Below version 4 it did not report its confirmation | It always does |
+| One rolled-back region beside a restarted, lagging replica needed the skip by time | Two rolled-back regions look the same | The status says so, and `--nothing-lost` asserts that it was one |
+
 | rejected | why |
 |---|---|
 | Gate only the votes, or only the acknowledgements | The model forks. |
@@ -21,7 +29,7 @@ A process that finds its own last head again, as after stale reads, keeps its in
 | Confirm any head that a cold start has claimed | A rollback can return to the claim. The coordinator names the nonces instead. |
 
 **Cost.** One entry for each restart. A restart beside a stopped replica needs a read and about three writes of that replica's head.
-Signing now waits after a restart if that head is unreachable or lost, is in the restarted replica's store, or has a mark that no running disk holds. The status then names the replica and its store.
+Signing now waits after a restart or a clock gap if that head is unreachable or lost, is in the restarted replica's store, or has a mark that no running disk holds. The status then names the replica and its store.
 `recover --nothing-lost` is then often coordinated by a replica without a head, so it now reports success once the others serve (`nothing_lost_reports_its_success_with_an_empty_store`).
 
 **Tests.** The `incarnations` model, with a counterexample for each weaker rule; its largest search has 2.8 million states. `returning_replica.rs` in the simulator,
@@ -30,4 +38,5 @@ The simulator's random schedule rolls one store back, or recreates its heads aft
 Moves, joint membership, the operator's confirmation and the upgrade are not in the model.
 
 **Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed, since no running node can tell it from a short pause: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.
+A replica that returns to release 0.3.0 counts any majority, until every head holds an entry of version 4.
 A late write still recreates a head, which now counts as the rollback of that one store.

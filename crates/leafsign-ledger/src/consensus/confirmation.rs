@@ -6,12 +6,11 @@ use crate::quorum::is_majority;
 use crate::reservations::Head;
 
 /// Whether a vote or an acknowledgement can come from a head that was rolled back.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Confirmation {
-    /// The sender has not applied cluster version 4. Release 0.3.0 does not name its store.
-    NotRequired {
-        store_id: Option<u64>,
-    },
+    /// From an earlier release, which does not name its store either.
+    #[default]
+    Unreported,
     Confirmed,
     Unconfirmed {
         store_id: u64,
@@ -20,12 +19,6 @@ pub enum Confirmation {
     Proxied {
         store_id: u64,
     },
-}
-
-impl Default for Confirmation {
-    fn default() -> Self {
-        Self::NotRequired { store_id: None }
-    }
 }
 
 impl Confirmation {
@@ -40,27 +33,23 @@ impl Confirmation {
 
     fn find_suspect_store(self) -> Option<u64> {
         match self {
-            Self::Confirmed => None,
+            Self::Unreported | Self::Confirmed => None,
             Self::Unconfirmed { store_id } | Self::Proxied { store_id } => Some(store_id),
-            Self::NotRequired { store_id } => store_id,
         }
     }
 }
 
 /// Returns whether `counted` are a quorum of `voter_count` voters. Without `requires_confirmation`,
-/// a majority suffices if none of them requires it either.
+/// any majority of their own processes suffices.
 pub(super) fn is_confirmed_quorum(
     counted: impl Iterator<Item = Confirmation> + Clone,
     voter_count: usize,
     requires_confirmation: bool,
 ) -> bool {
-    let mut own = counted.clone().filter(|it| it.is_own());
-    let own_count = own.clone().count();
+    let own_count = counted.clone().filter(|it| it.is_own()).count();
     if !is_majority(own_count, voter_count) {
         return false;
     }
-    let is_exempt =
-        !requires_confirmation && own.all(|it| matches!(it, Confirmation::NotRequired { .. }));
     let survives_rollback = |store_id: Option<u64>| {
         let remaining = counted.clone().filter(|it| {
             *it == Confirmation::Confirmed
@@ -68,14 +57,14 @@ pub(super) fn is_confirmed_quorum(
         });
         is_majority(remaining.count(), voter_count)
     };
-    is_exempt
+    !requires_confirmation
         || own_count == voter_count
         || counted.clone().map(Confirmation::find_suspect_store).all(survives_rollback)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Confirmation::{Confirmed, NotRequired, Proxied, Unconfirmed};
+    use super::Confirmation::{Confirmed, Proxied, Unconfirmed};
     use super::*;
 
     #[test]
@@ -89,7 +78,7 @@ mod tests {
             (&[Confirmed, first, Proxied { store_id: 0 }], 3, false),
             (&[Confirmed, Proxied { store_id: 0 }, Proxied { store_id: 1 }], 3, false),
             (&[Confirmed, Confirmation::default(), Proxied { store_id: 1 }], 3, false),
-            (&[Confirmed, NotRequired { store_id: Some(0) }, Proxied { store_id: 1 }], 3, true),
+            (&[Confirmed, first, Proxied { store_id: 1 }], 3, true),
             (&[Confirmed, Confirmed, first, second], 5, true),
             (&[Confirmed, Confirmed, first, first], 5, false),
             (&[first], 1, true),
@@ -101,12 +90,12 @@ mod tests {
     }
 
     #[test]
-    fn accepts_any_majority_only_while_no_participant_requires_confirmation() {
+    fn accepts_any_majority_only_while_confirmation_is_not_required() {
         let earlier = Confirmation::default();
         assert!(is_confirmed_quorum([earlier, earlier].into_iter(), 3, false));
         let proxied = Proxied { store_id: 0 };
         assert!(is_confirmed_quorum([earlier, earlier, proxied].into_iter(), 3, false));
         assert!(!is_confirmed_quorum([earlier, earlier].into_iter(), 3, true));
-        assert!(!is_confirmed_quorum([earlier, Confirmed].into_iter(), 3, false));
+        assert!(!is_confirmed_quorum([earlier, proxied].into_iter(), 3, false));
     }
 }

@@ -19,8 +19,6 @@ pub struct Incarnation {
     pub nonce: u64,
     /// The store of the head.
     store_id: u64,
-    /// See [`super::Permissions::requires_confirmation`].
-    requires_confirmation: bool,
     /// `None` while it is unconfirmed. Otherwise no later incarnation is logged up to this position.
     confirmed_position: Option<LogPosition>,
 }
@@ -79,7 +77,6 @@ impl Raft {
         Incarnation {
             nonce,
             store_id: last_head.map_or(0, |head| head.store_id),
-            requires_confirmation: self.permissions.requires_confirmation,
             confirmed_position: confirmed_position.map(|position| position.max(commit_position)),
         }
     }
@@ -110,7 +107,6 @@ impl Raft {
     /// Appends the entry of an incarnation if this replica leads, and has none from `min_index` on.
     pub fn log_incarnation(&mut self, now: Duration, slot: Slot, nonce: u64, min_index: u64) {
         if self.is_leader()
-            && self.permissions.requires_confirmation
             && self.log.list_incarnation_indexes(slot, nonce).all(|index| index < min_index)
             && min_index <= self.log.get_next_index()
         {
@@ -152,16 +148,12 @@ impl Raft {
 
     /// Returns how this log counts a vote of `slot` that states `incarnation` (H10).
     pub fn classify_vote(&self, slot: Slot, incarnation: Option<Incarnation>) -> Confirmation {
-        let Some(Incarnation { nonce, store_id, requires_confirmation, confirmed_position }) =
-            incarnation
-        else {
+        let Some(Incarnation { nonce, store_id, confirmed_position }) = incarnation else {
             return Confirmation::default();
         };
         // A later incarnation may have been confirmed on a head that has lost this vote.
         let is_latest = |position| !self.log.may_have_other_incarnation(slot, nonce, position);
-        if !requires_confirmation {
-            Confirmation::NotRequired { store_id: Some(store_id) }
-        } else if confirmed_position.is_some_and(is_latest) {
+        if confirmed_position.is_some_and(is_latest) {
             Confirmation::Confirmed
         } else {
             Confirmation::Unconfirmed { store_id }

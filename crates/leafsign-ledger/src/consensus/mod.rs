@@ -95,7 +95,7 @@ pub struct Permissions {
     pub can_write_head: bool,
     /// False while nothing shows that the stores were not restored with the disks (S7).
     pub may_campaign: bool,
-    /// Whether the applied cluster version logs incarnations, so that H10 applies.
+    /// Whether H10 applies. It cannot while an earlier release takes part.
     pub requires_confirmation: bool,
 }
 

@@ -9,6 +9,8 @@ use leafsign_protocol::{LogPosition, Slot};
 pub struct Confirmations {
     /// Whether the last diagnosis found no quorum without an operator's confirmation.
     pub needs_operator: bool,
+    /// The count of commits at which an operator has asserted that only one store was rolled back.
+    pub accepted_commit_count: Option<u64>,
     /// The incarnations that this replica has confirmed as a coordinator, and from which entry on.
     confirmed_nonces: BTreeMap<Slot, u64>,
     confirmed_position: LogPosition,

@@ -13,8 +13,21 @@ use crate::consensus::Confirmation;
 use crate::reservations::Head;
 
 impl Replica {
+    /// Returns whether H10 applies. A rollback can take the applied version back, so only a replica
+    /// of an earlier release, or an unfinished switch to heads, suspends it.
+    pub(super) fn requires_confirmation(&self) -> bool {
+        let (header, peers) = (&self.summary.header, self.peers.list_known());
+        let versions = peers.map(|peer| peer.get_status().version.max_cluster_version);
+        let min_version = versions.fold(self.config.max_cluster_version, u32::min);
+        self.knows_version_4()
+            || (min_version >= 4 && (header.has_heads() || header.origin.is_none()))
+    }
+
     /// Logs the incarnations that need an entry, if this replica leads.
     pub(super) fn log_incarnations(&mut self) {
+        if !self.summary.header.has_version_4() {
+            return;
+        }
         let now = self.now.monotonic;
         let own = (self.config.slot, self.create_incarnation_report(self.config.slot));
         let peers = self.peers.list_answering(now);
@@ -28,7 +41,7 @@ impl Replica {
 
     /// Before cluster version 4 no incarnation is logged. A replica that is ready by then stays ready.
     pub(super) fn confirm_incarnation_before_upgrade(&mut self) {
-        if !self.summary.header.has_version_4()
+        if !self.knows_version_4()
             && let Some(mark) = self.summary.mark.filter(|_| self.is_ready())
         {
             self.raft.confirm_incarnation(self.raft.get_incarnation().nonce, mark.position);
@@ -49,6 +62,7 @@ impl Replica {
     pub(super) fn create_incarnation_report(&self, receiver: Slot) -> IncarnationReport {
         IncarnationReport {
             incarnation: self.raft.get_incarnation(),
+            has_version_4: self.summary.header.has_version_4(),
             min_entry_index: self.raft.find_min_incarnation_index(),
             confirmed_receiver: self.confirmations.find_confirmed_peer(receiver),
         }
@@ -105,10 +119,36 @@ impl Replica {
         let is_tolerated = self.summary.header.has_version_4()
             && store_ids.len() == 1
             && current.iter().any(|head| !store_ids.contains(&head.store_id));
+        let is_accepted = self.confirmations.accepted_commit_count == Some(nodes.commit_count);
         match nodes.assess_heads(&heads) {
-            HeadsAssessment::Behind if is_tolerated => HeadsAssessment::Current,
+            HeadsAssessment::Behind if is_tolerated || is_accepted => HeadsAssessment::Current,
             assessment => assessment,
         }
+    }
+
+    /// Returns whether the heads lack a commit as they would after the rollback of one store with a
+    /// disk, beside a replica that lagged. Every voter would vote for this log, so H10 covers that case.
+    pub(super) fn may_be_single_rollback(&self, view: &GroupView<'_>) -> bool {
+        let (members, commit) = (view.log.get_members(), view.nodes.highest_commit);
+        let heads = Vec::from_iter(view.statuses.iter().filter_map(|it| it.find_owned_head()));
+        let has_majority = |is_counted: &dyn Fn(&Head) -> bool| {
+            members.has_quorum(|id| heads.iter().any(|head| head.id == id && is_counted(head)))
+        };
+        let explains_heads = |store_id: u64| {
+            !has_majority(&|head| head.store_id == store_id)
+                && has_majority(&|head| {
+                    head.store_id == store_id || head.mark.map(|mark| mark.position) >= commit
+                })
+        };
+        self.summary.header.has_version_4()
+            && view.heads == HeadsAssessment::Behind
+            && view.nodes.loss.is_none()
+            && heads.len() == usize::from(self.config.replica_count)
+            && heads
+                .iter()
+                .all(|head| members.is_promoted(head.id) && view.is_vote_counted(head.id))
+            && heads.iter().any(|head| explains_heads(head.store_id))
+            && view.statuses.iter().any(|status| status.disk.last < commit)
     }
 
     /// Returns the cause if `view` predicts a majority that is no quorum, even with `peer_heads`.
@@ -160,6 +200,13 @@ impl Replica {
             ),
             false => format!("The head of {absent_slot} is in {url}."),
         }
+    }
+
+    /// Returns whether this replica, or a peer that answers, has applied cluster version 4.
+    fn knows_version_4(&self) -> bool {
+        let mut peers = self.peers.list_answering(self.now.monotonic);
+        self.summary.header.has_version_4()
+            || peers.any(|peer| peer.find_incarnation().is_some_and(|report| report.has_version_4))
     }
 
     /// Returns how this log would count a vote of the process that last reported for `slot`.

@@ -167,6 +167,8 @@ pub struct HealthReport {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IncarnationReport {
     pub incarnation: Incarnation,
+    /// Whether the sender has applied cluster version 4, from which incarnations are logged.
+    pub has_version_4: bool,
     /// Asks the leader to log `incarnation`, unless it has done so from this index on (H9).
     pub min_entry_index: Option<u64>,
     /// The nonce of the receiver's incarnation that the sender has confirmed as the coordinator of

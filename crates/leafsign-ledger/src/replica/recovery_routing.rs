@@ -51,6 +51,9 @@ impl Replica {
             (_, Some(cause)) if view.may_campaign && own.disk.seal.is_none() => {
                 Diagnosis::Sealed(cause)
             }
+            (Diagnosis::Sealed(_), _) if self.may_be_single_rollback(&view) => {
+                Diagnosis::Sealed(SealCause::HeadsBehind)
+            }
             (diagnosis, _) => diagnosis,
         });
         self.confirmations.needs_operator = unconfirmed.is_some();
@@ -115,7 +118,18 @@ impl Replica {
     ) {
         let error = match (self.check_coordinator(false), self.seal_cause) {
             (Err(error), _) => error,
-            (Ok(()), Some(SealCause::NoSurvivor | SealCause::Unconfirmed { .. })) => {
+            (
+                Ok(()),
+                Some(
+                    cause @ (SealCause::NoSurvivor
+                    | SealCause::Unconfirmed { .. }
+                    | SealCause::HeadsBehind),
+                ),
+            ) => {
+                if cause == SealCause::HeadsBehind {
+                    self.confirmations.accepted_commit_count =
+                        self.create_node_report().map(|nodes| nodes.commit_count);
+                }
                 // The heads are better evidence than the assertion, wherever they suffice.
                 if self.confirmations.needs_operator {
                     self.confirm_running_replicas();

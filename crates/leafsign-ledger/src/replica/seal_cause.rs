@@ -60,13 +60,20 @@ pub enum SealCause {
          the disks. If they were not, run {NOTHING_LOST}. Otherwise run {STORES_LOST}."
     )]
     NoSurvivor,
-    /// Since cluster version 4.
+    /// Only while no earlier release is heard.
     #[error(
         "{restarted_slot} has restarted or paused, and without {absent_slot} nothing shows that its store was not \
          rolled back. Start or reconnect {absent_slot} on its own disk, and repair its store; signing then resumes by \
          itself. If that is impossible, and no store was rolled back, run {NOTHING_LOST}. If one was, run {RESTORED}."
     )]
     Unconfirmed { restarted_slot: Slot, absent_slot: Slot },
+    /// Since cluster version 4.
+    #[error(
+        "most heads lack a committed entry, so at least one reservation store was rolled back. If only one was, run \
+         {NOTHING_LOST}, which skips no leaf. If several were, and no disk was restored, run {REFILL}. Otherwise run \
+         {STORES_LOST}."
+    )]
+    HeadsBehind,
 }
 
 /// Evidence of committed entries that a history lacks.

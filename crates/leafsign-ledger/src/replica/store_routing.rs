@@ -25,7 +25,7 @@ impl Replica {
         self.raft.set_permissions(Permissions {
             can_write_head,
             may_campaign: self.gate.may_campaign() && !self.is_sealed,
-            requires_confirmation: header.has_version_4(),
+            requires_confirmation: self.requires_confirmation(),
         });
         self.route_head_event(event);
         if let HeadAccess::Contested(head) = self.stores.get_head_access()

@@ -1,7 +1,9 @@
 //! A replica that may have been rolled back with its store counts only once it has caught up (H9 to H11).
 
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed};
+use leafsign_testkit::simulator::{
+    Build, Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed,
+};
 
 use crate::SEED_COUNT;
 use crate::script::*;
@@ -85,6 +87,74 @@ fn waits_for_the_absent_replica_after_a_late_write_recreates_a_head() {
         let nodes = vec![follower];
         world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: false });
         assert_waits_for(world, leader)
+    });
+}
+
+#[test]
+fn waits_for_the_absent_replica_after_a_rollback_to_before_the_upgrade() {
+    let settings = Settings { first_version: 3, signer_count: 2, ..create_settings() };
+    assert_caught(Mutant::TrustsAdoptedHead, Property::Consensus, settings, |world| {
+        keep_signing(world, 500)?;
+        // The head of slot 2 lags from here on. Signer 1 survives (S7), and sees no later mark.
+        isolate(world, vec![NodeId::Signer(1)], 60_000);
+        world.run_for(200)?;
+        refuse_writes(world, vec![2], 60_000);
+        world.inject_fault(Fault::TakeSnapshot);
+        let nodes = list_replicas(world);
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
+            world.run_for(3000)?;
+        }
+        keep_signing(world, 500)?;
+        assert!(world.list_statuses().all(|status| status.cluster_version == 4));
+        kill(world, nodes.clone(), 60_000);
+        world.run_for(100)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.end_faults();
+        kill(world, nodes.clone(), 60_000);
+        let restored = nodes[1..].to_vec();
+        world.inject_fault(Fault::RollBackOneStore {
+            snapshot: 0,
+            nodes: restored,
+            has_record: true,
+        });
+        assert_waits_for(world, nodes[0])
+    });
+}
+
+#[test]
+fn resumes_on_the_assertion_that_only_one_store_was_rolled_back() {
+    assert_passes(&create_settings(), |world| {
+        let nodes = list_replicas(world);
+        kill(world, vec![nodes[2]], 60_000);
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        keep_signing(world, 1000)?;
+        kill(world, nodes.clone(), 0);
+        world.inject_fault(Fault::RollBackOneStore {
+            snapshot: 0,
+            nodes: vec![nodes[1]],
+            has_record: true,
+        });
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("at least one reservation store was rolled back"), "{advice}");
+        recover_nothing_lost(world)?;
+        keep_signing(world, 500)?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn confirms_a_replica_with_an_empty_disk_by_the_operator() {
+    assert_passes(&Settings { store_count: 1, ..create_settings() }, |world| {
+        let nodes = rank_replicas(world);
+        kill(world, vec![nodes[2]], 60_000);
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::EraseDisks(vec![nodes[1]]));
+        assert_waits_for(world, nodes[2])?;
+        recover_nothing_lost(world)?;
+        keep_signing(world, 500)
     });
 }
 
