@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 [What their fixes cost](cost-of-fixes.md).
 
 - [Altered memory could overstate `remaining`](bug-altered-counters.md).
+- [A process aborted while it exited](bug-abort-at-exit.md).
 - [A backup reported success, and did not hold the data](bug-backups-without-data.md).
 - [A cached copy hid damage to a store's record](bug-cached-record-hides-damage.md).
 - [Commands failed, or waited too long, in plain use](bug-commands-failed-in-plain-use.md).

@@ -14,6 +14,7 @@ macro_rules! eprintln {
 
 mod commands;
 mod deployment;
+mod exit;
 mod files;
 mod input;
 mod node;
@@ -70,7 +71,7 @@ pub struct GlobalOptions {
 #[error("{0}")]
 pub struct UsageError(pub String);
 
-fn main() -> ExitCode {
+fn main() {
     let Cli { options, command } = Cli::try_parse().unwrap_or_else(|error| {
         // The parser stops at its first error, which may precede the option.
         let mut options = std::env::args_os().take_while(|argument| argument != "--");
@@ -81,11 +82,12 @@ fn main() -> ExitCode {
         }
         error.exit()
     });
-    command.run(&options).unwrap_or_else(|error| {
+    let exit_code = command.run(&options).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         if options.json {
             output::print_error_document(&format!("{error:#}"), user::find_error_code(&error));
         }
         ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
-    })
+    });
+    exit::exit_process(exit_code)
 }

@@ -186,7 +186,7 @@ impl Write for StandardOutput {
 
 fn exit_on_broken_pipe(error: &std::io::Error) {
     if error.kind() == std::io::ErrorKind::BrokenPipe {
-        std::process::exit(1);
+        crate::exit::exit_process(std::process::ExitCode::FAILURE);
     }
 }
 

@@ -108,3 +108,14 @@ fn writes_to_a_directory_that_it_cannot_read() {
         {prefix} leafsign sign --key key a --output drop/a.sig; chmod 755 drop; test -s drop/a.sig"
     ));
 }
+
+/// The dynamic linker of glibc logs the constructors and destructors that it calls.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn exits_without_the_destructors_that_race_with_running_threads() {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_leafsign"));
+    let output = command.arg("ledger").env_clear().env("LD_DEBUG", "files").output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(log.contains("calling init") && !log.contains("calling fini"), "{log}");
+}

@@ -126,7 +126,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
         eprintln!("stopping; signal again to exit without a report");
         stop.store(true, Ordering::Relaxed);
         leafsign_process::wait_for_termination().await;
-        std::process::exit(1);
+        crate::exit::exit_process(std::process::ExitCode::FAILURE);
     });
     eprintln!("offering {} signatures per second for {:?}", load.rate, load.duration);
     run_load(config, workload.into(), load, &history_path).await?;
