@@ -17,6 +17,9 @@ A model-made test of this fix found two more cases:
 - A refill or a restore on other stores retired nothing, with the same result. Every cold start now logs the stores that it leaves, and its first leader raises no ceiling before it has tried them. Data from before cluster version 4 cannot log them.
 - `--stores-lost` was ignored once a plain move to the same stores had stalled in its retirement, and signing stopped. It now forces that move.
 
+A later model-made test restored a backup from before a move on third stores. The retirement overwrote the only records that named the move's destination, which stayed valid.
+The leader now logs a record's successors before it replaces that record, and retires those too (`restore_from_before_a_move_retires_its_destination`). If every such record is lost, nothing names the destination.
+
 ## Cost
 
 A forced move needs cluster version 4, and waits for one failed request to each lost store. The leader polls a store that never returns for ever.

@@ -3,7 +3,7 @@
 //! Such a move cannot wait for a majority of them. So each one that answers becomes a placeholder of the
 //! new generation, which alone refuses a restore, and the others are tried again without a time limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leafsign_protocol::Epoch;
@@ -20,6 +20,8 @@ pub struct Retirement {
     generation: u64,
     /// By URL.
     attempts: BTreeMap<String, Attempt>,
+    /// The stores that those attempts have retired.
+    retired_ids: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,35 @@ struct Attempt {
 }
 
 impl Retirement {
+    /// Returns the stores to which a lost history has moved the record at `url`, unless they are in use,
+    /// retired or in `logged_urls`. The log must have them before the placeholder replaces their names.
+    pub fn list_unlogged_successors(
+        &self,
+        objects: &Objects,
+        url: &str,
+        placement: &StorePlacement,
+        origin: Epoch,
+        logged_urls: &[String],
+    ) -> Vec<String> {
+        let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
+        let successor_urls = match objects.find_object(&address).and_then(|it| it.get_content()) {
+            Some(Content::Record(stored))
+                if stored.origin == origin && stored.generation < placement.generation =>
+            {
+                stored.successor_urls.as_deref().unwrap_or_default()
+            }
+            _ => &[],
+        };
+        let destination = placement.pending_move.iter().flat_map(|it| &it.destination.record_urls);
+        let known_urls = logged_urls.iter().chain(&placement.layout.record_urls).chain(destination);
+        let is_unknown = |url: &&String| {
+            let store_id = compute_store_id(url);
+            !self.retired_ids.contains(&store_id)
+                && known_urls.clone().all(|known| compute_store_id(known) != store_id)
+        };
+        successor_urls.iter().filter(is_unknown).cloned().collect()
+    }
+
     /// Starts the read or the write that is due, and returns whether the record at `url` is retired.
     pub fn retire_record(
         &mut self,
@@ -43,6 +74,7 @@ impl Retirement {
         let generation = placement.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.attempts.clear();
+            self.retired_ids.clear();
         }
         let min_sequence = objects.get_next_sequence();
         let new_attempt = Attempt { due_at: now, min_sequence, is_first: true };
@@ -64,6 +96,7 @@ impl Retirement {
                         && stored.store_id == compute_store_id(url) =>
                 {
                     if stored.generation >= generation {
+                        self.retired_ids.insert(stored.store_id);
                         return true;
                     }
                     let record = placement.create_placeholder(stored, owner);

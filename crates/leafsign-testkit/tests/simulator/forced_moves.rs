@@ -173,6 +173,42 @@ fn cold_start_on_other_stores_retires_the_earlier_ones() {
     }
 }
 
+/// Moves to the stores 3 to 5, loses store 4 and `erased_stores`, and restores a backup from before the
+/// move on the emptied store 4. Returns whether the other two are then retired.
+fn restore_from_before_a_move(erased_stores: &[usize]) -> bool {
+    let mut is_retired = None;
+    let report = run_scenario(0, create_settings(), |world| {
+        world.inject_fault(Fault::MoveStores(2));
+        assert!(world.run_until(15_000, World::is_move_finished)?, "the move did not finish");
+        drop_frames_in_flight(world)?;
+        world.configure_stores(4);
+        let stores = erased_stores.iter().chain(&[4]).copied().map(NodeId::Store);
+        world.inject_fault(Fault::EraseDisks(stores.chain(world.list_nodes()).collect()));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        wait_for_seal(world)?;
+        skip_by_time(world)?;
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        keep_signing(world, 2000)?;
+        is_retired = Some(world.is_record_retired(3) && world.is_record_retired(5));
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    is_retired.expect("the scenario finishes")
+}
+
+#[test]
+fn restore_from_before_a_move_retires_its_destination() {
+    assert!(restore_from_before_a_move(&[]));
+    assert!(restore_from_before_a_move(&[0, 1]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing names the destination of a lost move")]
+fn known_issue_restore_retires_a_destination_that_no_store_names() {
+    let is_retired = restore_from_before_a_move(&[0, 1, 2]);
+    assert!(is_retired, "known issue: nothing names the destination of a lost move");
+}
+
 #[test]
 #[should_panic(expected = "known issue: a cold start before cluster version 4 retires no store")]
 fn known_issue_cold_start_of_older_data_retires_the_stores_that_it_leaves() {

@@ -142,7 +142,28 @@ impl StoreCommands {
         let mut is_settled = true;
         for logged_url in &store_commands.unretired_urls {
             let url = resolve_url(logged_url, &context.config.reservation_stores);
-            if self.retirement.retire_record(now, objects, url, placement, origin, header.epoch) {
+            let logged_urls = &store_commands.unretired_urls;
+            let successor_urls = self.retirement.list_unlogged_successors(
+                objects,
+                url,
+                placement,
+                origin,
+                logged_urls,
+            );
+            if !successor_urls.is_empty() {
+                is_settled = false;
+                update_state(entry, |state| {
+                    state.unretired_urls.extend(successor_urls);
+                    state.enter_stores(&placement.layout);
+                });
+            } else if self.retirement.retire_record(
+                now,
+                objects,
+                url,
+                placement,
+                origin,
+                header.epoch,
+            ) {
                 update_state(entry, |state| state.unretired_urls.retain(|url| url != logged_url));
             } else {
                 is_settled &= self.retirement.has_failed(url);
