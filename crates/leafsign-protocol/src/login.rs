@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use url::{Host, Url};
 use utoipa::ToSchema;
 
@@ -101,6 +102,13 @@ pub struct Login {
 }
 
 impl Login {
+    /// Returns a hash that all jobs of one project and `sub` share. It is the hash of no token.
+    pub fn hash_subject(&self) -> TokenHash {
+        let names = ["iss", "sub"].iter().chain(&OWNER_CLAIMS);
+        let values = Vec::from_iter(names.map(|name| self.claims.get(name)));
+        TokenHash(Sha256::digest(crate::encode(&("login subject", values, &self.team))).into())
+    }
+
     /// Checks `nbf` and `exp` against the ledger's clock. The signer has checked them against its own,
     /// which is behind after it resumes from a snapshot.
     pub fn check_validity_period(&self, wall_time_ms: u64) -> Result<(), Refusal> {

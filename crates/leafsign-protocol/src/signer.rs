@@ -10,7 +10,7 @@ use leafsign_lms::{KeyParams, TreeParams, TreeSecret};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::admin::{AdminReply, AdminRequest};
+use crate::admin::{AdminReply, AdminRequest, TokenRole};
 use crate::{
     Appended, Attributes, Epoch, ExpectedKey, FencingToken, Mark, MessageDigest, Priority, Refusal,
     SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
@@ -195,6 +195,8 @@ pub enum ReplicaMessage {
     /// This copy of the submission had no effect, or an unknown one. Submit it again.
     Declined {
         sequence: u64,
+        /// Only the queue for this kind of call is full, so the replica still serves other calls.
+        is_queue_full: Appended<bool>,
     },
     Tree(TreeMaterial),
     /// The concatenated leaf hashes of whole subtrees. The signer checks them against the summary.
@@ -264,8 +266,17 @@ pub enum Outcome {
     Admin {
         operation_id: u128,
         result: Result<AdminReply, Refusal>,
+        /// Of the call's token, or of the token that a login has created. A refused change has none.
+        token_owner: Appended<Option<TokenOwner>>,
     },
     Sealed(String),
+}
+
+/// What a signer needs to charge a token's requests to its team. It authorizes nothing.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct TokenOwner {
+    pub team_id: TeamId,
+    pub role: TokenRole,
 }
 
 /// The ledger's answer to one request. Match it by `request`, never by position or sequence alone.
@@ -377,7 +388,8 @@ mod frame_tests {
         };
         assert!(is_admin_reply(Outcome::Admin {
             operation_id: 0,
-            result: Err(Refusal::KeyFrozen)
+            result: Err(Refusal::KeyFrozen),
+            token_owner: Appended(None)
         }));
         assert!(!is_admin_reply(Outcome::Sealed(String::new())));
     }

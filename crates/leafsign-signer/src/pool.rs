@@ -39,7 +39,8 @@ struct State<T> {
     signature_cost: usize,
     /// Tasks of the runtime that take batches of signatures.
     consumer_count: usize,
-    /// Threads of the pool that run something.
+    /// Threads of the pool that run something which is not [`Flow::is_urgent`]. If urgent work counted,
+    /// a steady supply of it would keep every other flow from starting.
     busy_count: usize,
     are_handshakes_waiting: bool,
     is_stopped: bool,
@@ -57,9 +58,16 @@ enum Flow {
     Jobs(Priority),
 }
 
+impl Flow {
+    /// Whether its items may displace a thread of the runtime, rather than wait for long work.
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::Closures { is_long: false, .. } | Self::Jobs(Priority::Demand))
+    }
+}
+
 enum Item<T> {
     Signature(T, usize),
-    Closure(Closure),
+    Closure(Closure, Flow),
 }
 
 enum Work<T> {
@@ -125,19 +133,20 @@ impl<T> Pool<T> {
         work: F,
     ) -> impl Future<Output = R> + use<T, R, F> {
         let (sender, receiver) = oneshot::channel();
-        let item = Item::Closure(Box::new(move || {
+        let closure = Box::new(move || {
             if !sender.is_closed() {
                 drop(sender.send(work()));
             }
-        }));
+        });
         let flow = Flow::Closures { client, is_long: cost > BATCH_COST };
-        self.update_state(|state| state.push_item(flow, cost, item));
+        self.update_state(|state| state.push_item(flow, cost, Item::Closure(closure, flow)));
         async { receiver.await.expect("the pool keeps each closure until it has run") }
     }
 
     /// Queues a job of the core.
     pub fn push_job(&self, priority: Priority, cost: usize, job: Closure) {
-        self.update_state(|state| state.push_item(Flow::Jobs(priority), cost, Item::Closure(job)));
+        let flow = Flow::Jobs(priority);
+        self.update_state(|state| state.push_item(flow, cost, Item::Closure(job, flow)));
     }
 
     pub fn set_handshakes_waiting(&self, are_waiting: bool) {
@@ -148,7 +157,7 @@ impl<T> Pool<T> {
     pub fn run_thread(&self, sign_batch: impl Fn(Vec<T>)) {
         let mut state = self.state.lock();
         while !state.is_stopped {
-            let Some(work) = self.start_work(&mut state) else {
+            let Some((work, is_urgent)) = self.start_work(&mut state) else {
                 self.wakeup.wait(&mut state);
                 continue;
             };
@@ -157,7 +166,7 @@ impl<T> Pool<T> {
                 Work::Signatures(batch) => sign_batch(batch),
                 Work::Closure(closure) => closure(),
             });
-            state.busy_count -= 1;
+            state.busy_count -= usize::from(!is_urgent);
         }
     }
 
@@ -188,20 +197,21 @@ impl<T> Pool<T> {
         let must_build = state.consumer_count > 0
             && state.queue.get_backlog_cost(Flow::Jobs(Priority::Build)) > 0;
         move |flow| match flow {
-            // These may displace a thread of the runtime, rather than wait for long work.
-            Flow::Closures { is_long: false, .. } | Flow::Jobs(Priority::Demand) => true,
-            Flow::Closures { .. } | Flow::Jobs(_) => has_core,
+            Flow::Closures { .. } | Flow::Jobs(_) => has_core || flow.is_urgent(),
             Flow::Signatures(_) => has_core && has_backlog && !must_build,
         }
     }
 
-    fn start_work(&self, state: &mut State<T>) -> Option<Work<T>> {
+    /// Also returns whether the work is urgent.
+    fn start_work(&self, state: &mut State<T>) -> Option<(Work<T>, bool)> {
         let item = state.queue.pop_item(Duration::ZERO, self.create_flow_filter(state))?;
-        state.busy_count += 1;
-        Some(match item {
-            Item::Closure(closure) => Work::Closure(closure),
+        let is_urgent = matches!(item, Item::Closure(_, flow) if flow.is_urgent());
+        state.busy_count += usize::from(!is_urgent);
+        let work = match item {
+            Item::Closure(closure, _) => Work::Closure(closure),
             signature => Work::Signatures(state.pop_signatures(Some(signature), BATCH_COST)),
-        })
+        };
+        Some((work, is_urgent))
     }
 }
 
@@ -275,13 +285,14 @@ mod tests {
         /// Returns the names of what the pool's threads start, and then frees those threads.
         fn run_round(&self) -> Vec<&'static str> {
             let state = &mut *self.pool.state.lock();
-            let names = std::iter::from_fn(|| self.pool.start_work(state)).map(|work| match work {
-                Work::Signatures(_) => "signatures",
-                Work::Closure(closure) => {
-                    closure();
-                    self.receiver.try_recv().unwrap()
-                }
-            });
+            let names =
+                std::iter::from_fn(|| self.pool.start_work(state)).map(|(work, _)| match work {
+                    Work::Signatures(_) => "signatures",
+                    Work::Closure(closure) => {
+                        closure();
+                        self.receiver.try_recv().unwrap()
+                    }
+                });
             let names = names.collect();
             state.busy_count = 0;
             names
@@ -341,6 +352,16 @@ mod tests {
             let slices = vec!["slice"; expected_slice_count];
             assert_eq!(fixture.run_round(), [vec!["prefetch"], slices, vec!["demand"]].concat());
         }
+    }
+
+    #[test]
+    fn builds_while_demanded_jobs_run_on_half_of_the_cores() {
+        let fixture = Fixture::new(4);
+        fixture.push_slices(10);
+        for _ in 0..2 {
+            fixture.pool.push_job(Priority::Demand, 1, fixture.create_closure("demand"));
+        }
+        assert_eq!(fixture.run_round(), ["demand", "demand", "slice", "slice"]);
     }
 
     #[test]

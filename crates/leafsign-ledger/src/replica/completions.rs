@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use leafsign_protocol::signer::ReplicaFrame;
 use leafsign_protocol::signer::ReplicaMessage;
-use leafsign_protocol::{Address, Priority};
+use leafsign_protocol::{Address, ConnectionId, Priority, encode};
 
 use super::leader::{self, Leader};
 use super::maintenance::Checkpoints;
@@ -116,11 +118,18 @@ impl Replica {
     }
 
     pub(super) fn certify_trees(&mut self, actions: &mut Vec<Action>) {
-        let Phase::Leading(leader) = &mut self.phase else { return };
-        let tree_ids = leader.list_trees_to_certify(&self.summary);
-        if !tree_ids.is_empty() && !self.start_read(Read::Certify(tree_ids.clone()), actions) {
-            let failures = tree_ids.into_iter().map(|tree_id| (tree_id, None)).collect();
-            self.get_leader().expect("the phase is unchanged").store_certificates(failures);
+        while let Phase::Leading(leader) = &mut self.phase {
+            let tree_ids = leader.list_trees_to_certify(&self.summary);
+            if tree_ids.is_empty() {
+                return;
+            }
+            if !self.start_read(Read::Certify(tree_ids.clone()), actions) {
+                let failures = tree_ids.into_iter().map(|tree_id| (tree_id, None)).collect();
+                return self
+                    .get_leader()
+                    .expect("the phase is unchanged")
+                    .store_certificates(failures);
+            }
         }
     }
 
@@ -174,16 +183,15 @@ impl Replica {
         self.enter_phase(Phase::Following);
     }
 
-    fn handle_job_output(&mut self, output: JobOutput, actions: &mut Vec<Action>) {
+    pub(super) fn handle_job_output(&mut self, output: JobOutput, actions: &mut Vec<Action>) {
         let current_generation = self.summary.generation;
         match output {
             JobOutput::None => {}
-            JobOutput::Frame { to, frame } => {
-                let priority =
-                    if frame.len() > MAX_ENTRY_BYTES { Priority::Bulk } else { Priority::Log };
-                actions.push(Action::Send { to: Address::Signer(to), priority, frame });
+            JobOutput::Frame { to, frame } => send_job_frame(to, frame, actions),
+            JobOutput::TreeData { to, message } => {
+                let frame = ReplicaFrame { wall_time_ms: self.now.wall_time_ms, message: *message };
+                send_job_frame(to, encode(&frame), actions);
             }
-            JobOutput::TreeData { to, message } => self.send_to_signer(to, *message, actions),
             JobOutput::LeafChecked { to, tree_id, subtree_index, faulty_leaves } => {
                 let is_ledger_correct = faulty_leaves.is_none();
                 if let Some(leaves) = faulty_leaves {
@@ -201,8 +209,13 @@ impl Replica {
                 );
             }
             JobOutput::Certified(certificates) => {
+                // A tree that failed would fail again at once.
+                let is_complete = certificates.iter().all(|(_, certificate)| certificate.is_some());
                 if let Some(leader) = self.get_leader() {
                     leader.store_certificates(certificates);
+                }
+                if is_complete {
+                    self.certify_trees(actions);
                 }
             }
             JobOutput::FreeSpace { free_bytes } => {
@@ -254,4 +267,10 @@ impl Replica {
             JobOutput::Metrics(metrics) => actions.push(Action::Metrics(metrics)),
         }
     }
+}
+
+/// A long frame, such as a page or a tall tree's summary of 1 MiB, yields to the link's bindings.
+fn send_job_frame(to: ConnectionId, frame: Bytes, actions: &mut Vec<Action>) {
+    let priority = if frame.len() > MAX_ENTRY_BYTES { Priority::Bulk } else { Priority::Log };
+    actions.push(Action::Send { to: Address::Signer(to), priority, frame });
 }

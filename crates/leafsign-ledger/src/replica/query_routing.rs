@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::signer::Outcome;
-use leafsign_protocol::{ConnectionId, Mark, Refusal};
+use leafsign_protocol::signer::{Outcome, ReplicaMessage};
+use leafsign_protocol::{Appended, ConnectionId, Mark, Refusal};
 
 use super::job_queues::WaitingQuery;
 use super::leader::check_key_request;
@@ -30,16 +30,22 @@ impl Replica {
     ) {
         let queue_kind = query.get_queue_kind();
         if !self.jobs.push_query(deadline, WaitingQuery { waiter, mark, query }) {
-            return self.decline_submission(waiter, actions);
+            return self.defer_submission(waiter, actions);
         }
         self.start_queries(queue_kind, actions);
+    }
+
+    /// Declines a call for which its queue has no room. The signer keeps using this replica.
+    fn defer_submission(&self, Waiter { connection, sequence }: Waiter, actions: &mut Vec<Action>) {
+        let message = ReplicaMessage::Declined { sequence, is_queue_full: Appended(true) };
+        self.send_to_signer(connection, message, actions);
     }
 
     /// Starts a query on each idle thread of `queue_kind`.
     pub(super) fn start_queries(&mut self, queue_kind: JobQueueKind, actions: &mut Vec<Action>) {
         while let Some(event) = self.jobs.pop_query(self.now.monotonic, queue_kind) {
             match event {
-                QueryEvent::TimedOut(query) => self.decline_submission(query.waiter, actions),
+                QueryEvent::TimedOut(query) => self.defer_submission(query.waiter, actions),
                 QueryEvent::Start(WaitingQuery { waiter, mark, query }) => {
                     let job = Job::answer_query(waiter, mark, self.now.wall_time_ms, *query);
                     assert!(self.start_job(job, actions), "{queue_kind:?} has an idle thread");
@@ -73,14 +79,15 @@ impl Replica {
                 if !self.key_builds.contains(operation_id)
                     && !self.start_job(Job::start_key(operation_id, origin), actions)
                 {
-                    return self.decline_submission(waiter, actions);
+                    return self.defer_submission(waiter, actions);
                 }
                 let now = self.now.monotonic;
                 return self.key_builds.insert(now, waiter, operation_id, token_hash, spec.clone());
             }
             Err(refusal) => refusal,
         };
-        let outcome = Outcome::Admin { operation_id, result: Err(refusal) };
+        let outcome =
+            Outcome::Admin { operation_id, result: Err(refusal), token_owner: Appended(None) };
         self.send_reply(waiter, mark, deadline, Content::Outcome(outcome), actions);
     }
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::Mark;
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
 use leafsign_protocol::signer::{ReplicaMessage, SignerCommand};
+use leafsign_protocol::{Appended, Mark};
 
 use super::messages::{PeerMessage, Request};
 use super::migration::RecordCheck;
@@ -200,7 +200,11 @@ impl Replica {
         Waiter { connection, sequence }: Waiter,
         actions: &mut Vec<Action>,
     ) {
-        self.send_to_signer(connection, ReplicaMessage::Declined { sequence }, actions);
+        self.send_to_signer(
+            connection,
+            ReplicaMessage::Declined { sequence, is_queue_full: Appended(false) },
+            actions,
+        );
     }
 
     pub(super) fn decline_proposal(&mut self, proposer: Proposer, actions: &mut Vec<Action>) {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::{Ballot, ReplicaId, Slot, Term};
+use leafsign_protocol::signer::ReplicaMessage;
+use leafsign_protocol::{Ballot, KeyId, Priority, ReplicaId, Slot, Term, TreeId};
 
 use super::messages::{PeerFrame, PeerMessage};
 use super::peer_routing::MAX_UNAPPLIED_BYTES;
@@ -10,20 +11,40 @@ use super::{Action, Input, Now, Replica};
 use crate::consensus::{Entry, Message};
 use crate::disk::Disk;
 use crate::storage::{FileSystem, MemoryFileSystem};
-use crate::work::{Applier, ApplyTask, Task};
+use crate::work::{Applier, ApplyTask, JobOutput, Task};
 use crate::{KeyEncryptionKey, ReplicaConfig};
 
-#[test]
-fn follower_bounds_the_bytes_that_wait_for_its_applier() {
-    const PAYLOAD_BYTES: usize = 1 << 20;
+fn create_replica() -> Replica {
     let mut config = ReplicaConfig::new(Slot(1), 3, KeyEncryptionKey::new(&[0; 32]));
     config.reservation_stores = vec!["store".into()];
     let file_system: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
     let Disk { metadata, state, archive, log, .. } =
         Disk::open(&file_system, &config.storage, config.max_cluster_version).unwrap();
     let applier = Applier::new(&config, file_system, (state, archive, 0), |_| {}).unwrap();
-    let mut replica = Replica::new(config, Now::default(), metadata, applier.get_summary(), log);
+    Replica::new(config, Now::default(), metadata, applier.get_summary(), log)
+}
 
+#[test]
+fn sends_long_tree_data_behind_the_bindings_of_its_link() {
+    for (byte_count, expected_priority) in [(1 << 10, Priority::Log), (1 << 20, Priority::Bulk)] {
+        let (tree_id, leaf_hashes) =
+            (TreeId { key_id: KeyId(1), tree_index: 0 }, vec![0; byte_count].into());
+        let message = ReplicaMessage::Leaves { tree_id, first_subtree: 0, leaf_hashes }.into();
+        let mut actions = Vec::new();
+        create_replica().handle_job_output(
+            JobOutput::TreeData { to: Default::default(), message },
+            &mut actions,
+        );
+        assert!(
+            matches!(actions[..], [Action::Send { priority, .. }] if priority == expected_priority)
+        );
+    }
+}
+
+#[test]
+fn follower_bounds_the_bytes_that_wait_for_its_applier() {
+    const PAYLOAD_BYTES: usize = 1 << 20;
+    let mut replica = create_replica();
     let sender = ReplicaId { slot: Slot(0), nonce: 0 };
     let ballot = Ballot { term: Term { number: 1, ..Term::default() }, leader: sender };
     let (mut previous, mut actions) = (None, Vec::new());

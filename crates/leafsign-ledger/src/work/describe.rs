@@ -15,7 +15,7 @@ use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
 use leafsign_protocol::login::Login;
 use leafsign_protocol::operator::{OperatorReply, ReplicaStatus, SignerStatus};
-use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage};
+use leafsign_protocol::signer::{Outcome, Readiness, ReplicaFrame, ReplicaMessage, TokenOwner};
 use leafsign_protocol::{Appended, Mark, Refusal, TeamId, TokenHash, encode, format_token_id};
 
 use super::applier::Applier;
@@ -52,6 +52,13 @@ impl Job {
     pub fn answer_query(waiter: Waiter, mark: Mark, wall_time_ms: u64, query: AdminQuery) -> Self {
         Self::new(query.get_queue_kind(), move |context| {
             let (snapshot, token_hash) = (&query.snapshot, &query.token_hash);
+            let token = snapshot.state.tokens.get(match &query.request {
+                AdminRequest::LogIn(login) => &login.token_hash,
+                _ => token_hash,
+            });
+            let token_owner = Appended(
+                token.map(|token| TokenOwner { team_id: token.team_id, role: token.role }),
+            );
             let result = match query.request {
                 AdminRequest::SearchAudit(search) => {
                     match snapshot.search_audit(&context.get_archive(), token_hash, &search) {
@@ -63,7 +70,7 @@ impl Job {
                 }
                 request => snapshot.describe_result(token_hash, request),
             };
-            let outcome = Outcome::Admin { operation_id: query.operation_id, result };
+            let outcome = Outcome::Admin { operation_id: query.operation_id, result, token_owner };
             let message = ReplicaMessage::Applied { sequence: waiter.sequence, mark, outcome };
             Ok(JobOutput::Frame {
                 to: waiter.connection,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::{TeamId, TokenHash};
 
 /// How long after its last use the ledger's acceptance of a token is remembered.
@@ -14,7 +15,7 @@ const MAX_TOKEN_COUNT: usize = 65_536;
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Client {
     Team(TeamId),
-    /// A token that the ledger accepted, but that has not signed yet.
+    /// A token that the ledger accepted, without naming its team, as release 0.3.0 does.
     Token(TokenHash),
     /// The connection of a token that the ledger has not accepted recently.
     Connection(u64),
@@ -75,6 +76,7 @@ pub(super) struct Admission {
 #[derive(Clone, Copy, Debug)]
 struct KnownToken {
     team_id: Option<TeamId>,
+    role: Option<TokenRole>,
     accepted_at: Duration,
 }
 
@@ -92,6 +94,10 @@ impl Admission {
     pub fn find_client(&self, token_hash: &TokenHash) -> Option<Client> {
         let token = self.tokens.get(token_hash)?;
         Some(token.team_id.map_or(Client::Token(*token_hash), Client::Team))
+    }
+
+    pub fn find_role(&self, token_hash: &TokenHash) -> Option<TokenRole> {
+        self.tokens.get(token_hash)?.role
     }
 
     /// `client` is from [`Self::find_client`].
@@ -122,11 +128,18 @@ impl Admission {
         count <= 1 || count * (known.len() + unknown.len()) <= total_count
     }
 
-    pub fn remember_token(&mut self, now: Duration, hash: TokenHash, team_id: Option<TeamId>) {
+    pub fn remember_token(
+        &mut self,
+        now: Duration,
+        hash: TokenHash,
+        team_id: Option<TeamId>,
+        role: Option<TokenRole>,
+    ) {
         if let Some(token) = self.tokens.get_mut(&hash) {
-            *token = KnownToken { team_id: team_id.or(token.team_id), accepted_at: now };
+            let (team_id, role) = (team_id.or(token.team_id), role.or(token.role));
+            *token = KnownToken { team_id, role, accepted_at: now };
         } else if self.tokens.len() < MAX_TOKEN_COUNT {
-            self.tokens.insert(hash, KnownToken { team_id, accepted_at: now });
+            self.tokens.insert(hash, KnownToken { team_id, role, accepted_at: now });
         }
     }
 

@@ -1,7 +1,7 @@
 //! Frames from replicas.
 
-use leafsign_protocol::Slot;
 use leafsign_protocol::signer::{HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage};
+use leafsign_protocol::{Appended, Slot};
 
 use super::{Context, Core, Service};
 use crate::jobs::SubtreeId;
@@ -26,7 +26,10 @@ impl Core {
             ReplicaMessage::Applied { sequence, mark, outcome } => {
                 self.handle_applied(slot, sequence, mark, outcome, context);
             }
-            ReplicaMessage::Declined { sequence } => {
+            ReplicaMessage::Declined { sequence, is_queue_full: Appended(true) } => {
+                self.submissions.defer_copy(slot, sequence);
+            }
+            ReplicaMessage::Declined { sequence, is_queue_full: Appended(false) } => {
                 if self.submissions.handle_declined(now, slot, sequence)
                     && self.replicas.is_ready(slot)
                 {

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use leafsign_flow::StageMetrics;
-use leafsign_protocol::admin::{AdminReply, AdminRequest};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::operation::{CallIdentity, derive_id};
 use leafsign_protocol::signer::{
@@ -304,6 +304,7 @@ impl Core {
         if now >= self.next_heartbeat_at {
             self.send_heartbeats(context);
             self.tree_jobs.start_period();
+            self.submissions.release_deferred_copies(now);
         }
         if self.replicas.get_home().is_some() {
             self.last_home_at = now;
@@ -347,6 +348,11 @@ impl Core {
     /// Returns the client of a token that the ledger accepted within the last minute.
     pub fn find_client(&self, token_hash: &TokenHash) -> Option<Client> {
         self.admission.find_client(token_hash)
+    }
+
+    /// Returns the role of such a token, if a replica has reported it.
+    pub fn find_role(&self, token_hash: &TokenHash) -> Option<TokenRole> {
+        self.admission.find_role(token_hash)
     }
 
     /// Returns why a sign request would not be submitted at once.

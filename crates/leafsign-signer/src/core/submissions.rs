@@ -12,7 +12,7 @@ use leafsign_flow::{DelayWindow, Permit, Stage, StageMetrics, TokenBucket};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::limits::MAX_BATCH_COUNT;
 use leafsign_protocol::signer::{CONGESTION_DELAY, SignRequest};
-use leafsign_protocol::{FencingToken, TokenHash};
+use leafsign_protocol::{FencingToken, Slot, TokenHash};
 
 use super::{
     Call, Client, Context, Core, CoreConfig, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT,
@@ -55,6 +55,8 @@ pub(super) struct Submissions {
     in_flight: BTreeMap<u64, InFlight>,
     /// Whether some entry of `in_flight` may need a copy.
     pub must_check_copies: bool,
+    /// The replica and sequence number of each copy that found its queue full since the last heartbeat.
+    deferred_copies: Vec<(Slot, u64)>,
     next_sequence: u64,
     pub batch_count: u64,
     pub resend_count: u64,
@@ -86,6 +88,7 @@ impl Submissions {
             admin_queue: AdminQueue::default(),
             in_flight: BTreeMap::new(),
             must_check_copies: false,
+            deferred_copies: Vec::new(),
             next_sequence: first_sequence,
             batch_count: 0,
             resend_count: 0,

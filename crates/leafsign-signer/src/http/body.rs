@@ -101,15 +101,15 @@ fn widen_window(caller: &Caller) {
 
 /// Receives the JSON body of an admin request, of any content type. An empty one means `{}`.
 ///
-/// The request will share the ledger's links with signatures, so only the team `admin` may send a
-/// long one.
+/// The request will share the ledger's links with signatures, so only an admin or a manager may
+/// send a long one.
 pub(super) async fn receive_json<T: DeserializeOwned>(
     caller: &mut Caller,
     body: Body,
 ) -> ApiResult<T> {
     let (bytes, _reservation) = receive_bytes(caller, None, body, MAX_ADMIN_BODY_BYTES).await?;
     if bytes.len() as u64 > MAX_UNCHECKED_BYTES {
-        caller.check_admin_team().await?;
+        caller.check_change_role().await?;
     }
     parse_json(if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Version};
-use leafsign_protocol::admin::{AdminReply, AdminRequest};
+use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::{Problem, decode_secret};
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, format_token};
@@ -111,9 +111,15 @@ impl Caller {
         self.api.engine.pool.run_closure(self.client, estimate_pass_cost(byte_count), work)
     }
 
-    /// Has the ledger check that the token is one of the team `admin`.
-    pub async fn check_admin_team(&self) -> ApiResult<()> {
-        self.request_admin(AdminRequest::GetTeam { name: ADMIN_TEAM.into() }).await.map(drop)
+    /// Has the ledger confirm that the token's role may change keys, teams and tokens.
+    pub async fn check_change_role(&self) -> ApiResult<()> {
+        self.request_admin(AdminRequest::GetTeam { name: ADMIN_TEAM.into() }).await?;
+        let role = self.api.engine.read_core(|core| core.find_role(&self.token_hash));
+        if role == Some(TokenRole::Auditor) {
+            let detail = "a token with the role auditor cannot change anything";
+            return Err(Problem::new(ErrorCode::Forbidden, detail).into());
+        }
+        Ok(())
     }
 
     /// Has the ledger check the token, and its grant for `key_name` if there is one.

@@ -50,10 +50,13 @@ async fn log_in(
     let LoginBody { team, secret } = receive_json(&mut caller, body).await?;
     team.as_deref().map(|team| check_name("team", team)).transpose()?;
     let token = caller.choose_token(secret.as_deref(), &("login", &team))?;
-    // Strangers can get any number of ID tokens, so all logins count as one client of the queue.
+    // Strangers can get any number of ID tokens, so all checks of them count as one client.
     caller.token_hash = TokenHash::default();
     let VerifiedToken { audiences, claims } = verify_id_token(&caller, &id_token).await?;
     let login = Login { audiences, claims, team, token_hash: TokenHash::from_token(&token) };
+    // The ledger ignores the caller's token in a login, and its reply names the team. So a subject's
+    // logins count toward their connection until one succeeds, and then toward its team.
+    caller.token_hash = login.hash_subject();
     let status = call_ledger!(caller, AdminRequest::LogIn(login), Token);
     let token = NewToken { id: status.id, token, expires_at_ms: status.expires_at_ms };
     Ok((StatusCode::CREATED, [(CACHE_CONTROL, "no-store")], Json(token)))

@@ -62,7 +62,10 @@ fn resends_after_declined_copy_or_link_reset() {
         harness.request(1, 5..6);
         let sequence = harness.take_batch().sequence;
         match is_declined {
-            true => harness.deliver(Slot(0), ReplicaMessage::Declined { sequence }),
+            true => harness.deliver(
+                Slot(0),
+                ReplicaMessage::Declined { sequence, is_queue_full: Appended(false) },
+            ),
             false => harness.handle_input(Input::LinkReset(Slot(0))),
         }
         let batch = harness.take_batch();
@@ -249,9 +252,17 @@ fn resends_an_admin_request_with_the_same_operation_id() {
     assert_eq!(first_id, operation_id);
 
     let result = Err(Refusal::Unauthenticated);
-    harness.answer(slot, sequence, Outcome::Admin { operation_id: 999, result: result.clone() });
+    harness.answer(
+        slot,
+        sequence,
+        Outcome::Admin { operation_id: 999, result: result.clone(), token_owner: Appended(None) },
+    );
     assert!(harness.problems.is_empty());
-    harness.answer(slot, sequence, Outcome::Admin { operation_id, result });
+    harness.answer(
+        slot,
+        sequence,
+        Outcome::Admin { operation_id, result, token_owner: Appended(None) },
+    );
     assert_eq!(harness.problems[&1].code, ErrorCode::Unauthenticated);
 }
 

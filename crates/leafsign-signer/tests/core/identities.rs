@@ -6,7 +6,7 @@ use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::admin::{AdminRequest, KeySpec};
 use leafsign_protocol::operation::{CallIdentity, get_start_time_ms};
 use leafsign_protocol::signer::{Outcome, SignerCommand};
-use leafsign_protocol::{ErrorCode, Refusal, Slot, TokenHash};
+use leafsign_protocol::{Appended, ErrorCode, Refusal, Slot, TokenHash};
 use leafsign_signer::core::{CallId, Input};
 
 use crate::harness::*;
@@ -93,7 +93,11 @@ fn submits_a_deferred_change_again() {
     let mut harness = Harness::start();
     let (sequence, operation_id) = submit_change(&mut harness, true, None);
     let result = Err(Refusal::TreeNotReady);
-    harness.answer(Slot(0), sequence, Outcome::Admin { operation_id, result });
+    harness.answer(
+        Slot(0),
+        sequence,
+        Outcome::Admin { operation_id, result, token_owner: Appended(None) },
+    );
     assert_eq!(take_change(&mut harness).1, operation_id);
     assert!(harness.problems.is_empty());
 }

@@ -2,6 +2,7 @@
 
 mod congestion;
 mod failover;
+mod fairness;
 mod harness;
 mod identities;
 mod overload;

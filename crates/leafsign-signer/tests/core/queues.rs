@@ -191,7 +191,11 @@ fn sends_a_quiet_client_s_list_ahead_of_another_s_backlog() {
         panic!("expected an admin command");
     };
     let result = Err(Refusal::Unauthenticated);
-    harness.answer(slot, sequence, signer::Outcome::Admin { operation_id, result });
+    harness.answer(
+        slot,
+        sequence,
+        signer::Outcome::Admin { operation_id, result, token_owner: Appended(None) },
+    );
     assert_eq!(harness.take_commands().len(), 1);
     harness.advance_ms(6000);
     assert_eq!(harness.problems.len(), 101);

@@ -2,6 +2,7 @@
 
 mod api;
 mod api_connections;
+mod api_fairness;
 mod api_fixture;
 mod api_identifiers;
 mod api_limits;

@@ -10,13 +10,17 @@ use super::entry::EntryBuilder;
 use crate::state::{Decision, KeyIndex, LedgerState};
 use crate::work::AppliedSummary;
 
-const MAX_CERTIFYING_COUNT: usize = 256;
+/// Trees in running and queued jobs, and so the most that a key finds ahead of it on its turn.
+const MAX_CERTIFYING_COUNT: usize = 32;
+const MAX_JOB_TREE_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Certification {
     /// The keys that may have a built tree below their ceiling without a certificate.
     keys: BTreeMap<KeyIndex, Option<CeilingRaise>>,
     running: BTreeSet<TreeId>,
+    /// The key of the latest job.
+    last_key: Option<KeyIndex>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +32,7 @@ struct CeilingRaise {
 impl Certification {
     pub fn new(state: &LedgerState) -> Self {
         let keys = state.list_keys().map(|(key_index, _)| (key_index, None)).collect();
-        Self { keys, running: BTreeSet::new() }
+        Self { keys, running: BTreeSet::new(), last_key: None }
     }
 
     pub fn get_metrics(&self) -> StageMetrics {
@@ -45,31 +49,42 @@ impl Certification {
         self.keys.insert(key_index, Some(CeilingRaise { entry_index, earlier_ceiling }));
     }
 
-    /// The applier checks each tree again, against the committed state.
+    /// Returns the trees of the next job, all of one key. Keys take turns, so that no key's backlog
+    /// keeps another's tree waiting. The applier checks each tree again, against the committed state.
     pub fn list_trees_to_certify(
         &mut self,
         state: &LedgerState,
         summary: &AppliedSummary,
     ) -> Vec<TreeId> {
+        if self.running.len() + MAX_JOB_TREE_COUNT > MAX_CERTIFYING_COUNT {
+            return Vec::new();
+        }
         let applied_index = summary.mark.map(|mark| mark.position.index);
         let max_index = applied_index.min(summary.header.get_accepted_index());
-        let (Self { keys, running }, mut tree_ids) = (self, Vec::new());
-        keys.retain(|key_index, raise| {
-            let key = state.get_key(*key_index);
+        self.keys.retain(|key_index, raise| {
             raise.take_if(|raise| Some(raise.entry_index) <= applied_index);
+            state.get_key(*key_index).list_uncertified_trees().next().is_some()
+        });
+        let last_key = self.last_key;
+        let later_keys = self.keys.iter().filter(|(key_index, _)| Some(**key_index) > last_key);
+        let earlier_keys = self.keys.iter().filter(|(key_index, _)| Some(**key_index) <= last_key);
+        for (key_index, raise) in later_keys.chain(earlier_keys) {
+            let key = state.get_key(*key_index);
             let ceiling = raise.map_or(key.leaves.ceiling, |raise| raise.earlier_ceiling);
-            for (tree_index, tree) in key.list_uncertified_trees() {
+            let new_ids = key.list_uncertified_trees().filter_map(|(tree_index, tree)| {
                 let tree_id = TreeId { key_id: key.identity.id, tree_index };
                 let is_committed = Some(tree.built_index) <= max_index
                     && (u64::from(tree_index) * key.get_tree_len() < ceiling
                         || is_mutant!(CertifiesAboveCeiling));
-                if is_committed && running.len() < MAX_CERTIFYING_COUNT && running.insert(tree_id) {
-                    tree_ids.push(tree_id);
-                }
+                (is_committed && self.running.insert(tree_id)).then_some(tree_id)
+            });
+            let tree_ids: Vec<_> = new_ids.take(MAX_JOB_TREE_COUNT).collect();
+            if !tree_ids.is_empty() {
+                self.last_key = Some(*key_index);
+                return tree_ids;
             }
-            key.list_uncertified_trees().next().is_some()
-        });
-        tree_ids
+        }
+        Vec::new()
     }
 
     pub fn store_certificates(

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
 use leafsign_protocol::{
-    ADMIN_TEAM, MessageDigest, Refusal, ReplicaId, SessionId, Slot, TokenHash,
+    ADMIN_TEAM, KeyId, MessageDigest, Refusal, ReplicaId, SessionId, Slot, TokenHash,
 };
 use proptest::prelude::*;
 
@@ -414,6 +414,24 @@ fn plans_the_next_tree_once_an_idle_key_is_used() {
         harness.sign_batch(1, ADMIN_TOKEN, first_id..first_id + 100);
     }
     assert_eq!([(); 2].map(|()| count_planned_trees(&mut harness)), [1, 1]);
+}
+
+#[test]
+fn certifies_a_later_key_s_tree_beside_an_earlier_key_s_backlog() {
+    let mut applied = Fixture::new("h10w8/h5w8", 100);
+    (0..300).for_each(|tree_index| applied.build_tree(tree_index));
+    applied.accept_ceiling(300 * 32);
+    let Harness { applied: Fixture { mut state, .. }, summary, .. } =
+        Harness::from_fixture(applied, Policy::default());
+    let mut later_key = state.get_key(KEY).clone();
+    later_key.identity.id = KeyId(8);
+    state.keys.push(later_key.into());
+    let mut certification = certification::Certification::new(&state);
+    let key_ids = [(); 4].map(|()| {
+        let tree_ids = certification.list_trees_to_certify(&state, &summary);
+        tree_ids.last().map(|tree_id| tree_id.key_id.0)
+    });
+    assert_eq!(key_ids, [7, 8, 7, 8].map(Some));
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::Refusal;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
+use leafsign_protocol::{Appended, Refusal};
 
 use crate::state::{Answer, Reply, SignedItem};
 use crate::work::{AdminQuery, Snapshot};
@@ -74,6 +74,7 @@ pub fn match_reply(
                     return Some(Content::Outcome(Outcome::Admin {
                         operation_id,
                         result: Err(refusal),
+                        token_owner: Appended(None),
                     }));
                 }
                 _ => return None,

@@ -14,8 +14,11 @@ use crate::core::{Call, Client};
 
 /// The cost in flight. One client may have half of it.
 const WINDOW_COST: usize = 128;
-/// Of a call whose reply may be a whole page. Any other call costs 2.
+/// Of a call whose reply may be a whole page. Any other short call costs 2.
 const PAGE_COST: usize = 16;
+/// A replica forwards a change to the leader whole, even with an invalid token. One of 16 KiB takes
+/// its client's whole half of the window.
+const REQUEST_BYTES_PER_COST: usize = 256;
 /// A page of at most this many keys or records is as cheap as any other reply.
 const MAX_SHORT_PAGE_ITEM_COUNT: u32 = 16;
 
@@ -67,7 +70,7 @@ impl Submissions {
 
 /// Returns `None` for a key creation too: it can take hours, and the replica bounds its builds.
 fn get_admin_cost(payload: &Payload) -> Option<(Client, usize)> {
-    let Payload::Admin { call, request, .. } = payload else { return None };
+    let Payload::Admin { call, request, byte_count, .. } = payload else { return None };
     let is_page = match &**request {
         AdminRequest::CreateKey(_) => return None,
         AdminRequest::ListKeys { limit, .. } => *limit > MAX_SHORT_PAGE_ITEM_COUNT,
@@ -81,5 +84,6 @@ fn get_admin_cost(payload: &Payload) -> Option<(Client, usize)> {
                 | AdminRequest::ListLoginRules
         ),
     };
-    Some((call.client, if is_page { PAGE_COST } else { 2 }))
+    let request_cost = (byte_count / REQUEST_BYTES_PER_COST).min(WINDOW_COST / 2);
+    Some((call.client, request_cost.max(if is_page { PAGE_COST } else { 2 })))
 }

@@ -47,6 +47,8 @@ pub(super) enum Payload {
         operation_id: u128,
         token_hash: TokenHash,
         request: Box<AdminRequest>,
+        /// The encoded length of `request`.
+        byte_count: usize,
     },
     Session(SessionCommand),
 }
@@ -69,6 +71,17 @@ impl Submissions {
         self.must_check_copies = true;
         let entry = self.in_flight.get_mut(&sequence);
         entry.is_some_and(|entry| entry.slots.remove(&slot) && now < entry.expires_at)
+    }
+
+    /// Records that `slot` had no room for its copy. The next copy waits for a heartbeat.
+    pub fn defer_copy(&mut self, slot: Slot, sequence: u64) {
+        self.deferred_copies.push((slot, sequence));
+    }
+
+    pub fn release_deferred_copies(&mut self, now: Duration) {
+        for (slot, sequence) in std::mem::take(&mut self.deferred_copies) {
+            self.handle_declined(now, slot, sequence);
+        }
     }
 
     pub fn list_key_creations(&self) -> Vec<u128> {

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::TokenHash;
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, BATCH_TIME_PER_REQUEST};
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::{TokenHash, encode};
 
 use super::{Payload, PendingRequest};
 use crate::core::{
@@ -56,7 +56,9 @@ impl Core {
             nonce: context.generate_id(&(self.session.id, self.evidence.saved.mark)).to_string(),
         });
         let operation_id = identity.derive_operation_id(&(token_hash, &request));
-        let payload = Payload::Admin { call, operation_id, token_hash, request: request.into() };
+        let byte_count = encode(&request).len();
+        let payload =
+            Payload::Admin { call, operation_id, token_hash, request: request.into(), byte_count };
         self.submissions.queue_admin_call(payload, context.time.monotonic + timeout);
     }
 

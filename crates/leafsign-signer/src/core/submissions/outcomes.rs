@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::signer::{Outcome, Readiness, SignResult};
+use leafsign_protocol::signer::{Outcome, Readiness, SignResult, TokenOwner};
 use leafsign_protocol::{ErrorCode, Mark, Refusal, Slot, TokenHash, is_mutant};
 
 use super::{InFlight, Payload, PendingRequest};
@@ -62,9 +62,9 @@ impl Core {
             ) => self.submissions.add_entry(InFlight { payload, ..entry }),
             (
                 Payload::Admin { call, operation_id, token_hash, .. },
-                Outcome::Admin { operation_id: answered_id, result },
+                Outcome::Admin { operation_id: answered_id, result, token_owner },
             ) if answered_id == operation_id => {
-                self.handle_admin_result(call, token_hash, result, context);
+                self.handle_admin_result(call, token_hash, result, token_owner.0, context);
             }
             (Payload::Session(_), Outcome::SessionOpen { session_id, fencing_token })
                 if session_id == self.session.id =>
@@ -113,7 +113,7 @@ impl Core {
             match answer {
                 Ok(binding) => {
                     let team_id = Some(binding.get_leaf().team_id);
-                    self.admission.remember_token(now, request.token_hash, team_id);
+                    self.admission.remember_token(now, request.token_hash, team_id, None);
                     self.accept_binding(pending, binding, context);
                 }
                 Err(_) if must_hold => self.submissions.held.hold_request(pending),
@@ -130,7 +130,7 @@ impl Core {
         refusal: &Refusal,
         context: &mut Context<'_>,
     ) {
-        self.record_token_status(pending.request.token_hash, Some(refusal), context);
+        self.record_token_status(pending.request.token_hash, Some(refusal), None, context);
         let is_permanent = matches!(
             refusal,
             Refusal::InvalidRequest(_)
@@ -154,9 +154,10 @@ impl Core {
         call: Call,
         token_hash: TokenHash,
         result: Result<AdminReply, Refusal>,
+        owner: Option<TokenOwner>,
         context: &mut Context<'_>,
     ) {
-        self.record_token_status(token_hash, result.as_ref().err(), context);
+        self.record_token_status(token_hash, result.as_ref().err(), owner, context);
         match result {
             Ok(reply) => {
                 self.admission.release(call.client);
@@ -172,13 +173,19 @@ impl Core {
         &mut self,
         token_hash: TokenHash,
         refusal: Option<&Refusal>,
+        owner: Option<TokenOwner>,
         context: &Context<'_>,
     ) {
         match refusal {
             Some(Refusal::Unauthenticated) => self.admission.forget_token(&token_hash),
             // The ledger may reject these before it looks at the token.
             Some(Refusal::InvalidRequest(_) | Refusal::OperationExpired) => {}
-            _ => self.admission.remember_token(context.time.monotonic, token_hash, None),
+            // Without its team, each refused token would get a share of its own.
+            Some(_) if owner.is_none() && self.find_client(&token_hash).is_none() => {}
+            _ => {
+                let (team_id, role) = owner.map(|owner| (owner.team_id, owner.role)).unzip();
+                self.admission.remember_token(context.time.monotonic, token_hash, team_id, role);
+            }
         }
     }
 }

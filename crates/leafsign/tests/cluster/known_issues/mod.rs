@@ -1,5 +1,4 @@
 //! The README's known issues. Each test asserts the right behaviour, and is expected to fail.
 
-mod requests;
 mod restores;
 mod status;

@@ -1,4 +1,4 @@
-//! Requests that take more than their share.
+//! One team's requests leave room for another's.
 
 use std::io::{self, Write};
 
@@ -17,8 +17,7 @@ fn count_spool_files(signer: &Node) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each new token gets a share of the spool")]
-fn known_issue_team_with_many_tokens_leaves_spool_space_for_another() {
+fn team_with_many_tokens_leaves_spool_space_for_another() {
     const UNAVAILABLE: &str =
         r#"leafsign_signer_requests_total{operation="sign",code="unavailable"}"#;
     let (cluster, admin) = start_cluster("max_message_len = 8000000\nmax_spool_len = 32000000");
@@ -48,5 +47,16 @@ fn known_issue_team_with_many_tokens_leaves_spool_space_for_another() {
         });
         other.sign("k", vec![1; 7_000_000]).send().unwrap().status()
     });
-    assert!(status == 200, "known issue: each new token gets a share of the spool: {status}");
+    assert_eq!(status, 200);
+}
+
+#[test]
+fn refuses_an_auditor_s_long_change_before_it_is_parsed_or_submitted() {
+    let (_cluster, admin) = start_cluster("");
+    let reply =
+        expect_json(admin.post("/v1/teams/admin/tokens").body(r#"{"role": "auditor"}"#), 201);
+    let auditor = admin.with_token(reply["token"].as_str().unwrap());
+    let create_team = |api: &Api| api.post("/v1/teams").body("x".repeat(20_000));
+    expect_problem(create_team(&auditor), 403, "forbidden");
+    expect_problem(create_team(&admin), 400, "invalid_request");
 }

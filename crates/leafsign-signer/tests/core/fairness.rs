@@ -1,0 +1,75 @@
+//! One team's admin calls leave room for other teams' requests.
+
+use leafsign_protocol::admin::{AdminRequest, TokenRole};
+use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignerCommand, TokenOwner};
+use leafsign_protocol::{Appended, Refusal, Slot, TeamId, TokenHash};
+use leafsign_signer::core::{CallId, Client, Input};
+
+use crate::harness::*;
+
+/// Sends a request whose name has `name_len` bytes, with the token `[call_id; 32]`.
+fn request_change(harness: &mut Harness, connection_id: u64, call_id: u8, name_len: usize) {
+    harness.handle_input(Input::Admin {
+        connection_id,
+        call_id: CallId(call_id.into()),
+        token_hash: TokenHash([call_id; 32]),
+        request: AdminRequest::SetKeyFrozen { name: "k".repeat(name_len), is_frozen: true },
+        identity: None,
+    });
+}
+
+#[test]
+fn gives_no_token_a_share_besides_its_team_s() {
+    let mut harness = Harness::start();
+    let owner = TokenOwner { team_id: TeamId(9), role: TokenRole::Signer };
+    let clients = [(1, Some(owner)), (2, Some(owner)), (3, None)].map(|(call_id, owner)| {
+        request_change(&mut harness, 1, call_id, 1);
+        let Some((slot, sequence, SignerCommand::Admin { operation_id, token_hash, .. })) =
+            harness.take_commands().pop()
+        else {
+            panic!("expected an admin command");
+        };
+        let (result, token_owner) = (Err(Refusal::Forbidden(String::new())), Appended(owner));
+        harness.answer(slot, sequence, Outcome::Admin { operation_id, result, token_owner });
+        harness.core.find_client(&token_hash)
+    });
+    assert_eq!(clients, [Some(Client::Team(TeamId(9))), Some(Client::Team(TeamId(9))), None]);
+}
+
+#[test]
+fn keeps_a_home_with_a_full_query_queue_and_resends_after_a_heartbeat() {
+    let mut harness = Harness::start();
+    request_change(&mut harness, 1, 1, 1);
+    let (slot, sequence, _) = harness.take_commands().remove(0);
+    harness.deliver(slot, ReplicaMessage::Declined { sequence, is_queue_full: Appended(true) });
+    let metrics = harness.core.get_metrics();
+    assert_eq!((metrics.home, metrics.ready_replica_count), (Some(Slot(0)), 3));
+    assert!(harness.take_commands().is_empty());
+    harness.advance_ms(110);
+    assert!(matches!(harness.take_commands()[..], [(Slot(0), _, SignerCommand::Admin { .. })]));
+}
+
+#[test]
+fn sends_one_long_change_of_a_client_at_a_time() {
+    for name_len in [16 << 10, 1 << 20] {
+        let mut harness = Harness::start();
+        (0..32).for_each(|call_id| request_change(&mut harness, 1, call_id, name_len));
+        assert_eq!(harness.take_commands().len(), 1);
+        request_change(&mut harness, 2, 32, 1);
+        assert_eq!(harness.take_commands().len(), 1, "another client's change passes them");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: new tokens share their connection's budget")]
+fn known_issue_admits_a_new_token_beside_another_s_burst_on_its_connection() {
+    let mut harness = Harness::start_with_capacity(64);
+    for (team, call_id) in (0..500).map(|call_id| (1, call_id)).chain([(2, 500)]) {
+        let calls = vec![(CallId(call_id), create_request(team, call_id))];
+        harness.handle_input(Input::Sign { connection_id: 1, calls });
+    }
+    assert!(
+        !harness.problems.contains_key(&500),
+        "known issue: new tokens share their connection's budget"
+    );
+}
