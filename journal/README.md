@@ -145,6 +145,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Transfers timed out while they advanced](bug-timeouts-ignored-progress.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).
 - [A live token was written to every Raft log](bug-token-text-in-log.md).
+- [One team made other teams' requests fail](bug-team-starves-others.md).
 - [A follower with a blocked applier could run out of memory](bug-unbounded-applier-queue.md).
 - [A store write counted although it was not saved](bug-unsaved-store-write.md).
 - [Three verifiers accepted what they must refuse](bug-verifiers-accepted-too-much.md).

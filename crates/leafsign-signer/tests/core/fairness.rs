@@ -1,6 +1,7 @@
 //! One team's admin calls leave room for other teams' requests.
 
 use leafsign_protocol::admin::{AdminRequest, TokenRole};
+use leafsign_protocol::login::Login;
 use leafsign_protocol::signer::{Outcome, ReplicaMessage, SignerCommand, TokenOwner};
 use leafsign_protocol::{Appended, Refusal, Slot, TeamId, TokenHash};
 use leafsign_signer::core::{CallId, Client, Input};
@@ -34,6 +35,18 @@ fn gives_no_token_a_share_besides_its_team_s() {
         harness.core.find_client(&token_hash)
     });
     assert_eq!(clients, [Some(Client::Team(TeamId(9))), Some(Client::Team(TeamId(9))), None]);
+}
+
+#[test]
+fn separates_the_logins_of_projects_but_not_of_their_jobs() {
+    let hash_subject = |repository, job_index: u8| {
+        let run_id = job_index.to_string();
+        let claims = [("sub", "job"), ("repository", repository), ("run_id", run_id.as_str())];
+        let (claims, token_hash) = (claims.into_iter().collect(), TokenHash([job_index; 32]));
+        Login { audiences: Vec::new(), claims, team: None, token_hash }.hash_subject()
+    };
+    assert_eq!(hash_subject("acme/boot", 1), hash_subject("acme/boot", 2));
+    assert_ne!(hash_subject("acme/boot", 1), hash_subject("acme/radio", 1));
 }
 
 #[test]
