@@ -210,14 +210,15 @@ class Faults:
         self.restore_old_disk(late)
         self.cluster.start_nodes([late])
 
-    def confirm_restarted_replicas(self, absent: Node) -> None:
-        """If the head of `absent` cannot vote, the status must name it, and `--nothing-lost` must end the wait."""
+    def confirm_restarted_replicas(self, absent: Node) -> bool:
+        """Returns whether the ledger was sealed. Then the status must name `absent`, and `--nothing-lost` must pass."""
         wait_until("election or seal", lambda: self.cluster.get_state() in ("ready", "degraded", "sealed"))
         status = self.cluster.run_operator_command(None, "cluster", "status").stdout
-        if status.startswith("sealed"):
+        if is_sealed := status.startswith("sealed"):
             if f"Start or reconnect {absent.name} on its own disk" not in status:
                 raise RuntimeError(f"the status does not ask for {absent.name}: {status}")
             self.cluster.run_operator_command(0, "recover", "--nothing-lost")
+        return is_sealed
 
     def restart_with_empty_disk(self) -> None:
         leader = self.cluster.find_leader()

@@ -7,6 +7,7 @@ from functools import partial
 
 from cluster import Node
 from faults import Faults, expect_liveness
+from history import LivenessInterval
 from store_faults import FAULT_DURATION_S
 from stores import StoreFault
 
@@ -34,6 +35,14 @@ class LivenessFaults(Faults):
         with expect_liveness(self.cluster.history, name):
             time.sleep(FAULT_DURATION_S)
 
+    def expect_signing_after_restart(self, absent: Node, name: str) -> None:
+        """The limit on pauses applies from now, or from the operator's confirmation if the ledger asks for one."""
+        start = time.monotonic()
+        if self.confirm_restarted_replicas(absent):
+            start = time.monotonic()
+        time.sleep(FAULT_DURATION_S)
+        self.cluster.history.liveness_intervals.append(LivenessInterval(name, start, time.monotonic()))
+
     def kill_leader_last(self) -> Node:
         """Kills all replicas, and returns the one with the highest log."""
         leader = self.cluster.find_leader()
@@ -50,8 +59,7 @@ class LivenessFaults(Faults):
         leader = self.kill_leader_last()
         with self.fail_stores(leader, fault):
             self.cluster.start_nodes(self.cluster.ledgers)
-            self.confirm_restarted_replicas(leader)
-            self.expect_signing(f"the highest log's stores: {fault.name}")
+            self.expect_signing_after_restart(leader, f"the highest log's stores: {fault.name}")
 
     def restart_with_cut_links(self, pair_index: int) -> None:
         """Cuts the replicas' links whose sender (`pair_index` 0) or receiver (1) has the highest log."""
@@ -61,8 +69,7 @@ class LivenessFaults(Faults):
         # A link that is cut from its start completes no handshake, and so carries nothing in either direction.
         time.sleep(0.25)
         self.cluster.relay.cut_links(lambda *pair: pair[pair_index] == name and all("ledger" in node for node in pair))
-        self.confirm_restarted_replicas(leader)
-        self.expect_signing(f"one-way links of {name}")
+        self.expect_signing_after_restart(leader, f"one-way links of {name}")
         self.cluster.relay.heal_links()
 
     def restart_without_signers(self) -> None:

@@ -1,5 +1,7 @@
 //! Changes whose first reply is lost.
 
+use std::sync::OnceLock;
+
 use http::Method;
 use leafsign_client::{Client, Error};
 use leafsign_protocol::ErrorCode;
@@ -69,4 +71,28 @@ async fn names_the_token_of_an_unanswered_creation() {
     let client = create_client(&mocks).with_timeout(std::time::Duration::from_secs(3));
     let error = client.create_token("boot", None).await.err().unwrap().to_string();
     assert!(error.contains("run `leafsign token revoke boot "), "{error}");
+}
+
+#[tokio::test]
+async fn confirms_a_revocation_whose_first_reply_is_lost() {
+    for (token_id, expected) in [("00aa", None), ("00bb", Some(ErrorCode::NotFound))] {
+        let first_identity = OnceLock::new();
+        let mocks = MockSigners::start(1, move |request| match request.path.as_str() {
+            "/v1/time" => reply_with_json(json!({ "time_ms": 1234 })),
+            _ if request.method == Method::GET => reply_with_json(json!({ "tokens": [] })),
+            path => {
+                let identity = first_identity.get_or_init(|| request.operation.clone());
+                // As in the ledger, only a copy of the first call gets that call's outcome.
+                let is_copy = identity.is_some() && *identity == request.operation;
+                match request.repeat_count {
+                    0 => Action::ResetStream,
+                    _ if is_copy && path.ends_with("00aa") => Action::ReplyEmpty(204),
+                    _ => Action::Refuse(ErrorCode::NotFound),
+                }
+            }
+        })
+        .await;
+        let result = create_client(&mocks).revoke_token("team", token_id).await;
+        assert_eq!(result.err().map(|error| error.get_code()), expected.map(Some));
+    }
 }

@@ -220,4 +220,22 @@ impl Fault {
             _ => None,
         }
     }
+
+    /// Returns until when the fault can make requests to a store fail.
+    pub(super) fn get_store_failure_end_ms(&self, now_ms: u64) -> Option<u64> {
+        let has_store = |nodes: &[NodeId]| nodes.iter().any(|it| matches!(it, NodeId::Store(_)));
+        match self {
+            Self::DegradeStores { degradation, .. } => Some(degradation.until_ms),
+            Self::Isolate { nodes, duration_ms, .. } if has_store(nodes) => {
+                Some(now_ms + duration_ms)
+            }
+            Self::CutLinks { senders, receivers, duration_ms, .. }
+                if has_store(senders) || has_store(receivers) =>
+            {
+                Some(now_ms + duration_ms)
+            }
+            Self::AddNoise(noise) => Some(noise.until_ms),
+            _ => None,
+        }
+    }
 }

@@ -27,6 +27,10 @@ impl World {
             self.unreachable_until_ms =
                 self.unreachable_until_ms.max(now_ms + duration_ms + RECONNECTION_MS);
         }
+        if let Some(end_ms) = fault.get_store_failure_end_ms(now_ms) {
+            let end_ms = end_ms + leafsign_ledger::STORE_TIMEOUT.as_millis() as u64;
+            self.store_failure_until_ms = self.store_failure_until_ms.max(end_ms);
+        }
         self.checker.causes.has_failed_store |= matches!(
             fault,
             Fault::DegradeStores { .. }

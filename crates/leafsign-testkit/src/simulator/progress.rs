@@ -37,6 +37,7 @@ impl World {
             if self.now_ms >= deadline_ms
                 && self.are_all_replicas_ready()
                 && self.is_move_finished()
+                && self.get_counters().contains_key("fault.DamageFile")
                 && self.is_tree_record_lost()
             {
                 self.checker.count_event("exemption.TreeRecordLost");
@@ -81,7 +82,7 @@ impl World {
         let causes = self.checker.causes;
         // A restarted replica also needs a head that a failed store may hold (H10).
         self.may_have_lost_majority |= self.is_awaiting_confirmation()
-            && causes.has_failed_store
+            && self.now_ms < self.store_failure_until_ms
             && self.replicas.values().any(|replica| replica.truth.may_lack_vote);
         let is_cold = self.find_seal().is_some()
             || self
@@ -196,14 +197,14 @@ impl World {
             || self.signers.iter().filter_map(|signer| signer.get_lasting_session()).any(is_open);
         // Until the switch to heads, a replica that was never promoted has no vote.
         let has_heads = self.list_statuses().any(|status| status.cluster_version >= HEADS_VERSION);
-        // While every slot has its head and its disk, their votes satisfy H10.
+        // While every slot has a promoted head, their votes satisfy H10.
         let rafts = processes.map(|process| process.memory.replica.get_raft());
         let highest_raft = rafts.clone().max_by_key(|raft| raft.get_log().get_last());
         let has_learner = highest_raft.is_some_and(|highest| {
             rafts.clone().any(|raft| !highest.get_log().get_members().is_promoted(raft.get_id()))
         });
-        let lacks_vote =
-            intact_truths.count() < self.replicas.len() || causes.has_copied_replica || has_learner;
+        let lacks_vote = has_learner
+            || self.replicas.values().any(|it| self.checker.stores.has_lost_head(it.slot));
         match has_survivor && has_heads && !(lacks_vote && self.is_awaiting_confirmation()) {
             true => Remedy::NoOperator,
             false => Remedy::NothingLost,

@@ -51,6 +51,8 @@ pub struct World {
     pub(super) checker: Checker,
     /// Until this time, some replica may be out of contact with another one that runs.
     pub(super) unreachable_until_ms: u64,
+    /// Until this time, a replica may take an intact store for a failed one.
+    pub(super) store_failure_until_ms: u64,
     /// Whether, at any time, a replica lacked a vote and the others may have lacked a quorum.
     pub(super) may_have_lost_majority: bool,
     /// The errors with which replicas have exited.
@@ -82,6 +84,7 @@ impl World {
             jobs_withheld_until_ms: 0,
             checker: Checker::new(&settings),
             unreachable_until_ms: 0,
+            store_failure_until_ms: 0,
             may_have_lost_majority: true,
             exit_errors: Vec::new(),
             trace_hasher: DefaultHasher::new(),

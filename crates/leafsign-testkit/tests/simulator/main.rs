@@ -32,7 +32,7 @@ mod unhealthy_leaders;
 
 use leafsign_testkit::simulator::{run_seed, run_seeds};
 
-const SEED_COUNT: u64 = 400;
+const SEED_COUNT: u64 = 460;
 
 #[test]
 fn keeps_the_promises_under_random_faults() {

@@ -15,11 +15,11 @@ const MAX_FAILOVER_MS: u64 = 3000;
 const ALL_WORKERS: [StalledWorkers; 3] =
     [StalledWorkers::Log, StalledWorkers::Applier, StalledWorkers::Both];
 
-/// Runs `scenario` with one signer and `replica_count` replicas, once leadership has settled.
+/// Runs `scenario` with one signer and `replica_count` replicas, after 1 s of signing.
 fn run_settled(replica_count: u8, seed: u64, scenario: impl FnOnce(&mut World) -> Outcome) {
     let settings = Settings { signer_count: 1, ..create_regional_settings(replica_count) };
     let report = run_scenario(seed, settings, |world| {
-        keep_signing(world, 4000)?;
+        keep_signing(world, 1000)?;
         scenario(world)
     });
     assert_eq!(report.violation, None, "seed {seed}");

@@ -81,14 +81,16 @@ fn move_does_not_finish_before_the_old_stores_are_retired() {
         recorded.assert_failure(&format!("{MOVE} --timeout 3"), "run the command again");
     }
     assert_eq!(recorded.fixture.cluster.get_cluster_status()["stores"][0]["url"], stores.urls[0]);
-    // A filled record would name the key.
-    for index in 0..3 {
+    // Only a filled record names the key.
+    let is_filled = |index: usize| {
         let record = std::fs::read(directory.path().join(format!("{index}/record"))).unwrap();
-        assert!(!record.windows(4).any(|bytes| bytes == b"\x03key"));
-    }
+        record.windows(4).any(|bytes| bytes == b"\x03key")
+    };
+    assert!(!(0..3).any(is_filled));
 
     set_faults(&stores.proxies, StoreFault::None);
     recorded.run_shell(MOVE);
+    assert!((0..3).all(is_filled));
     recorded.assert_nothing_lost();
     assert_restore_refused(&recorded, &stores.urls);
 }
@@ -194,6 +196,8 @@ fn refill_works_between_a_move_and_its_rolling_restart() {
     replicas.iter().for_each(|node| node.pause());
     recorded.run_shell(&format!("rm '{}'/*/*", directory.path().display()));
     replicas.iter().for_each(|node| node.resume());
+    // The next round repeats this request, so it spends one leaf whatever its outcome.
+    assert_eq!(recorded.fixture.post_message(0, "key", "round-1-0", b"round-1-0").status, 503);
     recorded.wait_for_status("", "--stores-lost");
     recorded.run_shell("leafsign cluster refill-stores --stores-lost");
     recorded.assert_nothing_lost();

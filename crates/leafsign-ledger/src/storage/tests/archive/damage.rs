@@ -169,12 +169,13 @@ proptest! {
             repair_from(&reader, &peer);
             archive.flush().unwrap();
         }
-        // No read passes the archive's end. Appends overwrite any bytes there, and a start removes them.
-        let last_name = list_files(&peer_disk, "archive-0").pop().unwrap();
-        let last_file = disk.open_file(&last_name).unwrap().unwrap();
-        let end = read_file(&peer_disk, &last_name).len() as u64;
-        last_file.set_len(last_file.get_len().unwrap().min(end)).unwrap();
-        prop_assert!(read_files(&disk, "archive-0") == read_files(&peer_disk, "archive-0"));
+        // Only bytes beyond the archive's end may remain, and the next start must remove them.
+        let restarted_disk = disk.deep_copy();
+        open_archive(&restarted_disk, len).unwrap();
+        prop_assert!(read_files(&restarted_disk, "archive-0") == read_files(&peer_disk, "archive-0"));
+        for name in list_files(&peer_disk, "archive-0") {
+            prop_assert!(read_file(&disk, &name).starts_with(&read_file(&peer_disk, &name)), "{}", name);
+        }
         for name in list_files(&disk, "archive-index").iter().filter(|name| index_names.contains(name)) {
             prop_assert!(read_file(&disk, name) == read_file(&peer_disk, name), "{}", name);
         }
