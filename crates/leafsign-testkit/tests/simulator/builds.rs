@@ -193,6 +193,28 @@ fn reports_no_altered_counter() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: altered counters are reported before cluster version 4")]
+fn known_issue_reports_no_altered_counter_before_version_4() {
+    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+        let slot = rank_slots(world)[0];
+        choose_home(world, 0)?;
+        keep_signing(world, 2000)?;
+        world.run_for(200)?;
+        world.inject_fault(Fault::AlterState { slot, state: AlteredState::Both });
+        world.call_signer(
+            0,
+            Request::Admin(AdminRequest::GetKey { name: MAIN_KEY.into() }),
+            3000,
+        )?;
+        assert!(
+            !world.get_counters().contains_key("exemption.AlteredCountersBeforeVersion4"),
+            "known issue: altered counters are reported before cluster version 4"
+        );
+        Ok(())
+    });
+}
+
 /// Alters a follower's state after its last signature, so that only a checkpoint can show it.
 fn alter_idle_follower(world: &mut World) -> Outcome<[Slot; 3]> {
     let slots: [Slot; 3] = rank_slots(world).try_into().expect("the cluster has three replicas");
