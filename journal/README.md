@@ -84,6 +84,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Review of the heads' implementation](heads-review.md).
 - [Review of the code's design](code-review.md).
 - [Review of the structure](structure-review.md): cycles, components and names.
+- [Review of the checks that changed with the fixes](changed-checks.md).
 - [Assumptions about libraries and the file system](library-assumptions.md).
 
 ## Measurements and releases

@@ -1,7 +1,7 @@
 # Review of the checks that changed with the fixes
 
 A model made this review, and wrote none of the changes. It covers the tests, checkers, exemptions, timeouts and workloads that were changed or deleted
-between release 0.3.0 (00a21e5) and commit ee05f37, including the known issues that became regular tests. New tests were not reviewed. Most verdicts rest on reading.
+between release 0.3.0 (00a21e5) and commit 74ac50d, including the known issues that became regular tests. New tests were not reviewed. Most verdicts rest on reading.
 
 ## Loosened, and restored
 
@@ -18,6 +18,7 @@ between release 0.3.0 (00a21e5) and commit ee05f37, including the known issues t
 | `refill_works_between_a_move_and_its_rolling_restart` | A signature with empty stores. | It expects 503 again. |
 | `move_does_not_finish_before_the_old_stores_are_retired` | Nothing showed that its search of the records can match. | It must match after the move. |
 | `store_certificate_metric_follows_a_renewal` | It began with a certificate near its expiry. | The original case **fails**, and is a known issue again. |
+| Simulator: `AlteredCountersBeforeVersion4` | It is narrower than the exemption of 0.3.0, but no test showed the wrong answer that it excuses. | That case **fails**, and is a known issue. |
 
 ## Changed by a stated cost or a new mechanism
 
@@ -43,4 +44,4 @@ between release 0.3.0 (00a21e5) and commit ee05f37, including the known issues t
 
 The backup's scrub test, the slow upload, the history checker's audit search, the upgrade tests, the records model, MinIO's power loss, `tolerates_one_region_*`, `divergence.rs`,
 the wait for a leader in `finishes_a_catch_up_*`, the mutant `KeepsUncommittedEntries`, the status's higher log, the simulator's workload, versions and repeated random bytes, and the other former known issues.
-The simulator's operator no longer erases a damaged last copy, and altered counters are exempt only before cluster version 4.
+The simulator's operator no longer erases a damaged last copy. So at commit 449d324, seed 2127 showed a catch-up that never ends: after a restore, its only source had a damaged record.
