@@ -13,7 +13,10 @@ A replica logs a revocation only after it has seen a commit 2 s later. Otherwise
 The log keeps each authority's revocations apart, so that a backup can be restored under a new one.
 A restore from an older backup gets the later revocations from any replica's `ca.pem` or saved file.
 
-**What remains.** Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten,
+A model-made test of this fix restored the ledger with a revoked certificate, through a coordinator with old files, although both other replicas refused it. A replica that does not commit now sends its
+revocations with each status, and its peers enforce them for operators (`coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked`).
+
+**What remains.** The admin token of a restore names no certificate, so no revocation ends it. Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten,
 and does not end the admin tokens of a forgotten certificate of release 0.3.0.
 
 **Cost.** About 42 bytes for each forwarded batch, and a lookup for each frame of a signer; neither was measured. Revocations stay in the state for ever, at 41 bytes each.

@@ -150,6 +150,8 @@ pub struct StatusReport {
     pub incarnation: Appended<Option<IncarnationReport>>,
     /// `None` from release 0.3.0.
     pub health: Appended<Option<HealthReport>>,
+    /// Those of the sender's files and log, unless it is committing.
+    pub revocations: Appended<Vec<RevokedCertificates>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

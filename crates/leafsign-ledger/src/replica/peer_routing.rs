@@ -104,6 +104,7 @@ impl Replica {
         {
             report.incarnation.0 = Some(self.create_incarnation_report(slot));
             report.health.0 = Some(health);
+            report.revocations.0 = self.list_reported_revocations();
             let message = PeerMessage::Status(Box::new(report));
             self.send_to_peer(slot, Priority::Control, message, actions);
         }

@@ -159,8 +159,20 @@ impl Peers {
             });
             let (counter, sent_us) = (self.counter, now.as_micros() as u64);
             let (status, backlog_ms) = (status.clone(), Appended(backlog_ms));
-            let (incarnation, health) = Default::default();
-            (slot, StatusReport { counter, sent_us, echo, status, backlog_ms, incarnation, health })
+            let (incarnation, health, revocations) = Default::default();
+            (
+                slot,
+                StatusReport {
+                    counter,
+                    sent_us,
+                    echo,
+                    status,
+                    backlog_ms,
+                    incarnation,
+                    health,
+                    revocations,
+                },
+            )
         };
         backlogs_ms.map(create_report).collect()
     }
@@ -237,6 +249,10 @@ impl Peer {
 
     pub fn find_incarnation(&self) -> Option<IncarnationReport> {
         self.report.incarnation.0
+    }
+
+    pub fn get_revocations(&self) -> &[leafsign_protocol::operator::RevokedCertificates] {
+        &self.report.revocations.0
     }
 
     pub fn find_health(&self) -> Option<HealthReport> {

@@ -43,6 +43,21 @@ impl Replica {
         logged.is_revoked(&self.revocations.revoked, id)
     }
 
+    /// Returns what the peers cannot learn from the log, because this replica does not commit.
+    pub(super) fn list_reported_revocations(&self) -> Vec<RevokedCertificates> {
+        let known = self.get_logged_revocations().iter().chain([&*self.revocations.revoked]);
+        known.filter(|it| !self.is_committing() && !it.is_empty()).cloned().collect()
+    }
+
+    /// No leader checks a recovery, so its coordinator enforces the revocations of its peers too.
+    pub(super) fn is_revoked_by_peer(&self, id: &CertificateId) -> bool {
+        let peers = self.peers.list_answering(self.now.monotonic);
+        let mut reported = peers.flat_map(|peer| peer.get_revocations());
+        !self.is_committing()
+            && reported
+                .any(|it| it.authority == self.revocations.revoked.authority && it.contains(id))
+    }
+
     pub(super) fn propose_revocations(&mut self) {
         if self.committed_at >= Some(self.revocations.compare_at)
             && self.summary.header.has_version_4()

@@ -157,6 +157,52 @@ fn replica_on_an_old_disk_refuses_a_revoked_operator() {
     wait_until_refused(&cluster, "revoked");
 }
 
+/// Runs `change_files` on the running cluster and `restore_files` on the stopped one. Only ledger-0
+/// keeps its data, from before both.
+fn roll_back_ledger(cluster: &Cluster, change_files: fn(&Cluster), restore_files: &str) {
+    cluster.get_ledger(0).copy_data("old");
+    change_files(cluster);
+    cluster.run_command(["team", "create", "lost"]);
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers[1..].iter().for_each(|it| std::fs::remove_dir_all(&it.data_dir).unwrap());
+    cluster.get_ledger(0).restore_data("old");
+    run_shell(cluster, restore_files);
+    cluster.ledgers.iter().for_each(Node::start);
+    wait_until("the ledger is sealed", || {
+        (cluster.get_cluster_status()["state"] == "sealed").then_some(())
+    });
+}
+
+#[test]
+fn coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked() {
+    let cluster = create_builder().signer_count(1).start();
+    roll_back_ledger(&cluster, revoke_operator, "cp revoked/operator/ca.pem ledger-0");
+    let arguments = "recover --restored --yes --operator-config revoked/operator.toml --timeout 5";
+    let output = cluster.create_command(arguments.split(' ')).output().unwrap();
+    assert!(!output.status.success(), "a revoked operator has restored the ledger");
+    wait_until_refused(&cluster, "revoked");
+    cluster.run_command(["recover", "--restored", "--yes"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the admin token of a restore outlives its operator")]
+fn known_issue_revocation_ends_the_admin_token_of_a_restore() {
+    let cluster = create_builder().signer_count(1).start();
+    roll_back_ledger(&cluster, |_| {}, "true");
+    let restore = "leafsign recover --restored --yes --stores-intact --replace-admin-tokens";
+    let output = run_shell(&cluster, restore);
+    let token = output.split_whitespace().last().unwrap();
+    cluster.wait_until_ready();
+    let is_accepted = || {
+        let mut command = cluster.create_command(["key", "list"]);
+        command.env("LEAFSIGN_TOKEN", token).output().unwrap().status.success()
+    };
+    assert!(is_accepted());
+    revoke_operator(&cluster);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(!is_accepted(), "known issue: the admin token of a restore outlives its operator");
+}
+
 #[test]
 fn replica_starts_with_a_damaged_revocations_file() {
     let cluster = create_builder().signer_count(1).start();
