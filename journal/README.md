@@ -142,6 +142,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [`sign` succeeded with a signature that did not match the file](bug-signature-of-another-file.md).
 - [A signer's mark from another cluster sealed the ledger](bug-signer-from-another-cluster.md).
 - [One request put every replica in a crash loop](bug-size-limit-after-proposal.md).
+- [The documents contradicted each other](bug-documents-contradict.md).
 - [Slow stores stopped signing](bug-slow-stores.md).
 - [Transfers timed out while they advanced](bug-timeouts-ignored-progress.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).

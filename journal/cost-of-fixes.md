@@ -15,4 +15,15 @@ fault-run --replicas 3 --signers 12 --rate 6000 --stores postgres random leader-
 | A rolling restart | 94, 156, 149 | 149, 150, 100 |
 | Every replica restarts | 806, 768, 905 | 923, 1,152, 1,057 |
 
-No request failed, and no leaf was skipped. Only the restart of every replica is clearly slower, by about 250 ms.
+A second set ran the second command in the same way, against 6c9e48a. That adds H12, the stall detection and the confirmed counters.
+
+| in ms | 0.3.0 | 6c9e48a |
+|---|---|---|
+| p50 before the first fault | 82.6, 83.7, 83.9 | 84.2, 85.4, 85.1 |
+| p99 before the first fault | 104.0, 105.2, 105.7 | 106.2, 107.6, 107.5 |
+| Longest gap between signatures: the leader loses power | 327, 332, 354 | 332, 334, 335 |
+| A rolling restart | 148, 98, 152 | 100, 92, 89 |
+| Every replica restarts | 831, 980, 808 | 844, 1,034, 859 |
+| CPU seconds of the whole run | 771, 823, 843 | 867, 980, 903 |
+
+No request failed in either set, and no leaf was skipped. In the first, only the restart of every replica is clearly slower, by about 250 ms.

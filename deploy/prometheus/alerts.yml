@@ -113,7 +113,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
       - alert: LeafsignRequestsUnavailable
         expr: >-
-          sum by (job, cluster) (rate(leafsign_signer_requests_total{code="unavailable"}[5m]))
+          sum by (job, cluster) (rate(leafsign_signer_requests_total{code=~"unavailable|ledger_sealed"}[5m]))
           / sum by (job, cluster) (rate(leafsign_signer_requests_total[5m])) > 0.01
         for: 5m
         labels: { severity: warning }

@@ -50,7 +50,9 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'leafsign_signer_requests_total{code="ok"}', values: 0+1000x40 }
-      - { series: 'leafsign_signer_requests_total{code="unavailable"}', values: 0+1x10 100+100x30 }
+      # Only both codes together exceed the threshold.
+      - { series: 'leafsign_signer_requests_total{code="unavailable"}', values: 0+1x10 18+8x30 }
+      - { series: 'leafsign_signer_requests_total{code="ledger_sealed"}', values: 0+1x10 18+8x30 }
     alert_rule_test:
       - { alertname: LeafsignRequestsUnavailable, eval_time: 10m }
       - alertname: LeafsignRequestsUnavailable
