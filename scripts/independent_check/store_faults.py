@@ -123,11 +123,14 @@ class StoreFaults(Faults):
         self.restore_old_disk(leader)
         store.replace_objects(old_objects)
         cluster.start_nodes([leader, lagging])
-        time.sleep(5)
+        with record_restriction(cluster.history, "no_majority"):
+            time.sleep(5)
         cluster.start_nodes([complete])
         # Two heads are behind a known commit, as after a rollback of two stores. The checker still accepts no loss.
         if not cluster.is_ready(5):
-            cluster.run_operator_command(0, "cluster", "refill-stores", "--stores-lost")
+            status = cluster.run_operator_command(None, "cluster", "status").stdout
+            cluster.history.expect_equal(f"the advice in {status!r}", "--nothing-lost" in status, True)
+            cluster.run_operator_command(0, "recover", "--nothing-lost")
 
     def kill_leader_without_store(self) -> None:
         with self.inject_faults(StoreFault.NEVER_ANSWERS):
