@@ -90,36 +90,60 @@ fn waits_for_the_absent_replica_after_a_late_write_recreates_a_head() {
     });
 }
 
+/// Upgrades from cluster version 3, and stops slot 0. The other disks and store 1 return to version 3.
+fn roll_back_upgrade(world: &mut World) -> Outcome {
+    keep_signing(world, 500)?;
+    // The head of slot 2 lags from here on. Signer 1 survives (S7), and sees no later mark.
+    isolate(world, vec![NodeId::Signer(1)], 60_000);
+    world.run_for(200)?;
+    refuse_writes(world, vec![2], 60_000);
+    world.inject_fault(Fault::TakeSnapshot);
+    let nodes = list_replicas(world);
+    for slot in world.list_slots() {
+        world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
+        world.run_for(3000)?;
+    }
+    keep_signing(world, 500)?;
+    assert!(world.list_statuses().all(|status| status.cluster_version == 4));
+    kill(world, nodes.clone(), 60_000);
+    world.run_for(100)?;
+    world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+    world.end_faults();
+    kill(world, nodes.clone(), 60_000);
+    let restored = nodes[1..].to_vec();
+    world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes: restored, has_record: true });
+    Ok(())
+}
+
+fn create_upgrade_settings() -> Settings {
+    Settings { first_version: 3, signer_count: 2, ..create_settings() }
+}
+
 #[test]
 fn waits_for_the_absent_replica_after_a_rollback_to_before_the_upgrade() {
-    let settings = Settings { first_version: 3, signer_count: 2, ..create_settings() };
+    let settings = create_upgrade_settings();
     assert_caught(Mutant::TrustsAdoptedHead, Property::Consensus, settings, |world| {
-        keep_signing(world, 500)?;
-        // The head of slot 2 lags from here on. Signer 1 survives (S7), and sees no later mark.
-        isolate(world, vec![NodeId::Signer(1)], 60_000);
-        world.run_for(200)?;
-        refuse_writes(world, vec![2], 60_000);
-        world.inject_fault(Fault::TakeSnapshot);
-        let nodes = list_replicas(world);
-        for slot in world.list_slots() {
-            world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
-            world.run_for(3000)?;
-        }
-        keep_signing(world, 500)?;
-        assert!(world.list_statuses().all(|status| status.cluster_version == 4));
-        kill(world, nodes.clone(), 60_000);
-        world.run_for(100)?;
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
-        world.end_faults();
-        kill(world, nodes.clone(), 60_000);
-        let restored = nodes[1..].to_vec();
-        world.inject_fault(Fault::RollBackOneStore {
-            snapshot: 0,
-            nodes: restored,
-            has_record: true,
-        });
-        assert_waits_for(world, nodes[0])
+        roll_back_upgrade(world)?;
+        assert_waits_for(world, list_replicas(world)[0])
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a replica that returns to 0.3.0 commits a second history")]
+fn known_issue_waits_for_the_absent_replica_after_a_rollback_to_release_0_3() {
+    for report in run_on_seeds(&create_upgrade_settings(), |world| {
+        roll_back_upgrade(world)?;
+        let build = Build { max_cluster_version: 3, ..Build::default() };
+        world.inject_fault(Fault::InstallBuild { slot: world.list_slots()[1], build });
+        assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
+        Ok(())
+    }) {
+        let Some(violation) = report.violation else { continue };
+        assert_eq!(violation.property, Property::Consensus, "{violation}");
+        panic!(
+            "known issue: a replica that returns to 0.3.0 commits a second history: {violation}"
+        );
+    }
 }
 
 #[test]

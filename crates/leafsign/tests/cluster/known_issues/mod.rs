@@ -2,3 +2,4 @@
 
 mod restores;
 mod status;
+mod upgrades;
