@@ -9,9 +9,9 @@
 | A key waited over 40 s for its next tree. | Earlier keys took all 256 slots of certification. | Keys take turns, in jobs of 8 trees. | `certifies_a_later_key_s_tree_beside_an_earlier_key_s_backlog` |
 | Heavy retries stopped a signer's tree jobs. | Demanded subtrees counted toward the cores that building may use, and needed none themselves. | They no longer count. | `builds_while_demanded_jobs_run_on_half_of_the_cores` |
 | Many searches or key creations made `/readyz` fail. | A full queue declined a call as an unready replica does. | The reply names the cause, and the signer resends that call after a heartbeat. | `keeps_a_home_with_a_full_query_queue_and_resends_after_a_heartbeat` |
-| At 1 MB/s, changes with an auditor's or an invalid token stopped signing for up to 12 s. | The window counted calls, and an auditor could send 1 MiB. | It counts bytes too, and the signer refuses an auditor's long body. | `sends_one_long_change_of_a_client_at_a_time`, `refuses_an_auditor_s_long_change_before_it_is_parsed_or_submitted` |
+| At 1 MB/s, changes with an auditor's or an invalid token stopped signing for up to 12 s. | The window counted calls, and an auditor could send 1 MiB. | It counts bytes too, and the signer checks the token's role before it submits a change above 256 bytes. | `sends_one_long_change_of_a_client_at_a_time`, `refuses_an_auditor_s_long_change_before_it_is_parsed_or_submitted` |
 | A tall key's first signature stalled a slow link. | Its summary of 1 MiB had the priority of bindings. | Tree data above 64 KiB yields to them. | `sends_long_tree_data_behind_the_bindings_of_its_link` |
 
-**Cost.** A client has fewer long changes and logins in flight, and a team's logins use its share of the queue. Building can run beside demanded subtrees, on more threads than before. Replicas of 0.3.0 name neither a team nor a full queue.
+**Cost.** A token's first such change takes one more round trip. A client has fewer long changes and logins in flight, and a team's logins use its share of the queue. Building can run beside demanded subtrees, on more threads than before. Replicas of 0.3.0 name neither a team nor a full queue.
 
 **Open.** Tokens that the signer has not seen share their connection's budget. A manager's change of 1 MiB still delays signing by its transfer time, 1.2 s at 1 MB/s.

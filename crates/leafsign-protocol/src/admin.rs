@@ -85,6 +85,33 @@ pub enum AdminRequest {
     LogIn(Login),
 }
 
+impl AdminRequest {
+    /// Returns whether the leader decides it. A key's creation first passes a barrier, like a read.
+    pub fn is_change(&self) -> bool {
+        match self {
+            Self::SetKeyFrozen { .. }
+            | Self::UpdateKey { .. }
+            | Self::CreateLoginRule(_)
+            | Self::DeleteLoginRule { .. }
+            | Self::LogIn(_)
+            | Self::CreateTeam(_)
+            | Self::UpdateTeam { .. }
+            | Self::SetTeamSuspended { .. }
+            | Self::CreateToken { .. }
+            | Self::RevokeToken { .. } => true,
+            Self::CreateKey(_)
+            | Self::GetKey { .. }
+            | Self::ListKeys { .. }
+            | Self::GetTeam { .. }
+            | Self::ListTeams { .. }
+            | Self::ListLoginRules
+            | Self::CheckIssuer { .. }
+            | Self::ListTokens { .. }
+            | Self::SearchAudit(_) => false,
+        }
+    }
+}
+
 /// The result of an [`AdminRequest`].
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum AdminReply {

@@ -13,7 +13,7 @@ use leafsign_protocol::{Address, Appended, ConnectionId, Priority, encode};
 use super::backlog::convert_to_millis;
 use super::marks::Relation;
 use super::messages::{Proposal, Request};
-use super::requests::{PendingProposal, Proposer, compute_shortcut_counter, is_change};
+use super::requests::{PendingProposal, Proposer, compute_shortcut_counter};
 use super::signers::Connection;
 use super::{Action, Phase, Replica};
 use crate::work::{Read, Waiter};
@@ -111,7 +111,7 @@ impl Replica {
         let shortcut = shortcut.filter(|_| matches!(command, SignerCommand::Sign { .. }));
         let command = Arc::new(command);
         let request = match &*command {
-            SignerCommand::Admin { request, .. } if !is_change(request) => Request::Barrier,
+            SignerCommand::Admin { request, .. } if !request.is_change() => Request::Barrier,
             _ if self.summary.header.has_version_4() => Request::SignerWithIndex {
                 command: command.clone(),
                 signer_index: mark.map_or(0, |mark| mark.position.index),

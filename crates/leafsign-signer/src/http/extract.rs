@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
 use leafsign_protocol::http::{Problem, decode_secret};
 use leafsign_protocol::operation::CallIdentity;
-use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, format_token};
+use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, encode, format_token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,6 +22,8 @@ use crate::pool::estimate_pass_cost;
 
 /// Names in the path and query enter the ledger's log before the token is checked.
 const MAX_TARGET_BYTES: usize = 2048;
+/// A change of this encoded length loads the ledger's links little more than the check of its token.
+const MAX_UNCHECKED_CHANGE_BYTES: usize = 256;
 
 /// Sends an [`AdminRequest`] and unwraps the variant of [`AdminReply`] that answers it.
 macro_rules! call_ledger {
@@ -86,7 +88,23 @@ impl Caller {
         !matches!(self.client, Client::Connection(_))
     }
 
+    /// A replica forwards a change to the leader whole, so a long one needs a role that may make it.
     pub async fn request_admin(&self, request: AdminRequest) -> ApiResult<AdminReply> {
+        if request.is_change()
+            && !matches!(request, AdminRequest::LogIn(_))
+            && !matches!(self.find_role(), Some(TokenRole::Admin | TokenRole::Manager))
+            && encode(&request).len() > MAX_UNCHECKED_CHANGE_BYTES
+        {
+            Box::pin(self.check_change_role()).await?;
+        }
+        self.submit_request(request).await
+    }
+
+    fn find_role(&self) -> Option<TokenRole> {
+        self.api.engine.read_core(|core| core.find_role(&self.token_hash))
+    }
+
+    async fn submit_request(&self, request: AdminRequest) -> ApiResult<AdminReply> {
         let (engine, identity) = (&self.api.engine, self.identity.clone());
         Ok(engine.request_admin(self.connection.number, self.token_hash, request, identity).await?)
     }
@@ -113,10 +131,9 @@ impl Caller {
 
     /// Has the ledger confirm that the token's role may change keys, teams and tokens.
     pub async fn check_change_role(&self) -> ApiResult<()> {
-        self.request_admin(AdminRequest::GetTeam { name: ADMIN_TEAM.into() }).await?;
-        let role = self.api.engine.read_core(|core| core.find_role(&self.token_hash));
-        if role == Some(TokenRole::Auditor) {
-            let detail = "a token with the role auditor cannot change anything";
+        self.submit_request(AdminRequest::GetTeam { name: ADMIN_TEAM.into() }).await?;
+        if self.find_role() == Some(TokenRole::Auditor) {
+            let detail = "a token with the role auditor cannot change anything; the change was not submitted";
             return Err(Problem::new(ErrorCode::Forbidden, detail).into());
         }
         Ok(())

@@ -56,6 +56,14 @@ fn refuses_an_auditor_s_long_change_before_it_is_parsed_or_submitted() {
     let reply =
         expect_json(admin.post("/v1/teams/admin/tokens").body(r#"{"role": "auditor"}"#), 201);
     let auditor = admin.with_token(reply["token"].as_str().unwrap());
+    let team = json!({"name": "boot", "keys": vec!["k"; 200]});
+    let detail = expect_problem(auditor.post("/v1/teams").json(&team), 403, "forbidden");
+    assert!(detail.contains("was not submitted"), "{detail}");
+    expect_problem(
+        admin.with_token("invalid").post("/v1/teams").json(&team),
+        401,
+        "unauthenticated",
+    );
     let create_team = |api: &Api| api.post("/v1/teams").body("x".repeat(20_000));
     expect_problem(create_team(&auditor), 403, "forbidden");
     expect_problem(create_team(&admin), 400, "invalid_request");

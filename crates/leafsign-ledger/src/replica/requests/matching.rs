@@ -66,7 +66,7 @@ pub fn match_reply(
                 answer => answer,
             };
             match answer {
-                Answer::Barrier if !is_change(&request) => {}
+                Answer::Barrier if !request.is_change() => {}
                 Answer::Admin { operation_id: id, result: Ok(()), .. } if id == operation_id => {}
                 Answer::Admin { operation_id: id, result: Err(refusal), .. }
                     if id == operation_id =>
@@ -101,29 +101,4 @@ fn match_item(request: SignRequest, item: SignedItem) -> Option<SignResult> {
             || ((&request.key_name, &request.request_id) == (&item.key_name, &item.request_id)
                 && request.token_hash.to_credential_id() == item.credential_id));
     is_match.then_some(SignResult { request, result: item.result })
-}
-
-/// Returns whether the leader decides `request`. A key's creation first passes a barrier, like a read.
-pub fn is_change(request: &AdminRequest) -> bool {
-    match request {
-        AdminRequest::SetKeyFrozen { .. }
-        | AdminRequest::UpdateKey { .. }
-        | AdminRequest::CreateLoginRule(_)
-        | AdminRequest::DeleteLoginRule { .. }
-        | AdminRequest::LogIn(_)
-        | AdminRequest::CreateTeam(_)
-        | AdminRequest::UpdateTeam { .. }
-        | AdminRequest::SetTeamSuspended { .. }
-        | AdminRequest::CreateToken { .. }
-        | AdminRequest::RevokeToken { .. } => true,
-        AdminRequest::CreateKey(_)
-        | AdminRequest::GetKey { .. }
-        | AdminRequest::ListKeys { .. }
-        | AdminRequest::GetTeam { .. }
-        | AdminRequest::ListTeams { .. }
-        | AdminRequest::ListLoginRules
-        | AdminRequest::CheckIssuer { .. }
-        | AdminRequest::ListTokens { .. }
-        | AdminRequest::SearchAudit(_) => false,
-    }
 }
