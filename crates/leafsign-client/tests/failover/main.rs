@@ -29,12 +29,19 @@ fn create_client(mocks: &MockSigners) -> Client {
     Client::new(mocks.config.clone()).unwrap()
 }
 
-/// Starts all calls before any reply can change an endpoint's state. The messages are not small,
-/// since small ones go in runs whose lengths depend on the timing.
-async fn send_burst(client: &Client, call_count: usize) -> Vec<UnverifiedReply<bytes::Bytes>> {
+/// Small messages go to an endpoint in runs, whose lengths depend on the timing. Long ones do not.
+const MESSAGE_LENS: [usize; 2] = [SMALL_MESSAGE_LEN, 4096];
+const SMALL_MESSAGE_LEN: usize = 7;
+
+/// Starts all calls before any reply can change an endpoint's state.
+async fn send_burst(
+    client: &Client,
+    call_count: usize,
+    message_len: usize,
+) -> Vec<UnverifiedReply<bytes::Bytes>> {
     let mut calls = Vec::new();
     for _ in 0..call_count {
-        let mut call = Box::pin(client.sign_unverified("key", Some("id"), vec![0; 4096]));
+        let mut call = Box::pin(client.sign_unverified("key", Some("id"), vec![0; message_len]));
         assert!(futures_util::FutureExt::now_or_never(&mut call).is_none());
         calls.push(call);
     }
@@ -42,12 +49,26 @@ async fn send_burst(client: &Client, call_count: usize) -> Vec<UnverifiedReply<b
 }
 
 /// Returns the number of first attempts at each endpoint.
-async fn count_first_attempts<const N: usize>(client: &Client, call_count: usize) -> [usize; N] {
+async fn count_first_attempts<const N: usize>(
+    client: &Client,
+    call_count: usize,
+    message_len: usize,
+) -> [usize; N] {
     let mut counts = [0; N];
-    for reply in send_burst(client, call_count).await {
+    for reply in send_burst(client, call_count, message_len).await {
         counts[reply.attempts[0].endpoint_index] += 1;
     }
     counts
+}
+
+/// Asserts that `counts` has the mean `mean_count`. The last run of small messages may put an endpoint
+/// ahead of the least loaded one: by half of that one's count, and by at most 8.
+#[track_caller]
+fn assert_balanced(counts: &[usize], mean_count: usize, message_len: usize) {
+    assert_eq!(counts.iter().sum::<usize>(), mean_count * counts.len(), "{counts:?}");
+    let min_count = *counts.iter().min().unwrap();
+    let max_excess = if message_len == SMALL_MESSAGE_LEN { (min_count / 2).min(8) } else { 0 };
+    assert!(counts.iter().all(|count| *count <= min_count + max_excess), "{counts:?}");
 }
 
 async fn send_sample(client: &Client) -> UnverifiedReply<bytes::Bytes> {
@@ -156,8 +177,10 @@ async fn returns_to_recovered_endpoint() {
 async fn spreads_load_over_preferred_region() {
     let mut mocks = MockSigners::start(5, |_| Action::Reply(b"signature".into())).await;
     mocks.add_region("near", 0..3);
-    let client = create_client(&mocks);
-    assert_eq!(count_first_attempts(&client, 30).await, [10, 10, 10, 0, 0]);
+    for message_len in MESSAGE_LENS {
+        let counts = count_first_attempts::<5>(&create_client(&mocks), 30, message_len).await;
+        assert_balanced(&counts[..3], 10, message_len);
+    }
 }
 
 #[tokio::test]

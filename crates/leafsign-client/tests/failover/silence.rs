@@ -9,7 +9,7 @@ use http::Method;
 use leafsign_client::Client;
 
 use crate::mock::{Action, MockSigners};
-use crate::{count_first_attempts, create_client, send_burst};
+use crate::{MESSAGE_LENS, assert_balanced, count_first_attempts, create_client, send_burst};
 
 /// Starts a region `near` of 8 signers and a region `far` of 4, and a connected client. Signers
 /// whose index is below the returned counter are silent.
@@ -32,10 +32,14 @@ async fn start_two_regions() -> (MockSigners, Client, Arc<AtomicUsize>) {
 }
 
 /// Repeats rounds of 400 calls until one uses every endpoint in `indexes`, and returns its counts.
-async fn wait_for_first_attempts(client: &Client, indexes: Range<usize>) -> [usize; 12] {
+async fn wait_for_first_attempts(
+    client: &Client,
+    indexes: Range<usize>,
+    message_len: usize,
+) -> [usize; 12] {
     for _ in 0..100 {
         tokio::time::sleep(Duration::from_millis(300)).await;
-        let counts = count_first_attempts(client, 400).await;
+        let counts = count_first_attempts(client, 400, message_len).await;
         if !counts[indexes.clone()].contains(&0) {
             return counts;
         }
@@ -46,26 +50,33 @@ async fn wait_for_first_attempts(client: &Client, indexes: Range<usize>) -> [usi
 /// After a timeout, the second attempt would stay in the region.
 #[tokio::test]
 async fn leaves_silent_region_before_attempt_timeout() {
-    let (_mocks, client, silent_count) = start_two_regions().await;
-    silent_count.store(8, Ordering::SeqCst);
-    for reply in send_burst(&client, 40).await {
-        reply.result.unwrap();
-        let indexes: Vec<_> = reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect();
-        assert!(indexes[0] < 8 && indexes[1] >= 8, "{indexes:?}");
+    for message_len in MESSAGE_LENS {
+        let (_mocks, client, silent_count) = start_two_regions().await;
+        silent_count.store(8, Ordering::SeqCst);
+        for reply in send_burst(&client, 40, message_len).await {
+            reply.result.unwrap();
+            let indexes: Vec<_> =
+                reply.attempts.iter().map(|attempt| attempt.endpoint_index).collect();
+            assert!(indexes[0] < 8 && indexes[1] >= 8, "{indexes:?}");
+        }
+        let counts = count_first_attempts::<12>(&client, 40, message_len).await;
+        assert_balanced(&counts[8..], 10, message_len);
     }
-    assert_eq!(count_first_attempts::<12>(&client, 40).await[8..], [10; 4]);
 }
 
 #[tokio::test]
 async fn limits_share_of_first_recovered_signer() {
-    let (_mocks, client, silent_count) = start_two_regions().await;
-    silent_count.store(8, Ordering::SeqCst);
-    assert_eq!(client.probe_endpoints().await, 4);
-    silent_count.store(7, Ordering::SeqCst);
-    let counts = wait_for_first_attempts(&client, 7..8).await;
-    assert!((150..=160).contains(&counts[7]), "{counts:?}");
-    silent_count.store(0, Ordering::SeqCst);
-    assert_eq!(wait_for_first_attempts(&client, 0..8).await[..8], [50; 8]);
+    for message_len in MESSAGE_LENS {
+        let (_mocks, client, silent_count) = start_two_regions().await;
+        silent_count.store(8, Ordering::SeqCst);
+        assert_eq!(client.probe_endpoints().await, 4);
+        silent_count.store(7, Ordering::SeqCst);
+        let counts = wait_for_first_attempts(&client, 7..8, message_len).await;
+        assert!((150..=160).contains(&counts[7]), "{counts:?}");
+        silent_count.store(0, Ordering::SeqCst);
+        let counts = wait_for_first_attempts(&client, 0..8, message_len).await;
+        assert_balanced(&counts[..8], 50, message_len);
+    }
 }
 
 #[tokio::test]
@@ -76,10 +87,13 @@ async fn stays_in_region_during_election() {
     })
     .await;
     mocks.add_region("near", 0..8);
-    let client = create_client(&mocks);
-    while client.probe_endpoints().await < 12 {}
-    for reply in send_burst(&client, 40).await {
-        assert!(reply.attempts.iter().take(2).all(|attempt| attempt.endpoint_index < 8));
+    for message_len in MESSAGE_LENS {
+        let client = create_client(&mocks);
+        while client.probe_endpoints().await < 12 {}
+        for reply in send_burst(&client, 40, message_len).await {
+            assert!(reply.attempts.iter().take(2).all(|attempt| attempt.endpoint_index < 8));
+        }
+        let counts = count_first_attempts::<12>(&client, 40, message_len).await;
+        assert_balanced(&counts[..8], 5, message_len);
     }
-    assert_eq!(count_first_attempts::<12>(&client, 40).await[..8], [5; 8]);
 }
