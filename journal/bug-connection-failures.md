@@ -8,9 +8,9 @@
 | A store's second address was never tried. | The timeout covered all addresses. | PostgreSQL's addresses are raced. A bucket's pool that got no response passes on to the next. | `reaches_a_store_at_the_second_address_of_its_name` |
 | A bucket's renewed CA, or Google key, needed a restart. | The files were read once. | `ca_file` is read for each pool, and the key's provider is rebuilt when its file changes. | `trusts_a_self_signed_certificate_only_from_the_current_ca_file`, `signs_with_the_current_key_of_its_credentials_file` |
 | Certificates from PostgreSQL's manual were refused. | webpki has neither X.509 version 1 nor common names. | `leafsign-trust` verifies a direct issuer itself, and matches a common name if there are no alternative names. It refuses both under name constraints. | `verifies_the_issuer_and_the_name`, `store_certificate_needs_only_a_common_name` |
-| The expiry metric kept a renewed certificate's old date. | A kept connection has no handshake. | A replica opens one more every 10 minutes, and every 5 s in the last 30 days. | `store_certificate_metric_follows_a_renewal` |
+| The expiry metric kept a renewed certificate's old date. | A kept connection has no handshake. | A replica opens one more every 5 s. | `store_certificate_metric_follows_a_renewal`, `store_certificate_metric_follows_an_early_renewal` |
 | The probe never passed at one write per second. | Status 429 made it start over. | It repeats the write after 1 to 2 s. | `probes_pass_at_one_write_per_second` |
 | A frozen directory store leaked a thread every 5 s. | A cancelled operation keeps its thread. | Each file has four threads. | `frozen_file_holds_a_bounded_count_of_threads` |
 | After an MTU drop without ICMP, a restarted replica never connected. | The TLS handshake needs full-length segments. | Every fourth unanswered attempt sets `TCP_MAXSEG`. | `connects_over_a_path_that_drops_long_segments` |
 
-**Cost.** The additional logins. A bucket's silent address fails one request. A link that comes up as its paused peer resumes can keep packets of 1,200 bytes until it reconnects; the loss of throughput was not measured.
+**Cost.** Each replica logs in to each PostgreSQL server once more every 5 s. A bucket's silent address fails one request. A link that comes up as its paused peer resumes can keep packets of 1,200 bytes until it reconnects; the loss of throughput was not measured.

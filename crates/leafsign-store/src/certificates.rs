@@ -1,7 +1,7 @@
 //! When the certificates of the stores' servers expire, as this process saw them last.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use leafsign_trust::{Certificates, Verification};
 use parking_lot::Mutex;
@@ -10,10 +10,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ConfigBuilder};
 
 /// A kept connection never shows a renewed certificate, so the clients open another at this interval.
-const CHECK_INTERVAL: Duration = Duration::from_secs(600);
-/// Replaces [`CHECK_INTERVAL`] within [`RENEWAL_PERIOD`] of the expiry, when an operator awaits the result.
-const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const RENEWAL_PERIOD: Duration = Duration::from_secs(30 * 86_400);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// By host: the Unix time of the expiry, and the latest check. The TLS settings are built anew for each
 /// connection, so this outlives them.
@@ -28,11 +25,8 @@ pub fn list_certificate_expiry_times() -> BTreeMap<String, i64> {
 /// Returns true if the caller should open a new connection to `host`, and starts the next interval.
 pub(crate) fn claim_certificate_check(host: &str) -> bool {
     let mut times = EXPIRY_TIMES.lock();
-    let Some((expiry_time, checked_at)) = times.get_mut(host) else { return false };
-    let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_time.unsigned_abs());
-    let is_expiring = expiry < SystemTime::now() + RENEWAL_PERIOD;
-    let is_due =
-        checked_at.elapsed() >= if is_expiring { RENEWAL_CHECK_INTERVAL } else { CHECK_INTERVAL };
+    let Some((_, checked_at)) = times.get_mut(host) else { return false };
+    let is_due = checked_at.elapsed() >= CHECK_INTERVAL;
     if is_due {
         *checked_at = Instant::now();
     }

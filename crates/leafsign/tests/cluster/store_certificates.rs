@@ -42,19 +42,15 @@ fn store_certificate_needs_only_a_common_name() {
 
 #[test]
 fn store_certificate_metric_follows_a_renewal() {
-    check_metric_after_renewals(9, "the expiry metric keeps the old certificate's date");
+    check_metric_after_renewals(9);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the expiry metric follows an early renewal late")]
-fn known_issue_store_certificate_metric_follows_an_early_renewal() {
-    check_metric_after_renewals(
-        365,
-        "known issue: the expiry metric follows an early renewal late",
-    );
+fn store_certificate_metric_follows_an_early_renewal() {
+    check_metric_after_renewals(365);
 }
 
-fn check_metric_after_renewals(first_validity_days: u32, failure_message: &str) {
+fn check_metric_after_renewals(first_validity_days: u32) {
     const SERIES: &str = r#"leafsign_store_certificate_expiry_timestamp_seconds{host="127.0.0.1"}"#;
     let server = PostgresServer::start();
     renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days {first_validity_days}"));
@@ -70,7 +66,10 @@ fn check_metric_after_renewals(first_validity_days: u32, failure_message: &str) 
         renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days {validity_days}"));
         let start_time = Instant::now();
         while read_expiry() == old_expiry {
-            assert!(start_time.elapsed() < Duration::from_secs(10), "{failure_message}");
+            assert!(
+                start_time.elapsed() < Duration::from_secs(10),
+                "{SERIES} is still {old_expiry}"
+            );
             std::thread::sleep(Duration::from_millis(100));
         }
     }
