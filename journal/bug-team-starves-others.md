@@ -11,7 +11,8 @@
 | Many searches or key creations made `/readyz` fail. | A full queue declined a call as an unready replica does. | The reply names the cause, and the signer resends that call after a heartbeat. | `keeps_a_home_with_a_full_query_queue_and_resends_after_a_heartbeat` |
 | At 1 MB/s, changes with an auditor's or an invalid token stopped signing for up to 12 s. | The window counted calls, and an auditor could send 1 MiB. | It counts bytes too, and the signer checks the token's role before it submits a change above 256 bytes. | `sends_one_long_change_of_a_client_at_a_time`, `refuses_an_auditor_s_long_change_before_it_is_parsed_or_submitted` |
 | A tall key's first signature stalled a slow link. | Its summary of 1 MiB had the priority of bindings. | Tree data above 64 KiB yields to them. | `sends_long_tree_data_behind_the_bindings_of_its_link` |
+| On a shared connection, a new token's first request got 503 beside another new token's burst. | All unknown tokens of a connection were one client. | Each has a share of the budget, and a new one queues apart from a burst. | `admits_a_new_token_beside_another_s_burst_on_its_connection`, `submits_a_new_token_s_request_before_another_s_backlog_on_its_connection` |
 
-**Cost.** A token's first such change takes one more round trip. A client has fewer long changes and logins in flight, and a team's logins use its share of the queue. Building can run beside demanded subtrees, on more threads than before. Replicas of 0.3.0 name neither a team nor a full queue.
+**Cost.** A connection with bursts of several unknown tokens gets up to four turns instead of one. A token's first such change takes one more round trip. A client has fewer long changes and logins in flight, and a team's logins use its share of the queue. Building can run beside demanded subtrees, on more threads than before. Replicas of 0.3.0 name neither a team nor a full queue.
 
-**Open.** Tokens that the signer has not seen share their connection's budget. A manager's change of 1 MiB still delays signing by its transfer time, 1.2 s at 1 MB/s.
+**Open.** A connection with half of `queue_capacity` in unknown tokens, of one request each, gets 503 for the next: until the ledger answers, nothing tells a quiet team's token from those. A manager's change of 1 MiB still delays signing by its transfer time, 1.2 s at 1 MB/s.

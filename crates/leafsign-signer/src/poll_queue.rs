@@ -215,7 +215,7 @@ mod tests {
             (tokio::net::UnixStream::from_std(reader).unwrap(), poll_count.clone());
         let read_byte = async move { reader.read_u8().await.map(|_| counter.load(SeqCst)) };
         let quiet = tokio::spawn(async move {
-            queue.run_future(pin!(read_byte), || Flow::Client(Client::Connection(1))).await
+            queue.run_future(pin!(read_byte), || Flow::Client(Client::Connection(1, 0))).await
         });
         wait_for_polls(&poll_count, 2 * FLOOD_TASK_COUNT).await;
         let written_at = poll_count.load(SeqCst);

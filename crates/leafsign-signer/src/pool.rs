@@ -278,7 +278,7 @@ mod tests {
         }
 
         fn push_signatures(&self, client_id: u64, count: usize, cost: usize) -> usize {
-            let task = (Client::Connection(client_id), cost, client_id);
+            let task = (Client::Connection(client_id, 0), cost, client_id);
             self.pool.push_signatures(std::iter::repeat_n(task, count))
         }
 
@@ -370,7 +370,7 @@ mod tests {
             let fixture = Fixture::new(4);
             let push_closure = |_| {
                 fixture.pool.run_closure(
-                    Client::Connection(1),
+                    Client::Connection(1, 0),
                     cost,
                     fixture.create_closure("closure"),
                 )

@@ -6,10 +6,17 @@ use std::time::Duration;
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::{TeamId, TokenHash};
 
+use super::Call;
+
 /// How long after its last use the ledger's acceptance of a token is remembered.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Most tokens remembered. Only tokens that the ledger accepted enter the table.
 const MAX_TOKEN_COUNT: usize = 65_536;
+/// The requests that light clients share.
+pub(super) const MAX_LIGHT_COUNT: usize = 16;
+/// A load balancer's connection carries the unknown tokens of many teams. They form up to this many
+/// clients, so that a new token does not queue behind another's burst.
+const MAX_GROUP_COUNT: u8 = 4;
 
 /// The unit of fairness. It never decides authorization: the ledger checks every request's token.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -17,8 +24,8 @@ pub enum Client {
     Team(TeamId),
     /// A token that the ledger accepted, without naming its team, as release 0.3.0 does.
     Token(TokenHash),
-    /// The connection of a token that the ledger has not accepted recently.
-    Connection(u64),
+    /// Tokens that the ledger has not accepted recently: their connection, and the index of their group.
+    Connection(u64, u8),
 }
 
 /// A bounded resource of which no client may hold more than remains free (Choudhury and Hahne's
@@ -44,10 +51,14 @@ impl FairBudget {
     pub fn try_acquire(&mut self, client: Client, amount: u64) -> bool {
         let has_room = self.has_room(client, amount);
         if has_room && amount > 0 {
-            self.free -= amount;
-            *self.held.entry(client).or_default() += amount;
+            self.acquire_amount(client, amount);
         }
         has_room
+    }
+
+    fn acquire_amount(&mut self, client: Client, amount: u64) {
+        self.free -= amount;
+        *self.held.entry(client).or_default() += amount;
     }
 
     /// Returns `amount`, which `client` acquired earlier.
@@ -70,6 +81,8 @@ pub(super) struct Admission {
     /// Requests with unknown tokens have their own budget, so a flood of them displaces no team.
     known_budget: FairBudget,
     unknown_budget: FairBudget,
+    /// The requests in `unknown_budget`, by client and token.
+    unknown_counts: BTreeMap<Client, BTreeMap<TokenHash, usize>>,
     admitted_count: usize,
 }
 
@@ -86,6 +99,7 @@ impl Admission {
             tokens: BTreeMap::new(),
             known_budget: FairBudget::new(capacity),
             unknown_budget: FairBudget::new(capacity),
+            unknown_counts: BTreeMap::new(),
             admitted_count: 0,
         }
     }
@@ -105,15 +119,46 @@ impl Admission {
         self.known_budget.has_room(client, 1)
     }
 
-    pub fn try_admit(&mut self, client: Client) -> bool {
-        let is_admitted = self.get_budget(client).try_acquire(client, 1);
+    /// An unknown token stays in its group while it has requests. Otherwise it joins the first group
+    /// without a burst, or else the one with the shortest.
+    pub fn identify_client(&self, connection_id: u64, token_hash: &TokenHash) -> Client {
+        let rank_group = |client: &Client| {
+            let Some(counts) = self.unknown_counts.get(client) else { return (true, 0) };
+            let burst_count = self.unknown_budget.held[client] as usize - counts.len();
+            (!counts.contains_key(token_hash), burst_count.saturating_sub(MAX_LIGHT_COUNT))
+        };
+        let client = self
+            .find_client(token_hash)
+            .or_else(|| list_groups(connection_id).min_by_key(rank_group));
+        client.expect("MAX_GROUP_COUNT is positive")
+    }
+
+    pub fn try_admit(&mut self, call: &Call) -> bool {
+        let is_admitted = match call.client {
+            Client::Connection(connection_id, _) => {
+                self.try_admit_unknown_token(connection_id, call)
+            }
+            client => self.known_budget.try_acquire(client, 1),
+        };
         self.admitted_count += usize::from(is_admitted);
         is_admitted
     }
 
-    pub fn release(&mut self, client: Client) {
-        self.get_budget(client).release(client, 1);
+    pub fn release(&mut self, call: &Call) {
         self.admitted_count -= 1;
+        if !matches!(call.client, Client::Connection(..)) {
+            return self.known_budget.release(call.client, 1);
+        }
+        self.unknown_budget.release(call.client, 1);
+        let counts = self.unknown_counts.get_mut(&call.client).expect("call was admitted");
+        let count = counts.get_mut(&call.token_hash).expect("call was admitted");
+        *count -= 1;
+        if *count == 0 {
+            counts.remove(&call.token_hash);
+        }
+        if counts.is_empty() {
+            self.unknown_counts.remove(&call.client);
+        }
     }
 
     /// Returns the number of admitted requests that are not finished.
@@ -151,10 +196,25 @@ impl Admission {
         self.tokens.retain(|_, token| now < token.accepted_at + TOKEN_LIFETIME);
     }
 
-    fn get_budget(&mut self, client: Client) -> &mut FairBudget {
-        match client {
-            Client::Connection(_) => &mut self.unknown_budget,
-            Client::Team(_) | Client::Token(_) => &mut self.known_budget,
+    /// Each of a connection's `n` tokens may hold `1 / n` of what remains free. So the bursts of `n`
+    /// tokens, one after the other, leave `1 / (n + 1)` of the budget for the next token.
+    fn try_admit_unknown_token(&mut self, connection_id: u64, call: &Call) -> bool {
+        let counts = self.unknown_counts.get(&call.client);
+        let held_count =
+            counts.and_then(|counts| counts.get(&call.token_hash).copied()).unwrap_or(0);
+        let groups =
+            list_groups(connection_id).filter_map(|client| self.unknown_counts.get(&client));
+        let token_count = groups.map(BTreeMap::len).sum::<usize>() + usize::from(held_count == 0);
+        let has_room = (((held_count + 1) * token_count) as u64) < self.unknown_budget.free;
+        if has_room {
+            self.unknown_budget.acquire_amount(call.client, 1);
+            let counts = self.unknown_counts.entry(call.client).or_default();
+            counts.insert(call.token_hash, held_count + 1);
         }
+        has_room
     }
+}
+
+fn list_groups(connection_id: u64) -> impl Iterator<Item = Client> {
+    (0..MAX_GROUP_COUNT).map(move |group_index| Client::Connection(connection_id, group_index))
 }

@@ -524,7 +524,7 @@ impl Core {
 
     /// Ends an admitted call with `problem`.
     fn refuse(&mut self, call: Call, problem: Problem, context: &mut Context<'_>) {
-        self.admission.release(call.client);
+        self.admission.release(&call);
         self.submissions.held.forget_call(call.id);
         context.actions.push(Action::Refuse { call_id: call.id, problem });
     }
@@ -535,6 +535,7 @@ impl Core {
 pub(crate) struct Call {
     pub id: CallId,
     client: Client,
+    token_hash: TokenHash,
     /// Whether the caller left while the call was at the ledger.
     is_abandoned: bool,
 }

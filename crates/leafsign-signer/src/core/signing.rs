@@ -9,6 +9,7 @@ use leafsign_lms::{SignError, Subtree};
 use leafsign_protocol::signer::{CONGESTION_DELAY, TreeClaim};
 use leafsign_protocol::{TeamId, TreeId};
 
+use super::admission::MAX_LIGHT_COUNT;
 use super::submissions::PendingRequest;
 use super::{
     Action, Binding, Client, Context, Core, HEARTBEAT_INTERVAL, LEDGER_TIMEOUT, Service,
@@ -24,8 +25,6 @@ const MIN_WINDOW_PER_THREAD: usize = 32;
 const MAX_WINDOW_PER_THREAD: usize = 128;
 /// Signatures per second that a thread is presumed to compute until its jobs show its rate.
 const FIRST_RATE_PER_THREAD: f64 = 10_000.0;
-/// The requests that light clients share.
-const MAX_LIGHT_COUNT: usize = 16;
 /// The computation of a subtree counts as this many signatures.
 const SUBTREE_COST: usize = 32;
 
@@ -236,7 +235,7 @@ impl Core {
                 }
                 self.signing.stage.window.complete(context.time.monotonic, permit);
             }
-            self.admission.release(call.client);
+            self.admission.release(&call);
             let Some(error) = error else { continue };
             // The cached values may be what is damaged.
             self.trees.forget_subtree_and_tree(subtree_id);

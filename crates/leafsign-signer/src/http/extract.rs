@@ -78,14 +78,14 @@ impl Caller {
             )
         })?;
         check_headers(headers)?;
-        let client = known_client.unwrap_or(Client::Connection(connection.number));
+        let client = known_client.unwrap_or(Client::Connection(connection.number, 0));
         let is_http2 = version == Version::HTTP_2;
         Ok(Self { api: api.clone(), connection, is_http2, token_hash, client, identity: None })
     }
 
     /// Whether the ledger has recently accepted the token.
     pub fn is_known(&self) -> bool {
-        !matches!(self.client, Client::Connection(_))
+        !matches!(self.client, Client::Connection(..))
     }
 
     /// A replica forwards a change to the leader whole, so a long one needs a role that may make it.

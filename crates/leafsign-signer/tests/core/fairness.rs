@@ -1,4 +1,6 @@
-//! One team's admin calls leave room for other teams' requests.
+//! One team's calls leave room for other teams' requests.
+
+use std::ops::Range;
 
 use leafsign_protocol::admin::{AdminRequest, TokenRole};
 use leafsign_protocol::login::Login;
@@ -73,16 +75,43 @@ fn sends_one_long_change_of_a_client_at_a_time() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: new tokens share their connection's budget")]
-fn known_issue_admits_a_new_token_beside_another_s_burst_on_its_connection() {
-    let mut harness = Harness::start_with_capacity(64);
-    for (team, call_id) in (0..500).map(|call_id| (1, call_id)).chain([(2, 500)]) {
+/// Sends one call for each of `call_ids`, on the connection that all teams share.
+fn request_on_shared_connection(harness: &mut Harness, team: u8, call_ids: Range<u64>) {
+    for call_id in call_ids {
         let calls = vec![(CallId(call_id), create_request(team, call_id))];
-        harness.handle_input(Input::Sign { connection_id: 1, calls });
+        harness.handle_input(Input::Sign { connection_id: 0, calls });
     }
-    assert!(
-        !harness.problems.contains_key(&500),
-        "known issue: new tokens share their connection's budget"
-    );
+}
+
+#[test]
+fn admits_a_new_token_beside_another_s_burst_on_its_connection() {
+    for (capacity, burst_count, quiet_count) in [(64, 1, 1), (64, 1, 10), (8192, 20, 10)] {
+        let mut harness = Harness::start_with_capacity(capacity);
+        for team in 1..=burst_count {
+            let first_id = 5000 * u64::from(team);
+            request_on_shared_connection(&mut harness, team, first_id..first_id + 5000);
+            assert!(harness.problems.contains_key(&(first_id + capacity / 2)));
+        }
+        request_on_shared_connection(&mut harness, 99, 0..quiet_count);
+        harness.request(100, quiet_count..2 * quiet_count);
+        let refused_id = (0..2 * quiet_count).find(|id| harness.problems.contains_key(id));
+        assert_eq!(refused_id, None, "capacity {capacity}, burst_count {burst_count}");
+    }
+}
+
+#[test]
+fn limits_a_connection_with_a_new_token_per_request_to_half_of_the_budget() {
+    let mut harness = Harness::start_with_capacity(64);
+    (0..200).for_each(|call_id| request_change(&mut harness, 1, call_id, 1));
+    assert_eq!(harness.core.get_metrics().queue_depth, 32);
+}
+
+#[test]
+fn submits_a_new_token_s_request_before_another_s_backlog_on_its_connection() {
+    let mut harness = Harness::start_with_capacity(8192);
+    request_on_shared_connection(&mut harness, 1, 1..4000);
+    assert!(harness.take_batches().iter().map(|batch| batch.requests.len()).sum::<usize>() < 1000);
+    request_on_shared_connection(&mut harness, 2, 0..1);
+    harness.advance_ms(8);
+    assert!(harness.take_batches()[0].requests.contains(&create_request(2, 0)));
 }

@@ -147,12 +147,10 @@ fn a_flood_of_connections_displaces_neither_a_client_nor_a_new_one() {
 
 #[test]
 fn a_flooding_team_is_refused_while_another_is_served() {
-    let (cluster, admin) = start_cluster("threads = 1\nqueue_capacity = 400");
+    let (_cluster, admin) = start_cluster("threads = 1\nqueue_capacity = 400");
     admin.create_key(json!({"name": "hot", "params": "h15w2/h10w2", "max_rate": 1_000_000}));
     let [flooding, other] =
         ["flooding", "other"].map(|name| admin.create_team(json!({"name": name, "keys": ["hot"]})));
-    // Until the ledger has accepted a token, its requests share their connection's budget.
-    let other = Api::connect(&cluster, reqwest::Version::HTTP_2).with_token(&other.token);
     let (is_done, was_refused) = (AtomicBool::new(false), AtomicBool::new(false));
     std::thread::scope(|scope| {
         for (thread_index, api) in

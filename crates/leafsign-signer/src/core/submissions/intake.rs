@@ -25,12 +25,13 @@ impl Core {
         context: &mut Context<'_>,
     ) {
         let Some((_, first)) = calls.first() else { return };
-        let client = self.identify_client(connection_id, &first.token_hash);
+        let token_hash = first.token_hash;
+        let client = self.admission.identify_client(connection_id, &token_hash);
         let start = context.time.monotonic + BATCH_TIME_PER_REQUEST * (calls.len() as u32 - 1);
         // A tenth of the caller's timeout is left for the network.
         let (deadline, expires_at) = (start + ATTEMPT_TIMEOUT * 9 / 10, start + LEDGER_TIMEOUT);
         let admit = |(call_id, request)| {
-            let call = self.admit_call(client, call_id, context)?;
+            let call = self.admit_call(client, token_hash, call_id, context)?;
             Some(PendingRequest { call, request, deadline, expires_at, may_be_bound: false })
         };
         let requests = calls.into_iter().filter_map(admit).collect();
@@ -47,8 +48,8 @@ impl Core {
         identity: Option<CallIdentity>,
         context: &mut Context<'_>,
     ) {
-        let client = self.identify_client(connection_id, &token_hash);
-        let Some(call) = self.admit_call(client, call_id, context) else { return };
+        let client = self.admission.identify_client(connection_id, &token_hash);
+        let Some(call) = self.admit_call(client, token_hash, call_id, context) else { return };
         let is_slow = matches!(request, AdminRequest::CreateKey(_));
         let timeout = if is_slow { CREATE_KEY_TIMEOUT } else { LEDGER_TIMEOUT };
         let identity = identity.unwrap_or_else(|| CallIdentity {
@@ -62,21 +63,17 @@ impl Core {
         self.submissions.queue_admin_call(payload, context.time.monotonic + timeout);
     }
 
-    fn identify_client(&self, connection_id: u64, token_hash: &TokenHash) -> Client {
-        self.find_client(token_hash).unwrap_or(Client::Connection(connection_id))
-    }
-
     /// Returns the admitted call, or refuses it.
     fn admit_call(
         &mut self,
         client: Client,
+        token_hash: TokenHash,
         call_id: CallId,
         context: &mut Context<'_>,
     ) -> Option<Call> {
+        let call = Call { id: call_id, client, token_hash, is_abandoned: false };
         let problem = match self.check_accepting() {
-            Ok(()) if self.admission.try_admit(client) => {
-                return Some(Call { id: call_id, client, is_abandoned: false });
-            }
+            Ok(()) if self.admission.try_admit(&call) => return Some(call),
             Ok(()) => create_unavailable_problem(format!(
                 "this client's requests fill its share of the signer's queue_capacity of {}",
                 self.config.queue_capacity

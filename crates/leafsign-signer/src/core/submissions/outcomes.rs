@@ -160,7 +160,7 @@ impl Core {
         self.record_token_status(token_hash, result.as_ref().err(), owner, context);
         match result {
             Ok(reply) => {
-                self.admission.release(call.client);
+                self.admission.release(&call);
                 context.actions.push(Action::Reply { call_id: call.id, reply });
             }
             Err(refusal) => {

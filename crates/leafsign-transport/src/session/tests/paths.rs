@@ -146,6 +146,22 @@ fn stays_on_datagrams_when_the_stream_is_no_better() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the log stalls with 30% loss on both paths")]
+fn known_issue_log_keeps_up_with_heavy_loss_on_both_paths() {
+    let mut harness = Harness::start(Conditions::new(140), 32);
+    harness.run_load(2000, WEEKDAY);
+    (harness.conditions.loss, harness.conditions.tcp_loss) = (0.3, 0.3);
+    harness.run_load(10_000, WEEKDAY);
+    harness.conditions = Conditions::new(140);
+    harness.drain_frames(30_000);
+    let delay = harness.take_extra_delay(Log, 1.0);
+    assert!(
+        delay <= 3000 * MS,
+        "known issue: the log stalls with 30% loss on both paths: a frame is {delay:?} late"
+    );
+}
+
+#[test]
 fn leaves_the_stream_when_a_near_peer_becomes_far_and_returns() {
     let mut harness = Harness::start(Conditions::new(1), 24);
     for (round_trip_ms, expected) in [(80, Path::Datagrams), (1, Path::NearStream)] {
