@@ -13,4 +13,4 @@
 | A frozen directory store leaked a thread every 5 s. | A cancelled operation keeps its thread. | Each file has four threads. | `frozen_file_holds_a_bounded_count_of_threads` |
 | After an MTU drop without ICMP, a restarted replica never connected. | The TLS handshake needs full-length segments. | Every fourth unanswered attempt sets `TCP_MAXSEG`. | `connects_over_a_path_that_drops_long_segments` |
 
-**Cost.** Each replica logs in to each PostgreSQL server once more every 5 s. A bucket's silent address fails one request. A link that comes up as its paused peer resumes can keep packets of 1,200 bytes until it reconnects; the loss of throughput was not measured.
+**Cost.** Every 5 s, each replica makes one more login to a PostgreSQL server, or one more handshake and read at a bucket's. A bucket's silent address fails one request. A link that comes up as its paused peer resumes can keep packets of 1,200 bytes until it reconnects; the loss of throughput was not measured.

@@ -123,9 +123,16 @@ impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let create_client = || self.create_client().map_err(|error| describe_error(&*error));
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
-        // A failure on this connection says nothing about the pool.
-        if request.method().is_safe() && claim_certificate_check(host) {
-            return self.send_request(&create_client(), request).await;
+        // A copy makes the handshake, so that its delay or failure does not affect `request`.
+        if request.method().is_safe()
+            && self.timeout == Timeout::Request
+            && claim_certificate_check(host)
+            && let Ok(client) = create_client()
+        {
+            let copy = request.clone();
+            tokio::spawn(
+                async move { _ = limit_duration(REQUEST_TIMEOUT, client.call(copy)).await },
+            );
         }
         let pool = self.pool.get_pool(|| {
             self.address_rotation.start_pool();
