@@ -25,3 +25,11 @@ Two other defects showed in the same runs:
 
 - The churn test required that one of its kills hit a tree job. Signers with AVX-512 could finish the new key's trees between two kills. It now waits for a job before the first kill.
 - After a stall, signers at 25 requests a second answered 503 for up to 20 s. [Their window](ledger-congestion.md) took the delay for congestion.
+
+## The frozen signer's halved lease
+
+`frozen_signer_loses_its_leaves_and_reuses_none` failed one CI run of 0.4.0, waiting for other signers to spend the frozen signer's leaves.
+With five copies on two busy cores, that wait timed out in all 9 finished runs whose lease had just been halved, and in none of the other 9. Returned leaves are leased in order,
+so the first half's 32,000 came before the frozen ones, at 150 requests a second. The ledger was right.
+
+The scenario already discarded such a freeze and repeated it, but only after that wait. It now does so at once. Of 8 runs with four copies on two cores, 3 met the case, and all passed.

@@ -78,7 +78,8 @@ fn freeze_signer(run: &FaultRun, signer: &Node, freeze_time: Duration, free_coun
         frozen_count = held_count;
         eprintln!("at the freeze, the signer held {held_count} leaves, and the others {others_count}");
         // The lease can end before a slow status is read. Nobody could then spend its leaves.
-        if held_count == 0 {
+        // If it was halved, the returned half is leased first, which takes minutes at a test's rate.
+        if held_count < MIN_FROZEN_LEAVES {
             return signer.resume();
         }
         wait_until("the lease has ended", || (run.count_leased_leaves(&signer.name) == 0).then_some(()));
