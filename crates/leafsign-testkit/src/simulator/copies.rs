@@ -76,6 +76,7 @@ impl World {
             }
             NodeId::Store(index) => {
                 self.replace_objects(index, self.snapshots[snapshot].stores[index].clone());
+                self.checker.stores.record_rollback(&self.stores[index]);
                 let causes = &mut self.checker.causes;
                 (causes.are_stores_lost, causes.store_rollback_ms) = (true, Some(self.now_ms));
                 causes.has_damaged_majority = true;

@@ -31,13 +31,6 @@ impl World {
             let end_ms = end_ms + leafsign_ledger::STORE_TIMEOUT.as_millis() as u64;
             self.store_failure_until_ms = self.store_failure_until_ms.max(end_ms);
         }
-        self.checker.causes.has_failed_store |= matches!(
-            fault,
-            Fault::DegradeStores { .. }
-                | Fault::CutLinks { .. }
-                | Fault::Isolate { .. }
-                | Fault::AddNoise(_)
-        );
         match fault {
             Fault::Stop { nodes, how, downtime_ms } => {
                 nodes.into_iter().for_each(|node| self.stop_node(node, how, downtime_ms))
@@ -54,7 +47,11 @@ impl World {
             Fault::Partition { nodes, cut, duration_ms } => {
                 self.separate_nodes(&nodes, self.list_nodes(), cut, duration_ms)
             }
-            Fault::AddNoise(noise) => self.network.set_noise(now_ms, noise),
+            Fault::AddNoise(noise) => {
+                (0..self.stores.len())
+                    .for_each(|index| self.record_store_failure(index, noise.until_ms));
+                self.network.set_noise(now_ms, noise)
+            }
             Fault::LimitBandwidth { bytes_per_ms, duration_ms } => {
                 self.network.bandwidth_limit =
                     BandwidthLimit { bytes_per_ms, until_ms: now_ms + duration_ms };
@@ -79,9 +76,12 @@ impl World {
                 .damage_file(slot, damage)
                 .expect("a disk without an injected failure can be changed"),
             Fault::EraseDisks(nodes) => nodes.into_iter().for_each(|node| self.erase_disk(node)),
-            Fault::DegradeStores { store_indexes, degradation } => store_indexes
-                .into_iter()
-                .for_each(|index| self.stores[index].degradation = degradation),
+            Fault::DegradeStores { store_indexes, degradation } => {
+                for index in store_indexes {
+                    self.stores[index].degradation = degradation;
+                    self.record_store_failure(index, degradation.until_ms);
+                }
+            }
             Fault::MoveStores(store_set) => self.start_move(store_set, false),
             Fault::ForceMove(store_set) => self.start_move(store_set, true),
             Fault::TakeSnapshot => self.take_snapshot(),
@@ -209,7 +209,18 @@ impl World {
         for from in senders {
             for to in receivers {
                 self.network.cut_link(self.now_ms, *from, *to, cut, self.now_ms + duration_ms);
+                if let (NodeId::Store(index), node) | (node, NodeId::Store(index)) = (*from, *to)
+                    && let Some(slot) = node.get_slot()
+                {
+                    self.checker.stores.record_failure(index, slot, self.now_ms + duration_ms);
+                }
             }
+        }
+    }
+
+    fn record_store_failure(&mut self, store_index: usize, end_ms: u64) {
+        for slot in self.list_slots() {
+            self.checker.stores.record_failure(store_index, slot, end_ms);
         }
     }
 

@@ -115,10 +115,14 @@ impl History {
     }
 
     /// Returns the first entry of the history of `last` that the history of `other` lacks.
-    pub fn find_first_own_entry(&self, last: Mark, other: Mark) -> Option<&Entry> {
-        let marks = std::iter::successors(Some(last), |mark| self.get_entry(*mark).parent);
-        let first = marks.take_while(|mark| !self.is_ancestor(*mark, other)).last()?;
-        Some(self.get_entry(first))
+    pub fn find_first_own_mark(&self, last: Mark, other: Mark) -> Option<Mark> {
+        self.list_marks_backward(last).take_while(|mark| !self.is_ancestor(*mark, other)).last()
+    }
+
+    /// Returns the decisions of the history of `last` with their entries, the latest first.
+    pub fn list_decisions_backward(&self, last: Mark) -> impl Iterator<Item = (&Entry, &Decision)> {
+        let entries = self.list_marks_backward(last).map(|mark| self.get_entry(mark));
+        entries.flat_map(|entry| entry.decisions.iter().rev().map(move |it| (entry, it)))
     }
 
     pub fn get_outline(&self, mark: Mark) -> &Outline {
@@ -149,6 +153,10 @@ impl History {
         ends.any(|end| {
             self.get_entry(end).branch == branch && ancestor.position.index <= end.position.index
         })
+    }
+
+    fn list_marks_backward(&self, last: Mark) -> impl Iterator<Item = Mark> {
+        std::iter::successors(Some(last), |mark| self.get_entry(*mark).parent)
     }
 
     fn record_decision(&mut self, mark: Mark, decision: &Decision, outline: &mut Outline) {

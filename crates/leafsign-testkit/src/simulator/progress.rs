@@ -7,7 +7,7 @@ use leafsign_protocol::{ErrorCode, Mark};
 
 use super::call::{Answer, Request};
 use super::report::{Property, Violation, ensure};
-use super::workload::MAIN_KEY;
+use super::workload::{MAIN_KEY, create_key_request};
 use super::world::World;
 
 /// Covers held frames, timeouts of the stores, wrong timestamps that a restore must wait out, and several cold starts.
@@ -132,20 +132,38 @@ impl World {
         self.wait_for_recovery()
     }
 
+    /// If the history has frozen or exhausted the main key, a signer must sign with a new key instead.
     fn can_all_signers_sign(&mut self) -> Result<bool, Violation> {
         for signer_index in 0..self.settings.signer_count {
-            let request = self.create_sign_request(MAIN_KEY);
-            match self.call_signer(signer_index, request, CALL_TIMEOUT_MS)? {
-                Some(Answer::Signature(..)) => {}
-                Some(Answer::Refusal(problem)) if problem.code == ErrorCode::KeyExhausted => {}
-                // Only a seal with suspect keys freezes the key, and the checker has found its cause.
-                Some(Answer::Refusal(problem)) if problem.code == ErrorCode::KeyFrozen => {
-                    self.checker.count_event("frozen_after_recovery")
-                }
-                _ => return Ok(false),
+            let mut answer = self.request_signature(signer_index, MAIN_KEY)?;
+            if let Some(Answer::Refusal(problem)) = &answer
+                && let code @ (ErrorCode::KeyExhausted | ErrorCode::KeyFrozen) = problem.code
+            {
+                ensure(
+                    self.checker.is_refusal_explained(MAIN_KEY, code),
+                    Property::Progress,
+                    || format!("key {MAIN_KEY} answers {code:?} without a cause"),
+                )?;
+                self.checker.count_event(&format!("exemption.{code:?}"));
+                let name = format!("replacement-{}", self.now_ms);
+                let request = create_key_request(&name, "h5w2", self.settings.max_rate);
+                self.call_signer(signer_index, Request::Admin(request), CALL_TIMEOUT_MS)?;
+                answer = self.request_signature(signer_index, &name)?;
+            }
+            if !matches!(answer, Some(Answer::Signature(..))) {
+                return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    fn request_signature(
+        &mut self,
+        signer_index: usize,
+        key_name: &str,
+    ) -> Result<Option<Answer>, Violation> {
+        let request = self.create_sign_request(key_name);
+        self.call_signer(signer_index, request, CALL_TIMEOUT_MS)
     }
 
     fn find_allowed_remedy(&self) -> Remedy {

@@ -52,13 +52,6 @@ pub enum Property {
     Stability,
 }
 
-/// A stated limit that lasts to the end of a run. A violation that it explains is counted instead.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Limit {
-    /// The stores were rolled back, and a cold start has trusted them.
-    UnreportedStoreRollback,
-}
-
 /// The results of many runs. Summaries of disjoint seed ranges can be merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SimulationSummary {
@@ -66,18 +59,6 @@ pub struct SimulationSummary {
     /// By seed.
     pub violations: BTreeMap<u64, Violation>,
     pub counters: Counters,
-}
-
-impl Limit {
-    pub fn can_break(self, property: Property) -> bool {
-        use Property::{Accounting, Durability, Idempotence, LeafUniqueness, Revocation};
-        match self {
-            Self::UnreportedStoreRollback => matches!(
-                property,
-                LeafUniqueness | Durability | Idempotence | Accounting | Revocation
-            ),
-        }
-    }
 }
 
 impl SimulationSummary {

@@ -246,12 +246,6 @@ impl World {
             violation.description += &format!(" (at {} ms)", self.now_ms);
             tracing::error!("{violation}");
         }
-        if let Some(limit) = self.checker.limit {
-            self.checker.count_event(&format!("limit.{limit:?}"));
-            if violation.take_if(|violation| limit.can_break(violation.property)).is_some() {
-                self.checker.count_event(&format!("exemption.{limit:?}"));
-            }
-        }
         let mut counters = std::mem::take(&mut self.checker.counters);
         counters.insert("simulated_ms".into(), self.now_ms);
         Report { violation, counters, trace_digest: self.trace_hasher.finish() }

@@ -20,6 +20,11 @@ impl Checker {
             let request_ids = self.request_ids.entry(request.key_name.to_string()).or_default();
             request_ids.insert(request.request_id.to_string());
         }
+        if let Request::Admin(request) | Request::Attempt(request, _) = &call.request
+            && let AdminRequest::SetKeyFrozen { name, is_frozen: true } = request
+        {
+            self.frozen_key_names.insert(name.clone());
+        }
     }
 
     pub fn check_answer(
@@ -90,15 +95,24 @@ impl Checker {
         let parsed_key = HssPublicKey::parse(public_key).expect("the signature verified");
         let parsed = HssSignature::parse(&parsed_key, &signature.bytes).expect("it verified");
         let leaf = parsed.compute_key_leaf_index().expect("a simulated key is small");
-        record.returned_leaves.entry(leaf).or_insert(now_ms);
+        // `check_binding` reports a signature that has none.
+        let binding = self.history.find_binding(request_id, leaf, observation.mark);
+        let binding = binding.map_or(observation.mark, |binding| binding.mark);
+        record.returned_leaves.entry((leaf, binding)).or_insert(now_ms);
         for (level_index, level) in parsed.levels().iter().enumerate() {
             let (leaf_index, digest) = (
                 level.signature.leaf_index(),
                 MessageDigest::from_message(level.signature.as_bytes()),
             );
             let entry = self.leaf_signatures.entry((level.public_key.identifier(), leaf_index));
-            let (first_digest, first) = *entry.or_insert((digest, observation));
-            ensure(first_digest == digest, Property::LeafUniqueness, || {
+            let signatures = entry.or_default();
+            if signatures.iter().any(|other| other.digest == digest) {
+                continue;
+            }
+            let conflicts = signatures.iter().map(|it| (it.binding, it.observation)).collect();
+            signatures.push(ReturnedSignature { digest, binding, observation });
+            let first = self.find_unexplained_conflict(binding, conflicts);
+            ensure(first.is_none(), Property::LeafUniqueness, || {
                 format!(
                     "{request_id} reuses leaf {leaf_index} at level {level_index} of key {key_name} (key leaf {leaf}): {first:?}, {observation:?}"
                 )
@@ -181,7 +195,11 @@ impl Checker {
                 .any(|indexes| indexes.contains(&older.binding.position.index))
                 .then_some("VoidedByRestore");
         }
-        self.is_separated_by_restore(first.binding, second.binding).then_some("LostInRestore")
+        if self.is_separated_by_restore(first.binding, second.binding) {
+            return Some("LostInRestore");
+        }
+        self.is_separated_by_rollback(first.binding, second.binding)
+            .then_some("UnreportedStoreRollback")
     }
 
     /// A revocation is acknowledged once it is committed, so only a restore can undo it.
@@ -197,12 +215,16 @@ impl Checker {
         for (_, _, revocation) in
             Vec::from_iter(self.revocations.iter().filter(is_earlier).cloned())
         {
+            if self.is_separated_by_restore(revocation, observation.mark) {
+                self.count_event("exemption.RevocationLostInRestore");
+                continue;
+            }
             ensure(
-                self.is_separated_by_restore(revocation, observation.mark),
+                self.is_lost_in_rollback(revocation, observation.mark),
                 Property::Revocation,
                 || format!("{} was signed after token {token_id} was revoked", request.request_id),
             )?;
-            self.count_event("exemption.RevocationLostInRestore");
+            self.count_event("exemption.UnreportedStoreRollback");
         }
         Ok(())
     }
@@ -214,8 +236,8 @@ impl Checker {
     ) -> Result<(), Violation> {
         self.count_event("status_reads");
         let public_key = hex::decode(&status.public_key).expect("a public key is hexadecimal");
-        let returned_leaves = self.keys[&public_key[..]].returned_leaves.values();
-        let used = returned_leaves.filter(|at_ms| **at_ms <= observation.started_at_ms);
+        let returned_leaves = self.keys[&public_key[..]].returned_leaves.iter();
+        let used = returned_leaves.filter(|(_, at_ms)| **at_ms <= observation.started_at_ms);
         let KeyStatus {
             capacity,
             spent,
@@ -226,7 +248,14 @@ impl Checker {
             skipped_by_faulty_tree,
             ..
         } = *status;
-        let mut used_count = used.count() as u64;
+        let kept = used
+            .clone()
+            .filter(|((_, binding), _)| !self.is_lost_in_rollback(*binding, observation.mark));
+        let mut used_count = BTreeSet::from_iter(kept.map(|((leaf, _), _)| leaf)).len() as u64;
+        let total_count = BTreeSet::from_iter(used.map(|((leaf, _), _)| leaf)).len() as u64;
+        if (used_count..total_count).contains(&(spent + skipped_by_restore)) {
+            self.count_event("exemption.UnreportedStoreRollback");
+        }
         // A ledger that release 0.3.0 must be able to apply logs no check of the counters.
         if used_count > spent + skipped_by_restore
             && self.causes.has_altered_state

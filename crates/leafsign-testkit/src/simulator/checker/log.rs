@@ -10,7 +10,7 @@ use leafsign_ledger::state::{
 use leafsign_protocol::{Mark, MessageDigest};
 
 use super::{Checker, KeyRecord};
-use crate::simulator::report::{Limit, Property, Violation, ensure};
+use crate::simulator::report::{Property, Violation, ensure};
 use crate::simulator::workers::AppliedState;
 
 /// A cold start may cost a key this fraction of its capacity, beside the end of a lower tree.
@@ -26,12 +26,11 @@ impl Checker {
         if !self.history.insert_entry(now_ms, entry) {
             return Ok(());
         }
-        let is_position_reused = self
-            .history
-            .list_marks_at(mark.position.index)
-            .any(|other| other != mark && other.position == mark.position);
-        let may_reuse = self.causes.has_copied_replica || self.causes.store_rollback_ms.is_some();
-        ensure(!is_position_reused || may_reuse, Property::Consensus, || {
+        // A rollback can take a vote from the heads, so that its ballot is won again.
+        let is_position_reused = self.history.list_marks_at(mark.position.index).any(|other| {
+            other != mark && other.position == mark.position && !self.precedes_store_rollback(other)
+        });
+        ensure(!is_position_reused || self.causes.has_copied_replica, Property::Consensus, || {
             format!("two different entries were logged at {}", mark.position)
         })?;
         for decision in self.history.get_entry(mark).decisions.clone() {
@@ -62,25 +61,22 @@ impl Checker {
                 Decision::StoreCertificate { key_index, tree_index, certificate } => {
                     let (key, digest) =
                         (self.get_key(mark, key_index), MessageDigest::from_message(&certificate));
-                    ensure(
-                        *key.certificates.entry(tree_index).or_insert(digest) == digest,
-                        Property::LeafUniqueness,
-                        || {
-                            format!(
-                                "top leaf {tree_index} of key {} certified two different roots",
-                                key.name
-                            )
-                        },
-                    )?;
+                    let certificates = key.certificates.entry(tree_index).or_default();
+                    certificates.push((mark, digest));
+                    let conflicts = certificates.iter().filter(|(_, other)| *other != digest);
+                    let (conflicts, name) = (conflicts.copied().collect(), key.name.clone());
+                    let conflict = self.find_unexplained_conflict(mark, conflicts);
+                    ensure(conflict.is_none(), Property::LeafUniqueness, || {
+                        format!("top leaf {tree_index} of key {name} certified two different roots")
+                    })?;
                 }
                 Decision::StartEpoch(start)
                     if self.causes.are_stores_lost
                         && !self.causes.is_rollback_tolerated
                         && !are_stores_distrusted(&start) =>
                 {
-                    let limit =
-                        self.causes.store_rollback_ms.map(|_| Limit::UnreportedStoreRollback);
-                    self.limit = self.limit.or(limit);
+                    let rollback_ms = self.causes.store_rollback_ms;
+                    self.trusted_rollbacks.extend(rollback_ms.map(|time_ms| (mark, time_ms)));
                 }
                 _ => {}
             }
@@ -101,18 +97,8 @@ impl Checker {
         let is_fork = entry.parent != earlier;
         let is_explained =
             !is_fork || earlier.is_some_and(|earlier| self.is_separated_by_restore(earlier, mark));
-        // A rollback takes from the heads only the entries that were logged before it.
-        let is_forgotten = !is_explained
-            && !self.causes.is_rollback_tolerated
-            && earlier.is_some_and(|earlier| {
-                let first = self.history.find_first_own_entry(earlier, mark);
-                let other = self.history.find_first_own_entry(mark, earlier);
-                let logged_at_ms = first.into_iter().chain(other).map(|it| it.logged_at_ms).min();
-                logged_at_ms.is_some() && logged_at_ms <= self.causes.store_rollback_ms
-            });
-        if is_forgotten {
-            self.limit = Some(Limit::UnreportedStoreRollback);
-        }
+        let is_forgotten =
+            !is_explained && earlier.is_some_and(|earlier| self.record_fork(now_ms, earlier, mark));
         ensure(is_explained || is_forgotten, Property::Consensus, || {
             format!(
                 "the committed history forks at {} although nothing was restored",
@@ -121,7 +107,7 @@ impl Checker {
         })?;
         self.has_unrestored_branch |= is_fork;
         let mut is_restore = false;
-        for decision in entry.decisions.clone() {
+        for decision in self.history.get_entry(mark).decisions.clone() {
             tracing::trace!(index = mark.position.index, "{:.200}", format!("{decision:?}"));
             match decision {
                 Decision::StartEpoch(start) => {
@@ -129,8 +115,7 @@ impl Checker {
                     self.check_epoch_start(mark, &start)?;
                 }
                 Decision::Lease { key_index, leaves, .. } => {
-                    let key = self.get_key(mark, key_index);
-                    key.leased_end = key.leased_end.max(leaves.end);
+                    self.get_key(mark, key_index).lease_ends.push((mark, leaves.end))
                 }
                 Decision::Sign(batch) => {
                     for item in batch.items {
@@ -211,6 +196,7 @@ impl Checker {
         };
         tracing::info!(position = %mark.position, "{name} is committed");
         self.count_event(name);
+        self.record_cold_start(mark);
         // An epoch that a later one has overtaken answers nothing. It commits as part of a later one's log.
         if start.epoch < self.highest_epoch {
             self.count_event("stale_cold_starts");
@@ -220,7 +206,7 @@ impl Checker {
         for (public_key, bound) in
             self.history.get_outline(mark).public_keys.clone().iter().zip(&start.bounds)
         {
-            self.check_skip(public_key, *bound, start)?;
+            self.check_skip(mark, public_key, *bound, start)?;
         }
         self.causes.are_stores_lost &= !are_stores_distrusted(start);
         if let EpochCause::Restored { .. } = start.cause {
@@ -233,13 +219,17 @@ impl Checker {
     /// Checks that a cold start skips every leaf that any history has leased, and few others (P4).
     fn check_skip(
         &mut self,
+        mark: Mark,
         public_key: &Bytes,
         bound: u64,
         start: &EpochStart,
     ) -> Result<(), Violation> {
+        let leases = self.keys[public_key].lease_ends.iter().rev().filter(|(_, end)| *end > bound);
+        let leased_end = self.find_unexplained_conflict(mark, leases.copied().collect());
         let key = self.keys.get_mut(public_key).expect("a key's creation was logged");
-        let (name, leased_end) = (&key.name, &key.leased_end);
-        ensure(bound >= *leased_end, Property::Accounting, || {
+        let name = &key.name;
+        ensure(leased_end.is_none(), Property::Accounting, || {
+            let leased_end = leased_end.unwrap_or_default();
             format!(
                 "a cold start resumes key {name} at leaf {bound}, but leaves below {leased_end} were leased"
             )
@@ -269,14 +259,15 @@ impl Checker {
     }
 
     /// Checks that a cold start without a restore has the entry of every returned signature (P2).
-    fn check_signatures_survive(&self, start: Mark) -> Result<(), Violation> {
+    fn check_signatures_survive(&mut self, start: Mark) -> Result<(), Violation> {
         let last_restore = self.history.get_outline(start).last_restore;
-        let lost = self.signatures.values().flatten().find(|signature| {
+        let lost = self.signatures.values().flatten().filter(|signature| {
             Some(signature.observation.mark.epoch()) >= last_restore
                 && !self.history.is_ancestor(signature.binding, start)
         });
-        ensure(lost.is_none(), Property::Durability, || {
-            let position = lost.map(|signature| signature.binding.position);
+        let conflicts = lost.map(|signature| (signature.binding, signature.binding.position));
+        let position = self.find_unexplained_conflict(start, conflicts.collect());
+        ensure(position.is_none(), Property::Durability, || {
             format!("the cold start at {} lost a signature's entry at {position:?}", start.position)
         })
     }

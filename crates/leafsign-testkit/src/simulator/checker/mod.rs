@@ -5,11 +5,15 @@
 //! | `answers` | signatures, retries, revocations and counters (P1 to P5) |
 //! | `changes` | that changes are linearizable (I11) |
 //! | `log` | entries, commits, cold starts and seals |
+//! | `refusals` | that a frozen or exhausted key has a cause |
+//! | `rollbacks` | which conflicts an unreported rollback of the stores explains |
 //! | `stores` | every write of a head or a record |
 
 mod answers;
 mod changes;
 mod log;
+mod refusals;
+mod rollbacks;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,9 +22,10 @@ use bytes::Bytes;
 use leafsign_protocol::{Epoch, Mark, MessageDigest};
 
 use self::changes::Update;
+use self::rollbacks::LostBranch;
 use self::stores::StoreContents;
 use super::history::History;
-use super::report::{Counters, Limit, increment_counter};
+use super::report::{Counters, increment_counter};
 use super::settings::Settings;
 
 /// A tree's identifier, and a leaf's index in it.
@@ -31,7 +36,6 @@ pub struct Checker {
     pub history: History,
     pub counters: Counters,
     pub causes: Causes,
-    pub limit: Option<Limit>,
     /// Whether a committed entry was abandoned, or the ledger sealed itself, since the last restore.
     pub has_unrestored_branch: bool,
     /// The entry that was committed last.
@@ -44,8 +48,13 @@ pub struct Checker {
     highest_epoch: Epoch,
     /// By public key. A name has several keys if a rollback lost one and its order was repeated.
     keys: BTreeMap<Bytes, KeyRecord>,
-    /// A hash of the signature by each leaf, at every level.
-    leaf_signatures: BTreeMap<TreeLeaf, (MessageDigest, Observation)>,
+    /// The keys that a client has asked to freeze.
+    frozen_key_names: BTreeSet<String>,
+    lost_branches: Vec<LostBranch>,
+    /// The uncommitted cold starts that trust rolled-back stores, with the time of the rollback.
+    trusted_rollbacks: BTreeMap<Mark, u64>,
+    /// The distinct signatures by each leaf, at every level.
+    leaf_signatures: BTreeMap<TreeLeaf, Vec<ReturnedSignature>>,
     /// The distinct signatures of each request ID.
     signatures: BTreeMap<String, Vec<ReturnedSignature>>,
     /// Each acknowledged revocation: the token's ID, the time of the reply, and its entry.
@@ -69,8 +78,6 @@ pub struct Causes {
     pub has_copied_replica: bool,
     pub has_faulty_builder: bool,
     pub has_altered_state: bool,
-    /// A store was degraded, or links were cut or lossy.
-    pub has_failed_store: bool,
     pub has_damaged_stores: bool,
     /// More than one store was damaged, or the only one, or one was rolled back.
     pub has_damaged_majority: bool,
@@ -92,17 +99,17 @@ struct KeyRecord {
     capacity: u64,
     /// Leaves of a lower tree, or 1 for a key with one level.
     tree_len: u64,
-    /// The end of the committed leases of every history: a busier client could have used them all.
-    leased_end: u64,
+    /// The entry and the end of each committed lease: a busier client could have used them all.
+    lease_ends: Vec<(Mark, u64)>,
     /// The highest bound of any cold start.
     skipped_end: u64,
     /// The leaves and the request IDs that any history has bound.
     bound_leaves: BTreeSet<u64>,
     bound_ids: BTreeSet<String>,
-    /// A hash of the certificate of each lower tree.
-    certificates: BTreeMap<u32, MessageDigest>,
-    /// When each leaf was first returned.
-    returned_leaves: BTreeMap<u64, u64>,
+    /// By lower tree, each entry that certifies it, with a hash of the certificate.
+    certificates: BTreeMap<u32, Vec<(Mark, MessageDigest)>>,
+    /// By leaf and the entry that bound it, when it was first returned.
+    returned_leaves: BTreeMap<(u64, Mark), u64>,
 }
 
 /// An answer from the history that ends at `mark`, to a call that started at `started_at_ms`.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use leafsign_ledger::STORE_TIMEOUT;
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{
     CeilingId, Content, Head, HeadRedirect, Lineage, ObjectName, Record, RecordedMark,
@@ -11,7 +12,7 @@ use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
-use crate::simulator::store::Store;
+use crate::simulator::store::{Store, parse_store_index};
 
 /// By store index.
 type Records = BTreeMap<usize, Arc<Record>>;
@@ -27,8 +28,12 @@ pub struct StoreContents {
     latest_heads: BTreeMap<ReplicaId, Head>,
     /// When a slot last lost its head or got a new ID, until it serves with the one that it has now.
     lost_heads: BTreeMap<Slot, u64>,
-    /// The slots whose head is released and not accepted yet, so that it needs two stores.
-    released_slots: BTreeSet<Slot>,
+    /// The slots whose head is released and not accepted yet, with the two stores that it needs.
+    released_slots: BTreeMap<Slot, [usize; 2]>,
+    /// Until when the requests of a slot to a store may fail.
+    failure_ends_ms: BTreeMap<(usize, Slot), u64>,
+    /// The IDs of which a rollback may have revived a head, a release or a reservation.
+    rolled_back_ids: BTreeSet<ReplicaId>,
     /// The stores that have held the heads of a majority at one time.
     majority_store_indexes: BTreeSet<usize>,
     /// By slot, every mark that a head of it has held.
@@ -49,10 +54,22 @@ impl StoreContents {
                 Content::Head(head) => self.heads.insert((store_index, slot), head),
                 _ => self.heads.remove(&(store_index, slot)),
             };
-            if earlier.is_some() || self.released_slots.contains(&slot) {
+            if earlier.is_some() || self.released_slots.contains_key(&slot) {
                 self.lost_heads.insert(slot, now_ms);
             }
         }
+    }
+
+    /// Call it after `store` was rolled back.
+    pub fn record_rollback(&mut self, store: &Store) {
+        let has_object = |id: &&ReplicaId| store.objects.contains_key(&ObjectName::Head(id.slot.0));
+        self.rolled_back_ids.extend(self.latest_heads.keys().filter(has_object));
+    }
+
+    /// Call it when a fault can lose or delay the requests of `slot` to a store until `end_ms`.
+    pub fn record_failure(&mut self, store_index: usize, slot: Slot, end_ms: u64) {
+        let latest_ms = self.failure_ends_ms.entry((store_index, slot)).or_default();
+        *latest_ms = (end_ms + STORE_TIMEOUT.as_millis() as u64).max(*latest_ms);
     }
 
     /// Returns, by slot, the mark that was last written to a head of it.
@@ -137,13 +154,15 @@ impl Checker {
         if is_majority(head_count, self.stores.marks.len()) {
             self.stores.majority_store_indexes.insert(store_index);
         }
-        let is_other_head =
-            |(index, slot): &(usize, Slot)| *index != store_index && *slot == head.id.slot;
-        let has_other_head = self.stores.released_slots.remove(&head.id.slot)
-            || self.stores.heads.keys().any(is_other_head);
+        let slot = head.id.slot;
+        let transfer_indexes = self.stores.released_slots.remove(&slot).into_iter().flatten();
+        let other_heads = self.stores.heads.keys().filter(|it| it.0 != store_index && it.1 == slot);
+        let has_failed_store = transfer_indexes
+            .chain(other_heads.map(|(index, _)| *index))
+            .any(|index| self.stores.failure_ends_ms.get(&(index, slot)) > Some(&now_ms));
         // During a move, a replica gives up a head whose store has failed for a while.
-        if latest.is_none() && !head.is_claimed() && has_other_head && self.causes.has_failed_store
-        {
+        if latest.is_none() && !head.is_claimed() && has_failed_store {
+            self.count_event("exemption.HeadInFailedStore");
             self.stores.lost_heads.insert(head.id.slot, now_ms);
         }
         if let Some(latest) = latest.filter(|latest| latest.store_id != head.store_id) {
@@ -182,9 +201,11 @@ impl Checker {
         }
         let store_count = self.stores.heads.values().filter(|other| other.id == head.id).count();
         let is_valid = store_count == 1 && (head.vote, head.mark) == (latest.vote, latest.mark);
-        ensure(is_valid || self.causes.store_rollback_ms.is_some(), Property::Reservation, || {
-            format!("a head went from {latest:?} to {head:?}, and is in {store_count} stores")
-        })
+        ensure(
+            is_valid || self.stores.rolled_back_ids.contains(&head.id),
+            Property::Reservation,
+            || format!("a head went from {latest:?} to {head:?}, and is in {store_count} stores"),
+        )
     }
 
     /// Checks that a release holds the head that it replaces (H8).
@@ -195,7 +216,8 @@ impl Checker {
     ) -> Result<(), Violation> {
         tracing::debug!(?redirect);
         let earlier = self.stores.heads.remove(&(store_index, redirect.slot));
-        self.stores.released_slots.extend(redirect.head.map(|_| redirect.slot));
+        let store_indexes = [store_index, parse_store_index(&redirect.url)];
+        self.stores.released_slots.extend(redirect.head.map(|_| (redirect.slot, store_indexes)));
         ensure(redirect.head.is_none() || redirect.head == earlier, Property::Reservation, || {
             format!("{redirect:?} replaced {earlier:?}")
         })
@@ -203,10 +225,11 @@ impl Checker {
 
     /// Checks that no committed entry would count as proof of a rollback that did not happen (R3).
     fn check_lineage(&self, lineage: &Lineage) -> Result<(), Violation> {
-        let mut positions = self.history.list_committed_marks().map(|mark| mark.position);
+        let marks = self.history.list_committed_marks();
+        let mut positions =
+            marks.filter(|it| !self.precedes_store_rollback(*it)).map(|it| it.position);
         let skipped = positions.find_map(|it| Some((it, lineage.find_contradiction(it)?)));
-        let is_valid = skipped.is_none() || self.causes.store_rollback_ms.is_some();
-        ensure(is_valid, Property::Reservation, || {
+        ensure(skipped.is_none(), Property::Reservation, || {
             format!("a record skips a committed entry: {skipped:?}")
         })
     }

@@ -1,0 +1,69 @@
+//! Whether the committed history explains that a key no longer signs.
+
+use std::collections::BTreeSet;
+
+use leafsign_ledger::state::{AdminEvent, Decision, EXTENSION_4_VERSION, KeyIndex, Verdict};
+use leafsign_protocol::{ErrorCode, Mark};
+
+use super::{Checker, KeyRecord};
+
+impl Checker {
+    /// Returns whether the history of the last commit has frozen or exhausted the key, as `code` says.
+    pub fn is_refusal_explained(&self, key_name: &str, code: ErrorCode) -> bool {
+        let Some(last) = self.last_commit else { return false };
+        let keys = self.history.get_outline(last).public_keys.iter().map(|it| &self.keys[it]);
+        let key = (0..).map(KeyIndex).zip(keys).find(|(_, key)| key.name == key_name);
+        key.is_some_and(|(key_index, key)| match code {
+            ErrorCode::KeyFrozen => self.has_freeze_with_cause(last, key_index, key),
+            ErrorCode::KeyExhausted => self.count_used_leaves(last, key_index) == key.capacity,
+            _ => false,
+        })
+    }
+
+    fn has_freeze_with_cause(&self, last: Mark, index: KeyIndex, key: &KeyRecord) -> bool {
+        let mut decisions = self.history.list_decisions_backward(last);
+        let last_change = decisions.find_map(|(entry, decision)| match decision {
+            // `check_seal` has found its cause.
+            Decision::Seal { suspect_keys, .. } => suspect_keys.contains(&index).then_some(true),
+            Decision::Change(change)
+                if let AdminEvent::SetKeyFrozen { key_index, is_frozen } = change.event
+                    && key_index == index =>
+            {
+                // A restore of older data cannot tell whether a key that it loses has this seed.
+                let may_share_seed = entry.parent.is_some_and(|parent| {
+                    let kept = self.history.get_outline(parent);
+                    kept.cluster_version < EXTENSION_4_VERSION
+                        && kept.last_restore != entry.outline.last_restore
+                        && kept.public_keys.len() < self.keys.len()
+                });
+                Some(is_frozen && (self.frozen_key_names.contains(&key.name) || may_share_seed))
+            }
+            _ => None,
+        });
+        last_change.unwrap_or(false)
+    }
+
+    /// Counts the leaves that the history of `last` has bound or skipped.
+    fn count_used_leaves(&self, last: Mark, index: KeyIndex) -> u64 {
+        let mut used_leaves = BTreeSet::new();
+        for (_, decision) in self.history.list_decisions_backward(last) {
+            match decision {
+                Decision::StartEpoch(start) => {
+                    used_leaves.extend(0..start.bounds.get(index.0 as usize).copied().unwrap_or(0))
+                }
+                Decision::SkipLeaves { key_index, leaves, .. } if *key_index == index => {
+                    used_leaves.extend(leaves.clone())
+                }
+                Decision::Sign(batch) => {
+                    for item in batch.items.iter().filter(|item| item.key_index == index) {
+                        if let Verdict::Bind(leaf) | Verdict::Rebind(leaf) = item.verdict {
+                            used_leaves.insert(leaf);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        used_leaves.len() as u64
+    }
+}
