@@ -36,6 +36,8 @@ impl Replica {
 
     pub(super) fn forward_proposals(&mut self, actions: &mut Vec<Action>) {
         let (now, ballot) = (self.now.monotonic, self.raft.get_vote());
+        let applied_count = self.summary.get_applied_count();
+        self.proposals.cancel_decided_forwards(now, self.raft.get_log(), applied_count);
         for Forward { priority, proposals } in self.proposals.take_forwards(now, ballot) {
             match ballot.leader.slot {
                 slot if slot == self.config.slot => proposals

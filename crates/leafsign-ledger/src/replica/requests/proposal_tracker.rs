@@ -5,9 +5,9 @@
 //! repeats its effect, but may succeed where the first was refused, so the reply reports such copies.
 //!
 //! The leader gets the first copy of a [`Shortcut`] from its signer. This replica forwards its own
-//! only if that one is overdue, or went to another replica than the candidate.
+//! only if its log still lacks the decision when that is due, or if the first went to another replica than the candidate.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,10 @@ use leafsign_protocol::operation::derive_id;
 use leafsign_protocol::signer::{Shortcut, SignerCommand};
 use leafsign_protocol::{Ballot, Mark, Priority, Slot};
 
+use crate::consensus::Log;
 use crate::replica::io::Now;
 use crate::replica::messages::{MAX_ENTRY_BYTES, Proposal, Request};
+use crate::state::{Batch, Origin};
 use crate::timing::BATCH_INTERVAL;
 use crate::work::{Caller, Waiter};
 
@@ -53,6 +55,8 @@ pub struct ProposalTracker {
     sent_at: Duration,
     /// When each shortcut of `pending` is forwarded, with its counter; in that order.
     shortcuts: VecDeque<(Duration, u64)>,
+    /// The entries before this index were searched for the decisions of `shortcuts`.
+    searched_count: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -99,6 +103,7 @@ impl ProposalTracker {
             unsent_counter: 0,
             sent_at: Duration::ZERO,
             shortcuts: VecDeque::new(),
+            searched_count: 0,
         }
     }
 
@@ -178,10 +183,31 @@ impl ProposalTracker {
         Some(if is_local { due_at } else { due_at.max(self.sent_at + BATCH_INTERVAL) })
     }
 
+    /// Cancels the forwarding of the shortcuts that only wait for their commit, since a needless copy
+    /// turns a refusal into an unknown outcome. It decodes no entry unless a shortcut is overdue.
+    pub fn cancel_decided_forwards(&mut self, now: Duration, log: &Log, applied_count: u64) {
+        let mut overdue = self.shortcuts.iter().take_while(|(due_at, _)| *due_at <= now);
+        if !overdue.any(|(_, counter)| self.pending.contains_key(counter)) {
+            return;
+        }
+        let first_index = self.searched_count.max(applied_count);
+        self.searched_count = log.get_next_index();
+        let origins: BTreeSet<_> = log
+            .iter_from(first_index.clamp(log.get_first_index(), log.get_next_index()))
+            .filter(|entry| Some(entry.mark.position.ballot()) == self.sent_to)
+            // The applier reports an entry that does not decode.
+            .filter_map(|entry| Batch::decode(entry.get_payload(), u32::MAX).ok().flatten())
+            .flat_map(|batch| batch.decisions)
+            .filter_map(|decision| decision.get_origin())
+            .collect();
+        let slot = self.slot;
+        self.shortcuts.retain(|&(_, counter)| !origins.contains(&Origin { slot, counter }));
+    }
+
     /// Returns the proposals that the candidate of `ballot` lacks, if they are due.
     pub fn take_forwards(&mut self, now: Duration, ballot: Ballot) -> Vec<Forward> {
         if self.sent_to.replace(ballot) != Some(ballot) {
-            (self.unsent_counter, self.sent_at) = (0, Duration::ZERO);
+            (self.unsent_counter, self.sent_at, self.searched_count) = (0, Duration::ZERO, 0);
             let counters = self.pending.range(SHORTCUT_BIT..).map(|(counter, _)| *counter);
             self.shortcuts = counters.map(|counter| (Duration::ZERO, counter)).collect();
         }
