@@ -22,6 +22,8 @@ mod clock;
 mod copies;
 mod damage;
 mod durability;
+#[cfg(test)]
+mod exemption_tests;
 mod fault_kinds;
 mod faults;
 mod history;

@@ -181,14 +181,14 @@ impl World {
             .filter_map(|process| process.memory.replica.get_raft().get_log().get_last());
         let is_held =
             |commit| log_ends.clone().any(|end| self.checker.history.is_ancestor(commit, end));
+        let passes_mark = |end: Mark, mark: Mark| {
+            mark.position.ballot() < end.position.ballot()
+                || self.checker.history.is_ancestor(mark, end)
+        };
         // A copy of a replica has acknowledged entries that ended with it, and that may be committed.
         let passes_most_marks = |end: Mark| {
-            let passed = self.checker.stores.list_last_marks().filter(|mark| {
-                mark.is_none_or(|mark| {
-                    mark.position.ballot() < end.position.ballot()
-                        || self.checker.history.is_ancestor(mark, end)
-                })
-            });
+            let marks = self.checker.stores.list_last_marks();
+            let passed = marks.filter(|mark| mark.is_none_or(|mark| passes_mark(end, mark)));
             passed.count() >= self.settings.get_majority_count()
         };
         let causes = self.checker.causes;
@@ -221,7 +221,16 @@ impl World {
         let has_learner = highest_raft.is_some_and(|highest| {
             rafts.clone().any(|raft| !highest.get_log().get_members().is_promoted(raft.get_id()))
         });
+        // No vote counts whose mark was lost with its replica's disk, and is in no other log (H4).
+        let mut marks = self.checker.stores.list_last_marks().zip(truths);
+        let has_lost_mark = marks.any(|(mark, truth)| {
+            mark.is_some_and(|mark| {
+                truth.lost_data_at_ms >= Some(self.checker.history.get_entry(mark).logged_at_ms)
+                    && !last.is_some_and(|last| passes_mark(last, mark))
+            })
+        });
         let lacks_vote = has_learner
+            || has_lost_mark
             || self.replicas.values().any(|it| self.checker.stores.has_lost_head(it.slot));
         match has_survivor && has_heads && !(lacks_vote && self.is_awaiting_confirmation()) {
             true => Remedy::NoOperator,
