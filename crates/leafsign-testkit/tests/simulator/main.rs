@@ -25,6 +25,7 @@ mod seals;
 mod slow_disks;
 mod slow_links;
 mod slowest_request;
+mod stalls;
 mod store_responses;
 mod team_limits;
 mod time_skips;

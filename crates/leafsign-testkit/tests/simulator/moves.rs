@@ -77,7 +77,7 @@ fn moves_back_to_stores_that_it_has_retired() {
 }
 
 /// Starts a move, and stops it with most heads in the old stores: with one replica down, no vote is spare.
-fn start_unfinished_move(world: &mut World) -> Outcome {
+pub fn start_unfinished_move(world: &mut World) -> Outcome {
     sign(world, MAIN_KEY)?;
     let follower = rank_replicas(world)[2];
     kill(world, vec![follower], 60_000);

@@ -21,7 +21,7 @@ fn find_any_seal(world: &World) -> Option<String> {
     })
 }
 
-fn assert_no_seal(world: &mut World, duration_ms: u64) -> Outcome {
+pub fn assert_no_seal(world: &mut World, duration_ms: u64) -> Outcome {
     world.run_until(duration_ms, |world| find_any_seal(world).is_some())?;
     assert_eq!(find_any_seal(world), None);
     Ok(())
