@@ -139,7 +139,7 @@ impl World {
                 let (Some(image), clock) = (copy.memory.clone(), copy.clock) else {
                     return self.restore_disk(node, snapshot);
                 };
-                self.checker.causes.has_copied_replica = true;
+                self.checker.copied_slots.insert(slot);
                 self.stop_node(node, Stop::PowerLoss, 0);
                 self.roll_disk_back(node, slot, snapshot);
                 let replica = self.replicas.get_mut(&node).expect("the node is a replica");

@@ -57,6 +57,8 @@ impl World {
                     BandwidthLimit { bytes_per_ms, until_ms: now_ms + duration_ms };
             }
             Fault::SetClocks { nodes, offset_ms, duration_ms } => {
+                let max_offset_ms = &mut self.checker.causes.max_clock_offset_ms;
+                *max_offset_ms = offset_ms.unsigned_abs().max(*max_offset_ms);
                 nodes
                     .into_iter()
                     .for_each(|node| self.set_wall_clock(node, offset_ms, now_ms + duration_ms));
@@ -108,7 +110,7 @@ impl World {
                 }
             }
             Fault::RunCopies(copies) => {
-                self.checker.causes.has_copied_replica = true;
+                self.checker.copied_slots.extend(&copies.slots);
                 self.start_split(copies)
             }
             Fault::CloneSigner { index, shares_connection } => {

@@ -120,6 +120,7 @@ impl World {
         let causes = &mut self.checker.causes;
         (causes.may_fork, self.operator.has_unfinished_restore) = (true, true);
         causes.has_asserted_store_loss |= request.stores == StoresAssertion::Lost;
+        causes.pending_time_skip_count += u64::from(request.stores == StoresAssertion::Lost);
         let (coordinator, reply) = self.call_accepting_losses(|accepted_key_losses| {
             OperatorRequest::PrepareRestore(RestoreRequest {
                 accepted_key_losses,

@@ -91,7 +91,7 @@ impl World {
                 .is_some_and(|mark| self.checker.history.get_outline(mark).cold_start_count > 0);
         ensure(
             self.may_have_lost_majority
-                || causes.has_copied_replica
+                || !self.checker.copied_slots.is_empty()
                 || causes.has_damaged_majority
                 || !is_cold,
             Property::Progress,
@@ -193,7 +193,7 @@ impl World {
         };
         let causes = self.checker.causes;
         let is_claimed = |commit: Mark| self.checker.stores.has_claim_after(commit.epoch());
-        if (causes.has_copied_replica && !log_ends.clone().any(passes_most_marks))
+        if (!self.checker.copied_slots.is_empty() && !log_ends.clone().any(passes_most_marks))
             || (causes.has_false_refill && self.checker.last_commit.is_some_and(is_claimed))
             || truths.clone().any(|truth| truth.is_rolled_back)
             || !self.checker.last_commit.is_none_or(is_held)

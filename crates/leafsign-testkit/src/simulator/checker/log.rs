@@ -30,7 +30,8 @@ impl Checker {
         let is_position_reused = self.history.list_marks_at(mark.position.index).any(|other| {
             other != mark && other.position == mark.position && !self.precedes_store_rollback(other)
         });
-        ensure(!is_position_reused || self.causes.has_copied_replica, Property::Consensus, || {
+        let is_leader_copied = self.copied_slots.contains(&mark.position.ballot().leader.slot);
+        ensure(!is_position_reused || is_leader_copied, Property::Consensus, || {
             format!("two different entries were logged at {}", mark.position)
         })?;
         for decision in self.history.get_entry(mark).decisions.clone() {
@@ -41,6 +42,8 @@ impl Checker {
                     let record = KeyRecord {
                         name: key.name.to_string(),
                         capacity: key.params.capacity(),
+                        max_rate: key.max_rate,
+                        burst: key.burst,
                         tree_len,
                         ..KeyRecord::default()
                     };
@@ -210,7 +213,7 @@ impl Checker {
         }
         self.causes.are_stores_lost &= !are_stores_distrusted(start);
         if let EpochCause::Restored { .. } = start.cause {
-            self.has_unrestored_branch = false;
+            (self.has_unrestored_branch, self.causes.pending_time_skip_count) = (false, 0);
             return Ok(());
         }
         self.check_signatures_survive(mark)
@@ -243,19 +246,22 @@ impl Checker {
             self.request_ids.get(name).map_or(0, BTreeSet::len).saturating_sub(key.bound_ids.len())
                 as u64;
         let is_rounded = matches!(start.cause, EpochCause::Restored { .. });
+        // A skip by time covers at most the whole run (S8).
+        let elapsed_ms = self.history.get_entry(mark).logged_at_ms
+            + 2 * self.causes.max_clock_offset_ms
+            + 3 * self.max_clock_error_ms;
+        let time_skip_len = key.burst + key.max_rate * elapsed_ms.div_ceil(1000) + key.tree_len;
+        let skips_by_time = is_rounded && are_stores_distrusted(start);
         let max_count = key.capacity / MAX_LOSS_DIVISOR
             + waiting_count
             + self.requested_count * self.max_session_count
+            + time_skip_len * self.causes.pending_time_skip_count.max(skips_by_time.into())
             + if is_rounded { key.tree_len - 1 } else { 0 };
-        ensure(
-            lost_count <= max_count || self.causes.has_asserted_store_loss,
-            Property::LeafLoss,
-            || {
-                format!(
-                    "a cold start costs key {name} {lost_count} unused leaves, more than {max_count}"
-                )
-            },
-        )
+        ensure(lost_count <= max_count, Property::LeafLoss, || {
+            format!(
+                "a cold start costs key {name} {lost_count} unused leaves, more than {max_count}"
+            )
+        })
     }
 
     /// Checks that a cold start without a restore has the entry of every returned signature (P2).

@@ -19,7 +19,7 @@ mod stores;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use leafsign_protocol::{Epoch, Mark, MessageDigest};
+use leafsign_protocol::{Epoch, Mark, MessageDigest, Slot};
 
 use self::changes::Update;
 use self::rollbacks::LostBranch;
@@ -41,8 +41,12 @@ pub struct Checker {
     /// The entry that was committed last.
     pub last_commit: Option<Mark>,
     pub stores: StoreContents,
+    /// The slots that were resumed from a memory image, or have run beside a copy. Both processes can
+    /// win one ballot, by writing the same bytes to their head.
+    pub copied_slots: BTreeSet<Slot>,
     /// Leaves per key that a session leases whatever its demand, by its `min_lease_len`.
     requested_count: u64,
+    max_clock_error_ms: u64,
     /// The most sessions that were open at once.
     max_session_count: u64,
     highest_epoch: Epoch,
@@ -73,9 +77,6 @@ pub struct Checker {
 pub struct Causes {
     /// A replica was rolled back or copied, or the operator has asked for a restore.
     pub may_fork: bool,
-    /// A replica was resumed from a memory image, or has run beside a copy. Both can win one ballot,
-    /// by writing the same bytes to their head.
-    pub has_copied_replica: bool,
     pub has_faulty_builder: bool,
     pub has_altered_state: bool,
     pub has_damaged_stores: bool,
@@ -89,6 +90,10 @@ pub struct Causes {
     pub are_stores_lost: bool,
     /// The operator has passed `--stores-lost`, truly or not. That restore skips by time.
     pub has_asserted_store_loss: bool,
+    /// The restores with `--stores-lost` since the last committed restore. Each can raise the ceilings.
+    pub pending_time_skip_count: u64,
+    /// The largest error that a fault has given a wall clock.
+    pub max_clock_offset_ms: u64,
     /// The operator has passed `--stores-lost` to a refill although the stores were intact.
     pub has_false_refill: bool,
 }
@@ -97,6 +102,8 @@ pub struct Causes {
 struct KeyRecord {
     name: String,
     capacity: u64,
+    max_rate: u64,
+    burst: u64,
     /// Leaves of a lower tree, or 1 for a key with one level.
     tree_len: u64,
     /// The entry and the end of each committed lease: a busier client could have used them all.
@@ -130,7 +137,8 @@ impl Checker {
     pub fn new(settings: &Settings) -> Self {
         let (stores, requested_count) =
             (StoreContents::new(settings.replica_count), settings.min_lease_len * 5 / 4);
-        Self { stores, requested_count, ..Self::default() }
+        let max_clock_error_ms = settings.timing.max_clock_error_ms;
+        Self { stores, requested_count, max_clock_error_ms, ..Self::default() }
     }
 
     /// Returns whether the entries are on different branches, with a restore since their fork.
