@@ -77,6 +77,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Model checking heads](heads-model.md).
 - [Model checking the ledger's protocols](model.md). Four of its seven models are **replaced** by [those of heads](heads-model.md).
 - [Simulating the production code](simulator.md).
+- [What the simulator accepts](simulator-exemptions.md).
 - [Fault runs and the history checker](fault-runs.md).
 - [One process per cluster test](test-isolation.md).
 - [The history checker's audit search](checker.md).
@@ -111,6 +112,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [An expired token signed again after a leader change](bug-expired-token-revives.md).
 - [A forced move left valid records behind](bug-forced-move-leaves-records.md).
 - [`cluster init` shipped another cluster's key-encryption key](bug-foreign-key-encryption-key.md).
+- [A frozen key answered 503 while the disks were slow](bug-frozen-key-unavailable.md).
 - [A gateway's success counted as a signer's](bug-gateway-success.md).
 - [Half of the expected public key's hash was ignored](bug-half-public-key-hash.md).
 - [Routes ignored parameters that they did not know](bug-ignored-parameters.md).

@@ -10,7 +10,7 @@ That needs many runs, and a failure that can be repeated. The first simulator co
     leafsign-simulator --merge first.json second.json
     leafsign-simulator --first-seed 2797 --log warn,leafsign=info     # debug: every answer; trace: every decision
 
-A seed replays only on its own commit, so bugs are kept as scripted scenarios.
+A seed replays only on its own commit, so bugs are kept as scripted scenarios. [simulator-exemptions.md](simulator-exemptions.md) lists what the checks accept today.
 
 ## Design
 | choice | reason | rejected without a trial |
@@ -157,7 +157,7 @@ Judging by the log, the first attempt then draws a higher epoch, and claims the 
 The check was not widened for it. An attempt could instead end once it sees a claim that is newer than its request.
 
 A model-made second reading of the checks below found none that excuses a reused leaf with intact stores. One is too broad: any earlier fault of a link or a store sets `has_failed_store`,
-so a needless new ID during a move can excuse a restore. It should be tracked per store and interval.
+so a needless new ID during a move can excuse a restore. It is now [tracked per store and interval](simulator-exemptions.md).
 
 No seed reused a leaf with intact stores. The other defects of the product:
 
@@ -165,18 +165,20 @@ No seed reused a leaf with intact stores. The other defects of the product:
 |---|---|---|---|
 | A catch-up never ended. | Altered memory had written other archive records, so the copy began inside a record. At a boundary it would have kept the wrong ones. | The copy starts at the last confirmed checkpoint, and compares. | yes |
 | Sealed replicas voted forever. | A pre-vote compares positions, and a vote compares hashes. | No campaign while the ledger is sealed. | yes |
-| "The stores have lost their heads" for 100 ms. | A commit was compared with statuses that were older than it. | A seal needs a status from each peer that answers a report sent after the diagnosis. | no |
+| "The stores have lost their heads" for 100 ms. | A commit was compared with statuses that were older than it. | A seal needs a status from each peer that answers a report sent after the diagnosis. | `stalls.rs` |
 | `NotReady` without a seal after a restore. | The followers still used their old heads. They had followed the new leader, yet counted as electable. | They use the heads of the latest record once a peer has logged a later epoch. The diagnosis reads the process's vote. | yes |
 | The same, caused by that fix. | It looked only in the configured stores. | It also reads those of the log. | yes |
 | The same, after a rollback. | The diagnosis counted a voter of an earlier epoch. | The epochs must be equal. | unit test |
-| The same, with emptied stores. | A replica without a head guessed that a shorter log could win, by the wrong membership. | The guess is deleted; each peer reports that itself. | no |
+| The same, with emptied stores. | A replica without a head guessed that a shorter log could win, by the wrong membership. | The guess is deleted; each peer reports that itself. | `stalls.rs` |
 | A leader stayed `NotReady`. | It had committed the replacement of its own ID, and only followers are promoted. | It resigns. | unit test |
-| "Every node has restarted" beside a survivor. | Its uptime began only if it had its head when it applied an entry. | Either may come first. | no |
+| "Every node has restarted" beside a survivor. | Its uptime began only if it had its head when it applied an entry. | Either may come first. | `stalls.rs` |
 | A move was refused after a skip by time. | The lost history had retired the destination with a higher generation. | Such a restore takes its epoch's number as the generation. | yes |
-| A frozen key answered 503 forever. | Every shortcut was sent twice once a commit took over 250 ms. | d5670be | no |
+| A frozen key answered 503 forever. | Every shortcut was sent twice once a commit took over 250 ms. | d5670be, and [a second fix](bug-frozen-key-unavailable.md) | `stalls.rs` |
 
 Of the 14 new scenarios for moves, seals and catch-ups, 11 fail on 7f0b35d. The others are a dead store's replacement, a restart with other stores, and a restore that loses its leader;
 the last one therefore does not reproduce seed 6041865.
+That stall needs followers whose logs pass their old heads. `recovers_when_a_restore_during_a_move_loses_its_leader_before_its_first_append` has them, and stalls on a030cc5 as the seed does.
+The four other scenarios of `stalls.rs` in the table each fail with their fix removed.
 
 `diagnose_group` now predicts each vote with the election's own `Log::counts_vote`, and one `assess_heads` serves the gate, the diagnosis and the restore.
 It keeps both earlier conditions, since each detects a rollback that the other misses: a quorum of known voters behind a commit, or no head at all with it.
@@ -377,12 +379,3 @@ The checker had assumed that a founder knows all but the last second, and commit
 The rule has no scripted scenario, and [its review](independent-check.md) lists where it is still looser than R3.
 
 Another replica with the same log had applied index 125. Preferring it as the founder would have avoided the operator; that was not built.
-
-## The exemptions in the summary
-
-| exemption | applies when |
-|---|---|
-| `LostInRestore`, `VoidedByRestore`, `RevocationLostInRestore` | A restore lost the binding or the revocation, or voided a binding of release 0.2.0. |
-| `UnreportedStoreRollback` | A store was rolled back, and the ledger went on without `--stores-lost`. This is the only exemption for a reused leaf. |
-| `AlteredCountersBeforeVersion4` | A status comes from a run with altered memory, before the cluster version that checks the counters. |
-| `TreeRecordLost` | Every replica is ready, and none has one summary or certificate of the main key, which cannot sign. |

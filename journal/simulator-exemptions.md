@@ -1,0 +1,78 @@
+# What the simulator accepts
+
+A seed passes despite everything on this page. An exemption should cover only the event that it names; the last table has those that still last to the end of a run.
+
+## Exemptions in the summary
+
+| `exemption.` | accepts | only if |
+|---|---|---|
+| `RetryChanged.LostInRestore`, `RevocationLostInRestore` | A second signature for a request, or one with a revoked token | The two entries are on different branches, with a restore since their fork. |
+| `RetryChanged.VoidedByRestore` | A second signature for a request | A restore of 0.2.0's data voided the first binding. |
+| `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease or revocation, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. The rollback of one store with a minority of the heads never counts. **No other exemption accepts a reused leaf.** |
+| `AlteredCountersBeforeVersion4` | A status with too few spent leaves | Memory was altered, and the reply precedes cluster version 4. |
+| `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
+| `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, a client's request, or a restore of data from before version 4 that lost a key. Every signer must sign with a new key instead. |
+| `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf. Each skip has an upper bound, that by time too. |
+| `TreeRecordLost` | A recovery after which the main key does not sign | A random file was damaged, every replica is ready, and none has one summary or certificate of that key. |
+
+`limit.UnreportedStoreRollback` counts the forks and the cold starts that lose such a branch.
+
+## What the operator may do
+
+After the faults, every replica must be ready and every signer must sign within 45 s. `recovery.*` counts the most that the operator was allowed to do about the last seal:
+
+| remedy | allowed if |
+|---|---|
+| `recover --nothing-lost`, or a refill of emptied stores | No process has survived; the switch to heads is unfinished; or the status reports the wait for a confirmation, and a head is lost, is not promoted, or has a mark that was lost with its replica's disk. |
+| `recover --restored` | A rolled-back disk has not been ready since; no log has the last commit; no majority has an intact disk and its head; a branch or a seal is not restored yet; a restore is unfinished; a false refill has claimed a head; a replica was copied, and no log passes most marks; or a store was rolled back, or more than one or the only one was damaged. |
+
+During the faults the operator answers any seal. If the stores stay intact, three of four answers are random. The operator also rescues a run as follows, and never erases a damaged disk for its damage:
+
+| action | when | counter |
+|---|---|---|
+| Puts a random backup on one replica | A restore is allowed, and no running replica has the first backup's entries. | |
+| Abandons every missing replica | In each restore | |
+| Accepts the loss of keys | A refusal names them. | `accepted_key_losses` |
+| Repeats a restore with `--stores-lost` | The refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, or were declared lost before. | `cold_start.stores_lost` |
+| Restarts all replicas with other `reservation_stores` | Before a restore or a refill, they do not name the set with the current record. | |
+| Declares the stores lost, and empties those with an earlier or a foreign record | No set has a current record in a majority, as between a move's retirement and its fill. | |
+| Refills a store | The leader reports it as empty. | `refills` |
+| Repeats a move | It is unfinished. | |
+| Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
+| Restarts a replica | It has exited, or its disk still fails when the faults end. One that exits for its version gets the current build. | `replica_stopped_by_*` |
+
+No random fault loses a disk or a store while a command with a true assertion runs. When the faults end, copies and clones stop, and all clocks are corrected.
+
+## Checks that a fault relaxes
+
+None of these accepts a reused leaf or a changed retry.
+
+| after | the checker accepts | until |
+|---|---|---|
+| A disk lost data, or memory was altered | That disk counts as a holder in the sampled check of P2. | Later entries; the process's end |
+| A damaged file | The same, and any exit of that replica | The disk is replaced. |
+| A failing disk | Any exit of that replica | The process's end |
+| A restore | A confirmed update that it dropped is missing, or its copy is refused. | That update only |
+| A rollback of a store | A second entry at the position of an earlier one, a lineage that skips an earlier commit, and an old value or second copy of a head that the store had | Entries and IDs from before it only |
+| The same, or `--stores-lost` | A leaf that only an earlier set of stores reserves | The run's end |
+| A copy or a revert of a replica | Two entries at one position of that slot's ballots, and a seal | The run's end |
+| A restart beside a partition, a restart of a majority, or damaged stores | A reported seal; the remedy is still checked. | The run's end |
+| A rollback, a copy or a restore | A logged seal. It may freeze keys only after stores were damaged as above. | The run's end |
+| Altered memory | Refused decisions, the leaves that they skip, and an exit by the counters' assertion or for divergence | The run's end |
+| A wrong tree job | Withheld signatures, and `skipped_by_faulty_tree` | The run's end |
+
+## Changes since 0.3.0
+
+A model-made review of 0.3.0 found the first three too broad. `limits.rs` and `exemption_tests.rs` show that each now rejects an unrelated event.
+
+| check | before |
+|---|---|
+| `UnreportedStoreRollback` | It accepted any later violation of five properties, and ended the run there. |
+| `HeadInFailedStore` | Any cut link, noise or store fault enabled it for every slot, to the run's end. It was not counted. |
+| `KeyFrozen`, `KeyExhausted` | Either answer counted as a recovery, without a cause and without a signature. |
+| The cost of a cold start | After one `--stores-lost`, no skip had an upper bound. |
+| Positions, lineages and transfers | One rollback of a store turned these checks off, and one copy of any replica the first. |
+
+One correction accepts more than commit f01302f did. Seeds 71000278 and 71003157 erased the leader's disk just after both followers had restarted, so its head named an entry that no disk had.
+The ledger waited for `--nothing-lost`, as [the manual](../docs/recovery.md#a-replica-restarted-while-another-is-down) states, and the checker expected no operator.
+The ledger cannot tell this from a commit that a follower has lost together with its store. `stalls.rs` requires that wait.
