@@ -15,11 +15,16 @@ from workload import Workload
 VOIDED_INTERVAL_S = 2
 
 
+def has_heads(cluster: Cluster) -> bool:
+    """Only release 0.2.0, which has none, may void bindings or need a cold start after a crash."""
+    return cluster.run_command(0, "--version").stdout.split()[1] != "0.2.0"
+
+
 def run_upgrade(cluster: Cluster, seed: int, binary: Path) -> None:
     """`cluster` runs the previous release, and is upgraded to `binary`."""
     workload, generator = Workload(cluster, seed), random.Random(seed)
     faults, restores = Faults(cluster, workload, generator), Restores(cluster, workload, generator, False)
-    cluster.history.voided_interval_s = VOIDED_INTERVAL_S
+    cluster.history.voided_interval_s = 0 if has_heads(cluster) else VOIDED_INTERVAL_S
     workload.start_traffic()
     time.sleep(3)
     backup, disks = restores.take_backup_and_revoke(), take_copy(cluster, "old")
@@ -74,7 +79,7 @@ def run_interrupted_upgrade(cluster: Cluster, seed: int, binary: Path, upgraded_
     workload.start_traffic()
     workload.start_admin_changes()
     time.sleep(3)
-    cluster.binary = binary
+    must_resume, cluster.binary = has_heads(cluster), binary
 
     def upgrade_nodes(selected: list[Node]) -> None:
         for node in selected:
@@ -87,6 +92,8 @@ def run_interrupted_upgrade(cluster: Cluster, seed: int, binary: Path, upgraded_
         start = time.monotonic()
         cluster.kill_nodes(cluster.ledgers)
         cluster.start_nodes(cluster.ledgers)
+        if must_resume:
+            return
         if not cluster.is_ready(8):
             upgrade_nodes(cluster.ledgers)
             if not cluster.is_ready(4):
