@@ -97,17 +97,19 @@ class WrongAnswers(Restores):
         self.recover_ledger()
 
     def restore_without_store(self, store_index: int) -> None:
-        """Two stores suffice for a restore."""
+        """Two stores suffice for a restore, if the operator asserts that neither was rolled back."""
         disks = take_copy(self.cluster, "recent")
         time.sleep(1)
         self.cluster.stores[store_index].set_fault(StoreFault.CLOSES_CONNECTIONS)
         self.roll_back(self.cluster.nodes, disks)
         time.sleep(2)
-        if not self.run_recover(None, "--timeout", 15):
+        expect_refusal(self.cluster, "--restored", "--yes")
+        if not self.run_recover(None, "--timeout", 15, "--stores-intact"):
             # The replica with the highest log coordinates a restore, and needs its own head for that.
-            self.cluster.kill_nodes([self.cluster.ledgers[store_index]])
-            self.run_recover(0, "--timeout", 15)
-            self.cluster.start_nodes([self.cluster.ledgers[store_index]])
+            node = self.cluster.ledgers[store_index]
+            self.cluster.kill_nodes([node])
+            self.run_recover(0, "--timeout", 15, "--stores-intact", "--abandon-replica", node.name)
+            self.cluster.start_nodes([node])
         self.cluster.stores[store_index].set_fault(StoreFault.NONE)
         self.resume_teams()
 
