@@ -70,6 +70,8 @@ pub enum Mutant {
     TrustsAdoptedHead,
     /// H11: a proxy write counts although the log does not pass the head's mark.
     ProxyIgnoresMark,
+    /// H13: the cluster version rises although no head excludes release 0.3.0.
+    OmitsReleaseExclusion,
     /// H12: a follower marks each entry that it has synced.
     MarksAnyFork,
     /// H12: a voter requires its log's end although that is on another fork than the candidate's.

@@ -240,6 +240,7 @@ impl Raft {
 
     pub(super) fn handle_vote(&mut self, now: Duration, vote: ReceivedVote) {
         let ReceivedVote { from, ballot, last, .. } = vote;
+        self.is_release_0_3_excluded |= vote.incarnation.is_some_and(|it| it.excludes_release_0_3);
         // Only a cold start changes the epoch, since only it claims the reservation stores.
         if ballot < self.vote || ballot.term.epoch != self.vote.term.epoch {
             return;

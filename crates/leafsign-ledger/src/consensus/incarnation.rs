@@ -21,6 +21,8 @@ pub struct Incarnation {
     store_id: u64,
     /// `None` while it is unconfirmed. Otherwise no later incarnation is logged up to this position.
     confirmed_position: Option<LogPosition>,
+    /// See [`Head::excludes_release_0_3`].
+    pub excludes_release_0_3: bool,
 }
 
 /// The incarnation of this process.
@@ -78,6 +80,7 @@ impl Raft {
             nonce,
             store_id: last_head.map_or(0, |head| head.store_id),
             confirmed_position: confirmed_position.map(|position| position.max(commit_position)),
+            excludes_release_0_3: last_head.is_some_and(|head| head.excludes_release_0_3),
         }
     }
 
@@ -148,7 +151,7 @@ impl Raft {
 
     /// Returns how this log counts a vote of `slot` that states `incarnation` (H10).
     pub fn classify_vote(&self, slot: Slot, incarnation: Option<Incarnation>) -> Confirmation {
-        let Some(Incarnation { nonce, store_id, confirmed_position }) = incarnation else {
+        let Some(Incarnation { nonce, store_id, confirmed_position, .. }) = incarnation else {
             return Confirmation::default();
         };
         // A later incarnation may have been confirmed on a head that has lost this vote.

@@ -73,6 +73,8 @@ pub struct Raft {
     /// The last head of each other slot that this process has written (H11).
     proxied_heads: BTreeMap<Slot, StoredHead>,
     permissions: Permissions,
+    /// Whether this process has had a head, or a vote from one, that excludes release 0.3.0 (H13).
+    is_release_0_3_excluded: bool,
     log: Log,
     /// Counts truncations, so that the sync of a removed entry acknowledges nothing.
     log_generation: u64,
@@ -97,6 +99,8 @@ pub struct Permissions {
     pub may_campaign: bool,
     /// Whether H10 applies. It cannot while an earlier release takes part.
     pub requires_confirmation: bool,
+    /// Whether the head must get the format that excludes release 0.3.0 (H13).
+    pub excludes_release_0_3: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -222,6 +226,7 @@ impl Raft {
             incarnation: OwnIncarnation::new(id.nonce),
             proxied_heads: BTreeMap::new(),
             permissions: Permissions::default(),
+            is_release_0_3_excluded: false,
             log_generation: 0,
             durable_count: log.get_next_index(),
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
@@ -391,6 +396,7 @@ impl Raft {
     pub fn adopt_head(&mut self, now: Duration, head: StoredHead, nonce: u64) {
         self.release_head(now);
         self.incarnation.adopt_head(*head, nonce);
+        self.is_release_0_3_excluded |= head.excludes_release_0_3;
         let vote = if is_mutant!(ForgetsVote) { Ballot::default() } else { head.vote };
         (self.id, self.head, self.adopted_vote) = (head.id, Some(head), vote);
         self.vote = vote.max(self.log.get_last_ballot());
@@ -409,8 +415,10 @@ impl Raft {
         let head = self.head?;
         let mark = self.find_next_mark();
         let is_vote_due = self.election.unsent_vote.is_some() && head.vote < self.vote;
-        (mark.is_some() || is_vote_due)
-            .then(|| HeadUpdate { vote: self.vote.max(head.vote), mark: mark.or(head.mark) })
+        let excludes_release_0_3 = self.permissions.excludes_release_0_3;
+        let vote = if mark.is_some() || is_vote_due { self.vote.max(head.vote) } else { head.vote };
+        (mark.is_some() || is_vote_due || (excludes_release_0_3 && !head.excludes_release_0_3))
+            .then_some(HeadUpdate { vote, mark: mark.or(head.mark), excludes_release_0_3 })
     }
 
     /// Sends the vote or the acknowledgement that waited for `head`.
@@ -418,6 +426,7 @@ impl Raft {
         let earlier = self.head.replace(head).expect("only an adopted head is written");
         assert_eq!(head.id, self.id, "a write changed the head's ID");
         self.incarnation.record_head(*head);
+        self.is_release_0_3_excluded |= head.excludes_release_0_3;
         if head.mark != earlier.mark {
             self.announce_mark(head.vote, head.mark);
             self.confirm_logged_incarnation();

@@ -12,11 +12,19 @@ impl Raft {
     pub fn find_blocked_update(&self) -> Option<HeadUpdate> {
         if self.is_leader() {
             let mark = self.find_blocked_mark()?;
-            return Some(HeadUpdate { vote: self.vote, mark: Some(mark) });
+            return Some(HeadUpdate {
+                vote: self.vote,
+                mark: Some(mark),
+                excludes_release_0_3: false,
+            });
         }
         let vote = self.find_campaign_ballot()?;
         let has_voted = |voter| self.count_vote(voter, vote).is_some_and(Confirmation::is_own);
-        self.log.get_members().has_quorum(has_voted).then_some(HeadUpdate { vote, mark: None })
+        self.log.get_members().has_quorum(has_voted).then_some(HeadUpdate {
+            vote,
+            mark: None,
+            excludes_release_0_3: false,
+        })
     }
 
     /// Returns whether `head` could vote for this log in a higher ballot (H4).
@@ -63,7 +71,8 @@ impl Raft {
         &self,
         count_voter: impl Fn(ReplicaId) -> Option<Confirmation>,
     ) -> bool {
-        let requires_confirmation = self.permissions.requires_confirmation;
+        let requires_confirmation =
+            self.permissions.requires_confirmation || self.is_release_0_3_excluded;
         self.log.get_members().has_confirmed_quorum(requires_confirmation, count_voter)
     }
 

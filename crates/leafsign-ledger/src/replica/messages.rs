@@ -56,6 +56,8 @@ pub enum PeerMessage {
     /// A catch-up reads a checkpoint as a backup does.
     CopyRequest(OperatorFrame),
     CopyReply(OperatorReplyFrame),
+    /// Replaces `Consensus` for a vote that release 0.3.0 must not decode (H13).
+    ConsensusSinceVersion4(consensus::Message),
 }
 
 /// An input for the leader. Only inputs are ever forwarded or sent again, never decisions (D3).

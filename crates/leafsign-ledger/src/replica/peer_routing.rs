@@ -7,6 +7,7 @@ use leafsign_protocol::{Address, Priority, Slot};
 use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
 use super::{Action, Replica};
 use crate::consensus::Message;
+use crate::state::EXTENSION_4_VERSION;
 
 /// A follower drops appends while more entries, or more bytes, wait for its applier.
 const MAX_UNAPPLIED_COUNT: u64 = 4096;
@@ -51,7 +52,9 @@ impl Replica {
             }
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
-            PeerMessage::Consensus(message) => {
+            PeerMessage::ConsensusSinceVersion4(_)
+                if self.config.max_cluster_version < EXTENSION_4_VERSION => {}
+            PeerMessage::Consensus(message) | PeerMessage::ConsensusSinceVersion4(message) => {
                 let is_backlogged = self.dispatched_count - self.summary.get_applied_count()
                     > MAX_UNAPPLIED_COUNT
                     || self.unapplied_bytes > MAX_UNAPPLIED_BYTES;
@@ -88,7 +91,11 @@ impl Replica {
     ) {
         let is_upgraded = self.summary.header.has_heads()
             || self.peers.find_peer(to).is_some_and(|peer| peer.get_status().head.0.is_some());
-        if is_upgraded || message.is_in_wire_version_3() {
+        if matches!(&message, Message::Vote { incarnation, .. }
+            if incarnation.0.is_some_and(|it| it.excludes_release_0_3))
+        {
+            self.send_to_peer(to, priority, PeerMessage::ConsensusSinceVersion4(message), actions);
+        } else if is_upgraded || message.is_in_wire_version_3() {
             self.send_to_peer(to, priority, PeerMessage::Consensus(message), actions);
         }
     }

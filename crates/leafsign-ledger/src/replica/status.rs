@@ -169,7 +169,7 @@ impl Replica {
         ClusterView {
             is_ledger_full: self.is_ledger_full(),
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
-            common_version,
+            common_version: common_version.filter(|_| self.is_release_0_3_excluded()),
             settled_slots,
             switch_layout: can_switch.then(|| self.find_reported_layout()).flatten(),
         }

@@ -26,6 +26,7 @@ impl Replica {
             can_write_head,
             may_campaign: self.gate.may_campaign() && !self.is_sealed,
             requires_confirmation: self.requires_confirmation(),
+            excludes_release_0_3: self.must_exclude_release_0_3(),
         });
         self.route_head_event(event);
         if let HeadAccess::Contested(head) = self.stores.get_head_access()

@@ -23,20 +23,27 @@ impl From<leafsign_protocol::DecodeError> for FormatError {
     }
 }
 
-/// Encodes an object that has only one part.
-pub(super) fn encode_object(version: u8, value: &impl Serialize, key: &hmac::Key) -> Bytes {
-    let mut bytes = start_object(version, &encode(value));
+/// Encodes an object that has only one part. `excludes_release_0_3` selects the version after `first_version`.
+pub(super) fn encode_object(
+    first_version: u8,
+    excludes_release_0_3: bool,
+    value: &impl Serialize,
+    key: &hmac::Key,
+) -> Bytes {
+    let mut bytes = start_object(first_version + u8::from(excludes_release_0_3), &encode(value));
     append_tag(&mut bytes, key);
     bytes.into()
 }
 
+/// Returns the `value` and the `excludes_release_0_3` of [`encode_object`].
 pub(super) fn decode_object<T: DeserializeOwned>(
-    expected_version: u8,
+    first_version: u8,
     bytes: &[u8],
     key: &hmac::Key,
-) -> Result<T, FormatError> {
+) -> Result<(T, bool), FormatError> {
     match split_version(verify_tag(bytes, key)?)? {
-        (version, fields) if version == expected_version => Ok(decode(fields)?),
+        (version, fields) if version == first_version => Ok((decode(fields)?, false)),
+        (version, fields) if version == first_version + 1 => Ok((decode(fields)?, true)),
         (version, _) => Err(FormatError::UnsupportedVersion(version)),
     }
 }

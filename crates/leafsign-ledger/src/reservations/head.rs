@@ -27,6 +27,9 @@ pub struct Head {
     pub marked_at_ms: u64,
     /// Each write increments it, so that no content, and no version derived from one, repeats.
     pub counter: u64,
+    /// Whether it has the format that release 0.3.0 cannot read (H13). No write clears it.
+    #[serde(skip)]
+    pub excludes_release_0_3: bool,
 }
 
 impl Head {
@@ -37,10 +40,11 @@ impl Head {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        encode_object(FORMAT_VERSION, self, key)
+        encode_object(FORMAT_VERSION, self.excludes_release_0_3, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        decode_object(FORMAT_VERSION, bytes, key)
+        let (head, excludes_release_0_3) = decode_object(FORMAT_VERSION, bytes, key)?;
+        Ok(Self { excludes_release_0_3, ..head })
     }
 }

@@ -42,10 +42,13 @@ impl HeadRedirect {
     }
 
     pub(super) fn encode(&self, key: &hmac::Key) -> Bytes {
-        encode_object(FORMAT_VERSION, self, key)
+        let excludes_release_0_3 = self.head.is_some_and(|head| head.excludes_release_0_3);
+        encode_object(FORMAT_VERSION, excludes_release_0_3, self, key)
     }
 
     pub(super) fn decode(bytes: &[u8], key: &hmac::Key) -> Result<Self, FormatError> {
-        decode_object(FORMAT_VERSION, bytes, key)
+        let (redirect, excludes_release_0_3) = decode_object::<Self>(FORMAT_VERSION, bytes, key)?;
+        let head = redirect.head.map(|head| Head { excludes_release_0_3, ..head });
+        Ok(Self { head, ..redirect })
     }
 }

@@ -1,5 +1,6 @@
 //! A replica that may have been rolled back with its store counts only once it has caught up (H9 to H11).
 
+use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{
     Build, Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed,
@@ -90,7 +91,7 @@ fn waits_for_the_absent_replica_after_a_late_write_recreates_a_head() {
     });
 }
 
-/// Upgrades from cluster version 3, and stops slot 0. The other disks and store 1 return to version 3.
+/// Upgrades the replicas, and stops slot 0. The other disks and store 1 return to before the upgrade.
 fn roll_back_upgrade(world: &mut World) -> Outcome {
     keep_signing(world, 500)?;
     // The head of slot 2 lags from here on. Signer 1 survives (S7), and sees no later mark.
@@ -99,12 +100,9 @@ fn roll_back_upgrade(world: &mut World) -> Outcome {
     refuse_writes(world, vec![2], 60_000);
     world.inject_fault(Fault::TakeSnapshot);
     let nodes = list_replicas(world);
-    for slot in world.list_slots() {
-        world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
-        world.run_for(3000)?;
-    }
+    upgrade_replicas(world, &world.list_slots())?;
     keep_signing(world, 500)?;
-    assert!(world.list_statuses().all(|status| status.cluster_version == 4));
+    assert!(world.list_statuses().all(|status| status.cluster_version == 3));
     kill(world, nodes.clone(), 60_000);
     world.run_for(100)?;
     world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
@@ -113,6 +111,18 @@ fn roll_back_upgrade(world: &mut World) -> Outcome {
     let restored = nodes[1..].to_vec();
     world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes: restored, has_record: true });
     Ok(())
+}
+
+fn upgrade_replicas(world: &mut World, slots: &[Slot]) -> Outcome {
+    slots.iter().try_for_each(|slot| {
+        world.inject_fault(Fault::InstallBuild { slot: *slot, build: Build::default() });
+        world.run_for(3000)
+    })
+}
+
+fn install_release_0_3(world: &mut World, slot: Slot) {
+    let build = Build { max_cluster_version: 3, ..Build::default() };
+    world.inject_fault(Fault::InstallBuild { slot, build });
 }
 
 fn create_upgrade_settings() -> Settings {
@@ -129,12 +139,41 @@ fn waits_for_the_absent_replica_after_a_rollback_to_before_the_upgrade() {
 }
 
 #[test]
+fn release_0_3_forms_no_quorum_with_a_replica_that_missed_version_4() {
+    let settings = create_upgrade_settings();
+    assert_caught(Mutant::OmitsReleaseExclusion, Property::Consensus, settings, |world| {
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        isolate(world, vec![NodeId::Signer(1)], 60_000);
+        upgrade_replicas(world, &[Slot(1), Slot(0)])?;
+        world.inject_fault(Fault::InstallBuild { slot: Slot(2), build: Build::default() });
+        let nodes = list_replicas(world);
+        nodes[..2].iter().for_each(|node| world.set_latency(*node, nodes[2], 40));
+        let count_upgraded =
+            |world: &World| world.list_statuses().filter(|it| it.cluster_version == 4).count();
+        assert!(world.run_until(5000, |world| count_upgraded(world) > 0)?);
+        isolate(world, vec![nodes[2]], 1000);
+        keep_signing(world, 500)?;
+        assert_eq!(count_upgraded(world), 2);
+        drop_frames_in_flight(world)?;
+        kill(world, nodes[..2].to_vec(), 60_000);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.run_for(2000)?;
+        let nodes = vec![nodes[1]];
+        world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: true });
+        install_release_0_3(world, Slot(1));
+        assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
+        Ok(())
+    });
+}
+
+/// The cluster version is still 3. See journal/bug-returning-replica.md.
+#[test]
 #[should_panic(expected = "known issue: a replica that returns to 0.3.0 commits a second history")]
 fn known_issue_waits_for_the_absent_replica_after_a_rollback_to_release_0_3() {
     for report in run_on_seeds(&create_upgrade_settings(), |world| {
         roll_back_upgrade(world)?;
-        let build = Build { max_cluster_version: 3, ..Build::default() };
-        world.inject_fault(Fault::InstallBuild { slot: world.list_slots()[1], build });
+        install_release_0_3(world, Slot(1));
         assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
         Ok(())
     }) {

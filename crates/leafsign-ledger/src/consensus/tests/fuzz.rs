@@ -89,7 +89,7 @@ fn run_rollback_seed(seed: u64) -> usize {
             4..100 => group.report_incarnation(index, other_index),
             100..150 if let Some(blocked) = group.get_raft(index).find_blocked_update() => {
                 let writes = group.get_raft(index).plan_proxy_writes(blocked, &group.heads);
-                if let Some((head, HeadUpdate { vote, mark })) = rng.choice(writes) {
+                if let Some((head, HeadUpdate { vote, mark, .. })) = rng.choice(writes) {
                     let head = Head { vote, mark, counter: head.counter + 1, ..head };
                     group.heads[usize::from(head.id.slot.0)] = head;
                     let head = StoredHead::assume_stored(head);

@@ -13,8 +13,12 @@ use crate::consensus::{
 };
 use crate::reservations::{Head, HeadUpdate, StoredHead};
 
-pub const PERMITTED: Permissions =
-    Permissions { can_write_head: true, may_campaign: true, requires_confirmation: false };
+pub const PERMITTED: Permissions = Permissions {
+    can_write_head: true,
+    may_campaign: true,
+    requires_confirmation: false,
+    excludes_release_0_3: false,
+};
 
 pub struct Group {
     pub config: Config,
@@ -208,7 +212,7 @@ impl Group {
     /// Starts the write of the head that Raft asks for, unless one is in flight.
     pub fn start_head_write(&mut self, index: usize) {
         let Process { raft, owned_head, head_write, .. } = &mut self.processes[index];
-        if let (Some(head), None, Some(HeadUpdate { vote, mark })) =
+        if let (Some(head), None, Some(HeadUpdate { vote, mark, .. })) =
             (*owned_head, *head_write, raft.get_head_update())
         {
             assert!(vote >= head.vote, "the head's vote goes back");

@@ -28,7 +28,7 @@ pub struct ClusterView {
     pub is_ledger_full: bool,
     /// The highest of any replica.
     pub last_refused_index: Option<u64>,
-    /// The highest cluster version that every slot supports, if all answer.
+    /// The highest cluster version that every slot supports, if all answer and H13 allows it.
     pub common_version: Option<u32>,
     /// The slots that vote with a head in the store where it belongs.
     pub settled_slots: Vec<Slot>,

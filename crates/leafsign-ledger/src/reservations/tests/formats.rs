@@ -25,6 +25,7 @@ const HEAD: Head = Head {
     mark: Some(MAX_MARK),
     marked_at_ms: 5,
     counter: 6,
+    excludes_release_0_3: true,
 };
 
 /// Returns a record whose header is as long as one can be.
@@ -74,6 +75,19 @@ fn decodes_what_it_encodes() {
 }
 
 #[test]
+fn keeps_the_formats_of_release_0_3_until_a_head_excludes_it() {
+    let key = create_key();
+    for (excludes_release_0_3, expected) in [(false, [128, 192]), (true, [129, 193])] {
+        let head = Head { excludes_release_0_3, ..HEAD };
+        let redirect = HeadRedirect { head: Some(head), ..create_redirect() };
+        let objects = [head.encode(&key), redirect.encode(&key)];
+        assert_eq!(Head::decode(&objects[0], &key), Ok(head));
+        assert_eq!(HeadRedirect::decode(&objects[1], &key), Ok(redirect));
+        assert_eq!(objects.map(|bytes| bytes[b"leafsign".len()]), expected);
+    }
+}
+
+#[test]
 fn refuses_every_bit_flip_truncation_and_extension() {
     let (key, format_1) = (create_key(), Record { is_format_1: true, ..create_record() });
     for (name, bytes) in [
@@ -112,7 +126,7 @@ fn refuses_another_key_another_name_and_a_later_format() {
         bytes
     };
     let [head, record] = [HEAD.encode(&key), create_record().encode(&key)].map(raise_version);
-    assert_eq!(Head::decode(&head, &key), Err(FormatError::UnsupportedVersion(129)));
+    assert_eq!(Head::decode(&head, &key), Err(FormatError::UnsupportedVersion(130)));
     assert_eq!(Record::decode(&record, &key), Err(FormatError::UnsupportedVersion(3)));
 }
 
