@@ -15,9 +15,6 @@ pub enum CreationRule {
     /// The store may have held a restore's claim, which only all the others together rule out, by
     /// observations from this sequence on.
     AfterOtherStores(u64),
-    /// The set is the destination of a move. One store may have been claimed and emptied during the
-    /// write, so it is accepted only once all of them hold it and have been read again.
-    Always,
 }
 
 #[derive(Clone, Debug)]
@@ -28,14 +25,15 @@ pub struct RecordWrite {
     min_sequence: u64,
     /// By store: the revision of its object that was last compared, and the result.
     comparisons: Vec<(u64, Comparison)>,
-    /// With [`CreationRule::Always`]: from which sequence on every store is read again.
-    confirmation_sequence: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
 enum Comparison {
     Refused,
     Empty,
+    /// A placeholder or another record of an earlier generation. Its store has lost no write or claim
+    /// of this one, so it only lags.
+    Unfilled,
     /// With the record that adds the value to the store's.
     Behind(Box<Record>),
     Held,
@@ -51,7 +49,7 @@ impl RecordWrite {
     ) -> Self {
         let value = Record { store_ids: set.get_store_ids().clone(), ..value };
         let comparisons = vec![(0, Comparison::Refused); set.get_store_count()];
-        Self { set, value, creation_rule, min_sequence, comparisons, confirmation_sequence: None }
+        Self { set, value, creation_rule, min_sequence, comparisons }
     }
 
     pub fn get_value(&self) -> &Record {
@@ -59,8 +57,7 @@ impl RecordWrite {
     }
 
     pub fn is_accepted(&self) -> bool {
-        self.creation_rule != CreationRule::Always
-            && self.set.is_majority(self.count_holding_stores())
+        self.set.is_majority(self.count_holding_stores())
     }
 
     pub fn is_complete(&self) -> bool {
@@ -72,16 +69,19 @@ impl RecordWrite {
     pub fn advance_write(&mut self, now: Duration, objects: &mut Objects) {
         let min_sequence = match self.creation_rule {
             CreationRule::AfterOtherStores(sequence) => sequence,
-            CreationRule::Always => self.confirmation_sequence.unwrap_or(self.min_sequence),
             CreationRule::Never => self.min_sequence,
         };
-        let mut are_all_observed = true;
         for (index, (store_id, address)) in self.set.list_stores().enumerate() {
             let object = objects.refresh_object(now, address, min_sequence, Duration::MAX);
             let revision = object.get_revision();
-            are_all_observed &= object.get_sequence() >= min_sequence;
             if revision != self.comparisons[index].0 && object.get_sequence() >= min_sequence {
                 let comparison = self.compare_record(store_id, object.get_content());
+                // The store may have been claimed and emptied since the others were read.
+                if matches!(comparison, Comparison::Empty)
+                    && !matches!(self.comparisons[index], (0, _) | (_, Comparison::Empty))
+                {
+                    self.creation_rule = CreationRule::Never;
+                }
                 self.comparisons[index] = (revision, comparison);
             }
         }
@@ -90,7 +90,6 @@ impl RecordWrite {
         let may_create = match self.creation_rule {
             CreationRule::Never => false,
             CreationRule::AfterOtherStores(_) => self.comparisons.iter().all(is_settled),
-            CreationRule::Always => true,
         };
         for ((store_id, address), (_, comparison)) in self.set.list_stores().zip(&self.comparisons)
         {
@@ -99,20 +98,11 @@ impl RecordWrite {
                     continue;
                 }
                 Comparison::Behind(record) => Record::clone(record),
+                Comparison::Unfilled => self.create_record(objects),
                 Comparison::Empty if may_create => self.create_record(objects),
                 _ => continue,
             };
             objects.write_record(now, address, Record { store_id, ..record });
-        }
-        if !self.is_complete() {
-            self.confirmation_sequence = None;
-        } else if self.creation_rule == CreationRule::Always && self.confirmation_sequence.is_none()
-        {
-            self.confirmation_sequence = Some(objects.get_next_sequence());
-            self.advance_write(now, objects);
-        } else if are_all_observed {
-            // A store that is emptied later needs the operator's word again.
-            self.creation_rule = CreationRule::Never;
         }
     }
 
@@ -139,12 +129,16 @@ impl RecordWrite {
 
     fn compare_record(&self, store_id: u64, content: Option<&Content>) -> Comparison {
         let value @ Record { origin, generation, .. } = &self.value;
-        let is_claimed = matches!(content, Some(Content::Record(stored))
-            if stored.store_id == store_id && stored.owner > value.owner);
+        let own_record = match content {
+            Some(Content::Record(stored)) if stored.store_id == store_id => Some(stored),
+            _ => None,
+        };
+        let is_claimed = own_record.is_some_and(|stored| stored.owner > value.owner);
         if is_claimed && !is_mutant!(OverwritesClaimedRecord) {
             return Comparison::Refused;
         }
         let stored = match self.set.classify_record(store_id, content, Some(*origin), *generation) {
+            RecordState::Empty if own_record.is_some() => return Comparison::Unfilled,
             RecordState::Empty => return Comparison::Empty,
             RecordState::Valid(stored) => stored,
             // A later epoch has claimed a majority that was not retired, so that move never ends.

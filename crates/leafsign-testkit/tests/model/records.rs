@@ -42,10 +42,6 @@ const FINISH_MOVE: &[Action] = &[
     Action::WriteRecord { write: 1, store: 1 },
     Action::WriteRecord { write: 1, store: 2 },
     Action::FinishWrite { write: 1 },
-    Action::WriteRecord { write: 2, store: 0 },
-    Action::WriteRecord { write: 2, store: 1 },
-    Action::WriteRecord { write: 2, store: 2 },
-    Action::FinishWrite { write: 2 },
 ];
 const FILL_ONE_STORE: &[Action] = &[
     Action::WritePlaceholder { epoch: 0, store: 3 },
@@ -55,8 +51,6 @@ const FILL_ONE_STORE: &[Action] = &[
     Action::FinishWrite { write: 0 },
     Action::WriteRecord { write: 1, store: 3 },
     Action::FinishWrite { write: 1 },
-    Action::WriteRecord { write: 2, store: 3 },
-    Action::FinishWrite { write: 2 },
 ];
 const RESTORE_SECOND_EPOCH: &[Action] = &[
     Action::BeginRestore { epoch: 1, generation: 0 },
@@ -123,10 +117,8 @@ define_model_tests! {
             (create_config(TO_ONE_STORE, MOVE), AcceptsRaiseOfOldGeneration) => LOWER_LEAVES,
         catches_fill_that_refuses_used_store:
             (create_config(ONE_REPLACED, MOVE), FillRefusesUsedStore) => MOVE_FINISHES,
-        catches_unconfirmed_fill:
-            (create_config(TWO_ADDED, MOVE_AND_LOSS), OmitsFillConfirmation; RESTORE_DURING_FILL) => LOWER_LEAVES,
-        catches_raise_while_filling:
-            (create_config(TWO_ADDED, MOVE_AND_LOSS), RaisesWhileFilling; RESTORE_DURING_FILL) => LOWER_LEAVES,
+        catches_fill_of_lost_record:
+            (create_config(TWO_ADDED, MOVE_AND_LOSS), FillsLostRecord; RESTORE_DURING_FILL) => LOWER_LEAVES,
         catches_fill_from_snapshot:
             (create_config(TWO_ADDED, MOVE_AND_LOSS), FillsFromSnapshot; FINISH_MOVE) => LOWER_LEAVES,
     ]

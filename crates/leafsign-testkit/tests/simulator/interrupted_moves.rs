@@ -127,18 +127,33 @@ fn inherits_nothing_into_a_destination_that_was_used() {
     }
 }
 
-/// No ceiling rises before every new store is filled.
+/// Signs more than a reserve, while the last store of the destination has only its placeholder.
+fn sign_during_partial_fill(world: &mut World) -> Outcome {
+    stall_fill(world, DESTINATION, vec![5], FAULT_DURATION_MS)?;
+    for index in 0..300 {
+        assert!(try_sign(world, 0, MAIN_KEY, 5000)?, "request {index} was not signed");
+    }
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "known issue: signing stops while one new store cannot be filled")]
-fn known_issue_signing_continues_while_one_new_store_refuses_the_fill() {
-    let are_all_signed = crate::divergence::run_to_result(|world| {
-        stall_fill(world, DESTINATION, vec![5], 60_000)?;
-        for _ in 0..300 {
-            if !try_sign(world, 0, MAIN_KEY, 5000)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+fn signing_continues_while_one_new_store_refuses_the_fill() {
+    assert_passes(&create_settings(), |world| {
+        sign_during_partial_fill(world)?;
+        refuse_writes(world, vec![5], 0);
+        assert!(world.run_until(15_000, World::is_move_finished)?);
+        Ok(())
     });
-    assert!(are_all_signed, "known issue: signing stops while one new store cannot be filled");
+}
+
+#[test]
+fn restores_from_a_destination_of_which_only_a_majority_was_filled() {
+    assert_passes(&create_settings(), |world| {
+        sign_during_partial_fill(world)?;
+        lose_disks(world, DESTINATION)?;
+        refuse_writes(world, vec![5], 0);
+        restore(world, StoresAssertion::Intact)?.expect("the stores are intact");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        keep_signing(world, 1000)
+    });
 }

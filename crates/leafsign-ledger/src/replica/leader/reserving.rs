@@ -287,11 +287,12 @@ impl Reserving {
             effects.mark = Some(migration::add_mark(&mut record, summary));
             record.is_format_1 = effects.switch_layout.is_none();
         }
+        let next_sequence = context.stores.get_objects().get_next_sequence();
         let creation_rule = match step {
-            Some(MoveStep::Filling) => CreationRule::Always,
+            // A store of both sets has no placeholder, and release 0.3.0 writes none.
+            Some(MoveStep::Filling) => CreationRule::AfterOtherStores(next_sequence),
             _ => refill_rule,
         };
-        let next_sequence = context.stores.get_objects().get_next_sequence();
         let min_sequence = *self.first_sequence.get_or_insert(next_sequence);
         let record_write = RecordWrite::new(
             context.stores.get_records().clone(),

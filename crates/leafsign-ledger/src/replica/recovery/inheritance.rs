@@ -1,6 +1,6 @@
 //! The record that an interrupted move has not written to most of its destination (S9).
 //!
-//! No ceiling rises in the destination before each of its stores is filled. So while one of them has
+//! No ceiling rises in the destination before most of its stores are filled. So while most of them have
 //! an earlier record or a placeholder, the ceilings are those of a filled store, or else of a retired
 //! majority of the previous stores. An empty store shows nothing, since it may have been used.
 

@@ -132,7 +132,7 @@ fn neither_writes_nor_counts_a_record_that_is_not_its_own() {
         fixture.write_record(create_record(10), CreationRule::Never);
         (1..3).for_each(|index| fixture.set_stored(index, stored.clone()));
         let expected = fixture.find_stored(1);
-        let write = fixture.write_record(create_record(20), CreationRule::Always);
+        let write = fixture.write_record(create_record(20), CreationRule::AfterOtherStores(0));
         assert!(!write.is_accepted(), "{description}");
         assert_eq!(fixture.find_stored(1), expected, "{description}");
     }
@@ -154,33 +154,42 @@ fn takes_over_the_records_of_an_earlier_epoch() {
 #[test]
 fn fills_an_empty_store_only_when_its_rule_allows() {
     let copied = Record { store_id: 1, ..create_record(99) };
-    let left_behind = Record { generation: 0, ..create_record(99) };
-    for stored in [None, Some(copied), Some(left_behind)] {
+    for stored in [None, Some(copied)] {
         let mut fixture = Fixture::new([Some(create_record(10)), stored.clone(), stored]);
         let expected = fixture.find_stored(1);
         let write = fixture.write_record(create_record(20), CreationRule::Never);
         assert!(!write.is_accepted());
         assert_eq!(fixture.find_stored(1), expected);
-        assert!(fixture.write_record(create_record(20), CreationRule::Always).is_complete());
+        assert!(
+            fixture
+                .write_record(create_record(20), CreationRule::AfterOtherStores(0))
+                .is_complete()
+        );
         assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
     }
 }
 
 #[test]
-fn fill_ends_only_once_a_second_read_of_every_store_shows_no_claim() {
-    for is_claimed in [false, true] {
-        let mut fixture = Fixture::new([None, None, None]);
-        let mut write = fixture.start_write(create_record(10), CreationRule::Always);
-        fixture.run_write(&mut write, &[0, 1]);
-        assert_eq!(fixture.list_ceilings(), [Some(10), Some(10), None]);
-        assert!(!write.is_accepted());
+fn fills_a_majority_of_placeholders_and_later_the_last_one() {
+    let mut fixture = Fixture::new(ALL.map(|_| Some(Record { generation: 0, ..create_record(5) })));
+    let mut write = fixture.start_write(create_record(10), CreationRule::AfterOtherStores(0));
+    fixture.run_write(&mut write, &[0, 1]);
+    assert!(write.is_accepted());
+    assert_eq!(fixture.list_ceilings(), [Some(10), Some(10), Some(5)]);
+    assert!(fixture.write_record(create_record(20), CreationRule::Never).is_complete());
+    assert_eq!(fixture.list_ceilings(), [Some(20); 3]);
+}
 
-        if is_claimed {
-            fixture.set_stored(1, Record { owner: create_epoch(6), ..create_record(10) });
-        }
-        fixture.run_write(&mut write, &ALL);
-        assert_eq!(write.is_accepted(), !is_claimed);
-    }
+#[test]
+fn fill_creates_no_record_that_was_claimed_and_emptied_meanwhile() {
+    let mut fixture = Fixture::new(ALL.map(|_| Some(Record { generation: 0, ..create_record(5) })));
+    let mut write = fixture.start_write(create_record(10), CreationRule::AfterOtherStores(0));
+    fixture.run_write(&mut write, &[0, 1]);
+    fixture.set_stored(1, Record { owner: create_epoch(6), ..create_record(10) });
+    fixture.stores.0.retain(|address, _| &*address.url != "a");
+    fixture.set.refresh_records(fixture.now, &mut fixture.objects, 0, Duration::ZERO);
+    fixture.run_write(&mut write, &[0, 2]);
+    assert_eq!(fixture.list_ceilings(), [None, Some(10), Some(10)]);
 }
 
 #[test]

@@ -64,10 +64,8 @@ pub enum Mutant {
     AcceptsRaiseOfOldGeneration,
     /// The fill refuses a store that holds a record of an earlier generation.
     FillRefusesUsedStore,
-    /// The move goes on without writing each new record a second time.
-    OmitsFillConfirmation,
-    /// Ceilings rise on the new stores before all of them are filled.
-    RaisesWhileFilling,
+    /// The fill creates a record that was lost since it began.
+    FillsLostRecord,
     /// A snapshot from the move creates a record that was lost after the move.
     FillsFromSnapshot,
     /// A move retires the old records before each new store has a placeholder.
@@ -86,10 +84,8 @@ pub enum Purpose {
     Refill,
     /// Names the next generation as the successor.
     Retire,
-    /// Creates the records of a new generation.
+    /// Replaces the records of earlier generations, as any later write does too.
     Fill,
-    /// Writes each of them again without creating one, to see every claim made during the fill.
-    ConfirmFill,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

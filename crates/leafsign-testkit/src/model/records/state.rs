@@ -270,7 +270,7 @@ impl State {
         let may_raise = match own.phase {
             Phase::Claiming { .. } => return,
             Phase::Serving | Phase::Retiring => true,
-            Phase::Filling => model.has_mutant(Mutant::RaisesWhileFilling),
+            Phase::Filling => false,
         };
         let is_next_list_known = usize::from(own.generation) + 1 < model.config.store_lists.len();
         let mut may_retire = is_serving && self.remaining.moves > 0 && is_next_list_known;
@@ -289,7 +289,7 @@ impl State {
         }
         let purposes = [
             (Purpose::Raise, may_raise && self.remaining.raises > 0),
-            (Purpose::Refill, is_serving && self.remaining_refill_count > 0),
+            (Purpose::Refill, own.phase != Phase::Retiring && self.remaining_refill_count > 0),
             (Purpose::Retire, may_retire),
         ];
         let purposes = purposes.into_iter().filter(|(_, is_enabled)| *is_enabled);
@@ -311,20 +311,20 @@ impl State {
                         && (model.has_majority(write.generation, write.written_stores)
                             || model.has_mutant(Mutant::RefillsWithoutFreshWrites))
                 }
-                Purpose::Fill => !write.is_finished || model.has_mutant(Mutant::FillsFromSnapshot),
-                Purpose::Raise | Purpose::Retire | Purpose::ConfirmFill => false,
+                Purpose::Fill if write.is_finished => model.has_mutant(Mutant::FillsFromSnapshot),
+                Purpose::Fill => model.has_mutant(Mutant::FillsLostRecord),
+                Purpose::Raise | Purpose::Retire => false,
             };
         };
         (record.owner <= write.epoch || model.has_mutant(Mutant::IgnoresOwner))
             && match write.purpose {
+                _ if record.generation < write.generation => {
+                    !model.has_mutant(Mutant::FillRefusesUsedStore)
+                }
                 Purpose::Raise | Purpose::Refill => {
                     record.has_generation(model, write.generation) && !record.is_retired
                 }
-                Purpose::Retire | Purpose::ConfirmFill => record.generation == write.generation,
-                Purpose::Fill if model.has_mutant(Mutant::FillRefusesUsedStore) => {
-                    record.generation == write.generation
-                }
-                Purpose::Fill => record.generation <= write.generation,
+                Purpose::Retire | Purpose::Fill => record.generation == write.generation,
             }
     }
 
@@ -343,9 +343,7 @@ impl State {
                 }
                 Purpose::Refill => false,
                 Purpose::Retire => has_quorum(Mutant::RetiresMinority),
-                Purpose::Fill | Purpose::ConfirmFill => {
-                    write.written_stores == model.get_stores(write.generation)
-                }
+                Purpose::Fill => model.has_majority(write.generation, write.written_stores),
             }
     }
 
@@ -370,9 +368,7 @@ impl State {
                 self.remaining.moves -= 1;
                 self.get_history_mut(epoch).phase = Phase::Retiring;
             }
-            Purpose::Fill | Purpose::ConfirmFill => {
-                self.get_history_mut(epoch).phase = Phase::Filling
-            }
+            Purpose::Fill => self.get_history_mut(epoch).phase = Phase::Filling,
         }
         self.writes.push(Write {
             purpose,
@@ -422,14 +418,7 @@ impl State {
                 own.generation += 1;
                 self.begin_write(model, epoch, Purpose::Fill);
             }
-            // Only a lost record makes the confirmation necessary.
-            Purpose::Fill
-                if model.config.bounds.store_losses > 0
-                    && !model.has_mutant(Mutant::OmitsFillConfirmation) =>
-            {
-                self.begin_write(model, epoch, Purpose::ConfirmFill)
-            }
-            Purpose::Fill | Purpose::ConfirmFill | Purpose::Refill => own.phase = Phase::Serving,
+            Purpose::Fill | Purpose::Refill => own.phase = Phase::Serving,
         }
     }
 
