@@ -445,14 +445,30 @@ impl Raft {
         payload: &[u8],
     ) {
         assert_eq!((head.vote.leader, head.vote.term.number), (head.id, 0), "no own claim");
-        if kept_count < self.log.get_next_index() {
-            self.replace_entries(kept_count, Vec::new());
-        }
         let nonce = self.get_incarnation().nonce;
         self.adopt_head(now, head, nonce);
-        self.start_leading(now, Some(members), payload);
+        self.lead_epoch(now, head.vote, kept_count, members, payload);
         // The head has promised nothing in the new epoch, so it has lost nothing.
         self.confirm_incarnation(nonce, self.log.get_last().expect("it has an entry").position);
+    }
+
+    /// Like [`Self::start_epoch`], for a `vote` whose leader has no head. Only the other voters count.
+    pub fn start_epoch_without_head(
+        &mut self,
+        now: Duration,
+        vote: Ballot,
+        kept_count: u64,
+        members: Members,
+        payload: &[u8],
+    ) {
+        self.release_head(now);
+        (self.id, self.adopted_vote) = (vote.leader, vote);
+        self.lead_epoch(now, vote, kept_count, members, payload);
+    }
+
+    /// Returns whether this replica leads by [`Self::start_epoch_without_head`].
+    pub fn is_leader_without_head(&self) -> bool {
+        self.is_leader() && self.head.is_none()
     }
 
     /// Continues after a durable checkpoint at `mark`, whose membership is `members`. Without a
@@ -476,6 +492,21 @@ impl Raft {
     /// Frees the oldest entries before `applied_count` that exceed `retention_bytes`.
     pub fn compact_log(&mut self, applied_count: u64, retention_bytes: usize) {
         self.log.compact(applied_count.min(self.durable_count), retention_bytes);
+    }
+
+    fn lead_epoch(
+        &mut self,
+        now: Duration,
+        vote: Ballot,
+        kept_count: u64,
+        members: Members,
+        payload: &[u8],
+    ) {
+        if kept_count < self.log.get_next_index() {
+            self.replace_entries(kept_count, Vec::new());
+        }
+        self.vote = vote;
+        self.start_leading(now, Some(members), payload);
     }
 
     fn append_entry(&mut self, entry: Entry) {

@@ -24,6 +24,8 @@ pub(super) struct Replication {
     first_index: u64,
     next_heartbeat_at: Duration,
     heartbeat_count: u64,
+    /// Until then, it leads even without a quorum.
+    earliest_resignation_at: Duration,
     followers: BTreeMap<Slot, Follower>,
 }
 
@@ -92,10 +94,17 @@ impl Raft {
             first_index,
             next_heartbeat_at: now,
             heartbeat_count: 0,
+            earliest_resignation_at: Duration::ZERO,
             followers,
         });
         self.clear_election(now);
         self.append_own_entry(now, members, payload);
+    }
+
+    /// Keeps this leader from resigning for silent followers before `deadline`.
+    pub fn postpone_resignation(&mut self, deadline: Duration) {
+        self.replication.as_mut().expect("only a leader resigns").earliest_resignation_at =
+            deadline;
     }
 
     pub(super) fn append_own_entry(
@@ -130,7 +139,9 @@ impl Raft {
         // A leader whose own ID was replaced is promoted again only as a follower.
         let is_removed = !self.log.get_members().is_voter(self.id)
             && self.log.is_membership_committed(self.commit_count);
-        if is_removed || !self.log.get_members().has_quorum(is_heard) {
+        let lacks_quorum = now >= replication.earliest_resignation_at
+            && !self.log.get_members().has_quorum(is_heard);
+        if is_removed || lacks_quorum {
             return self.resign(now);
         }
         let (commit, successor) = (self.get_commit_mark(), self.election.successor);

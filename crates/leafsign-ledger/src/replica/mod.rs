@@ -346,6 +346,7 @@ impl Replica {
         self.confirm_incarnation_before_upgrade();
         self.log_incarnations();
         self.check_group();
+        self.wait_for_claimed_replicas();
         self.answer_awaited_epoch(actions);
         self.propose_revocations();
         if matches!(self.phase, Phase::Leading(_)) {

@@ -16,6 +16,7 @@ use super::seal_cause::{Loss, SealCause};
 use super::{Action, Phase, Replica};
 use crate::consensus::{Members, is_majority};
 use crate::state::Batch;
+use crate::timing::STEP_TIMEOUT;
 use crate::work::{ApplyTask, Caller, Task};
 
 impl Replica {
@@ -245,15 +246,42 @@ impl Replica {
             && self.raft.get_commit_count() <= kept_count
             && self.raft.get_vote() <= vote
             && voters.contains(&vote.leader);
-        let head = is_planned.then(|| self.stores.adopt_claim(vote, head_address))??;
+        is_planned.then_some(())?;
+        let head = match head_address {
+            Some(address) => Some(self.stores.adopt_claim(vote, address)?),
+            None => None,
+        };
         tracing::warn!(epoch = %vote.term.epoch, "starting a new epoch");
         let batch =
             Batch { version, wall_time_ms: self.now.wall_time_ms, elapsed_us: 0, decisions };
         let members = Members::new(voters.into_iter().collect());
         self.gate.confirm_history();
-        self.raft.start_epoch(self.now.monotonic, head, kept_count, members, &batch.encode());
+        let (now, payload) = (self.now.monotonic, batch.encode());
+        if let Some(head) = head {
+            self.raft.start_epoch(now, head, kept_count, members, &payload);
+        } else {
+            self.stores.forget_head();
+            self.raft.start_epoch_without_head(now, vote, kept_count, members, &payload);
+            let nonce = self.create_nonce();
+            self.raft.end_incarnation(nonce);
+            self.raft.postpone_resignation(now + STEP_TIMEOUT);
+        }
         self.confirm_running_replicas();
         Some(())
+    }
+
+    /// A leader without a head cannot be elected again, so it waits for a majority with claimed heads.
+    /// Those replicas answer no heartbeat while they copy its checkpoint.
+    pub(super) fn wait_for_claimed_replicas(&mut self) {
+        let (now, vote) = (self.now.monotonic, self.raft.get_vote());
+        let heads = self.peers.list_statuses(now).filter_map(PeerStatus::find_owned_head);
+        let is_claimed = |id| heads.clone().any(|head| (head.id, head.vote) == (id, vote));
+        if self.raft.is_leader_without_head()
+            && self.summary.header.epoch < vote.term.epoch
+            && self.raft.get_log().get_members().has_quorum(is_claimed)
+        {
+            self.raft.postpone_resignation(now + STEP_TIMEOUT);
+        }
     }
 
     /// Checks that no group commits, and that this replica should handle the recovery.

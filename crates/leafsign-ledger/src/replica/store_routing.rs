@@ -20,7 +20,11 @@ impl Replica {
         self.stores.set_placement(self.summary.placement.as_ref(), is_replaced);
         let (now, members) = (self.now.monotonic, self.raft.get_log().get_members());
         let has_spare_vote = self.has_spare_vote();
-        let event = self.stores.observe_stores(now, header.origin, members, has_spare_vote);
+        // Adopting a head would end the leadership, perhaps before any voter has the epoch's first entry.
+        let event = match self.raft.is_leader_without_head() {
+            true => None,
+            false => self.stores.observe_stores(now, header.origin, members, has_spare_vote),
+        };
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,

@@ -13,7 +13,7 @@ use super::inheritance::{Inheritance, replace_earlier_record};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
-    Content, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
+    Content, Head, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
     compute_store_id, resolve_url,
 };
 
@@ -58,12 +58,21 @@ impl Claim {
     pub fn get_epoch(&self) -> Epoch {
         self.vote.term.epoch
     }
+
+    pub fn has_leader_head(&self) -> bool {
+        self.vote.leader != create_unclaimed_id(self.vote.leader.slot, self.entropy)
+    }
 }
 
 /// Returns the ID of a head that a claim creates. Even the leader's is new if its head has vanished
 /// since the vote was chosen: that head may still exist, and one ID must never be in two stores.
 fn create_id(slot: Slot, entropy: u64) -> ReplicaId {
     ReplicaId { slot, nonce: entropy.wrapping_add(slot.0.into()) }
+}
+
+/// Returns an ID that no head has.
+fn create_unclaimed_id(slot: Slot, entropy: u64) -> ReplicaId {
+    ReplicaId { slot, nonce: !create_id(slot, entropy).nonce }
 }
 
 impl ClaimedStores {
@@ -162,18 +171,20 @@ impl ClaimedStores {
         }
     }
 
-    /// Returns the ballot under which `slot` leads `epoch`, or `None` if its head cannot be read.
-    pub fn create_vote(
-        &self,
-        objects: &Objects,
-        slot: Slot,
-        epoch: Epoch,
-        entropy: u64,
-    ) -> Option<Ballot> {
+    /// Returns the ballot under which `slot` leads `epoch`. If its head cannot be read or written, the
+    /// leader has the ID of an unclaimed slot.
+    pub fn create_vote(&self, objects: &Objects, slot: Slot, epoch: Epoch, entropy: u64) -> Ballot {
+        let leader = match self.find_claimable_head(objects, slot) {
+            Some(head) => head.map_or(create_id(slot, entropy), |head| head.id),
+            None => create_unclaimed_id(slot, entropy),
+        };
+        Ballot { term: Term { epoch, number: 0 }, leader }
+    }
+
+    /// Like [`SlotHeads::find_head`], but also `None` while a store of that head fails.
+    pub fn find_claimable_head(&self, objects: &Objects, slot: Slot) -> Option<Option<Head>> {
         let heads = self.locate_heads(objects, None, 0).swap_remove(slot.0.into());
-        let head = heads.find_head().filter(|_| !is_failing(objects, &heads))?;
-        let leader = head.map_or(create_id(slot, entropy), |head| head.id);
-        Some(Ballot { term: Term { epoch, number: 0 }, leader })
+        heads.find_head().filter(|_| !is_failing(objects, &heads))
     }
 
     /// `entropy` must differ for each call.
@@ -271,7 +282,7 @@ impl ClaimedStores {
             .and_then(|object| object.get_content())
         {
             Some(Content::Head(head)) if head.vote == claim.vote => head.id,
-            _ => ReplicaId { slot, nonce: !create_id(slot, claim.entropy).nonce },
+            _ => create_unclaimed_id(slot, claim.entropy),
         };
         (0..).map(Slot).zip(&self.heads).map(find_id).collect()
     }

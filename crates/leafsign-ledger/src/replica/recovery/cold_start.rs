@@ -15,7 +15,7 @@ use super::diagnosis::find_loss;
 use super::kept_history::{KeptHistory, count_stored_commits};
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
 use super::report::{ClusterReport, NodeReport, StoresReport};
-use crate::consensus::Log;
+use crate::consensus::{Log, is_majority};
 use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
@@ -79,8 +79,8 @@ pub enum ColdStartEvent {
 #[derive(Clone, Debug)]
 pub struct NewEpoch {
     pub vote: Ballot,
-    /// Of the leader's claimed head.
-    pub head_address: ObjectAddress,
+    /// Of the leader's claimed head, unless its store fails.
+    pub head_address: Option<ObjectAddress>,
     pub voters: Vec<ReplicaId>,
     /// The last entry that it keeps.
     pub previous: Option<Mark>,
@@ -305,7 +305,8 @@ impl ColdStart {
                     check_progress(self.stores.claim_heads(now, context.objects, &claim, entropy))?;
                     let leader = claim.vote.leader;
                     if !self.stores.list_voters(context.objects, &claim).contains(&leader) {
-                        return Err(create_own_head_error(leader.slot));
+                        let cause = format!("the head of {} has changed or failed.", leader.slot);
+                        return Err(AttemptError::Unavailable(cause));
                     }
                     if let Some(range) = self.find_skipped_range(attempt, context, &claim) {
                         claim.record.lineage.add_range(range);
@@ -441,9 +442,19 @@ impl ColdStart {
     ) -> Result<Claim, AttemptError> {
         let (slot, entropy) = (self.config.slot, context.now.entropy);
         let vote = self.stores.create_vote(context.objects, slot, plan.description.epoch, entropy);
-        let vote = vote.ok_or_else(|| create_own_head_error(slot))?;
         let Plan { record, creates_records, needs_all_stores, .. } = plan;
-        Ok(Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy })
+        let claim =
+            Claim { vote, record, inherited_record, creates_records, needs_all_stores, entropy };
+        let NodeReport { participants, replica_count, .. } = &context.nodes;
+        let voting = participants
+            .iter()
+            .filter(|it| self.stores.find_claimable_head(context.objects, it.id.slot).is_some());
+        if !claim.has_leader_head()
+            && (needs_all_stores || !is_majority(voting.count(), *replica_count))
+        {
+            return Err(create_own_head_error(slot));
+        }
+        Ok(claim)
     }
 
     fn finish_attempt(
@@ -455,7 +466,9 @@ impl ColdStart {
     ) -> ColdStartEvent {
         let new_epoch = NewEpoch {
             vote: claim.vote,
-            head_address: self.config.get_store_layout().get_head_address(self.config.slot),
+            head_address: claim
+                .has_leader_head()
+                .then(|| self.config.get_store_layout().get_head_address(self.config.slot)),
             voters: self.stores.list_voters(context.objects, claim),
             previous: attempt.kept.as_ref().and_then(|kept| kept.get_last_mark()),
             version: plan.version,
@@ -491,8 +504,8 @@ fn replace_stores(config: &ReplicaConfig, layout: &StoreLayout) -> Option<Replic
 
 fn create_own_head_error(slot: Slot) -> AttemptError {
     AttemptError::Unavailable(format!(
-        "{slot} has the highest log, but cannot claim its head. Repair that store. Only if that \
-         is impossible, stop {slot} and abandon it, which loses the entries that only it holds."
+        "{slot} has the highest log, but cannot claim its head, and too few other replicas can vote. \
+         Repair that store, or start the others."
     ))
 }
 
