@@ -24,7 +24,7 @@ use toml::{Table, Value};
 use self::registry::{AUTHORITY_DIRECTORY, KEY_ENCRYPTION_KEY_FILE, Registry};
 pub use self::spec::{Node, Spec};
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
-use crate::node::{HEADS_FIELD, LedgerConfig, STORES_FIELD};
+use crate::node::{HEADS_FIELD, HEADS_FILE, LedgerConfig, STORES_FIELD};
 use crate::operator::OperatorConfig;
 
 pub const OPERATOR_FILE: &str = "operator.toml";
@@ -63,7 +63,7 @@ pub fn write_deployment(
     changes: &Changes,
 ) -> anyhow::Result<Report> {
     let configs: Vec<_> =
-        spec.list_nodes().map(|node| format_node_config(spec, node)).collect::<Result<_, _>>()?;
+        spec.list_nodes().map(|node| create_node_config(spec, node)).collect::<Result<_, _>>()?;
     let mut registry = open_registry(output_directory)?;
     check_key_encryption_keys(spec, output_directory, &registry.key_encryption_key)?;
     check_ledger_moves(spec, registry.get_ledger_addresses(), changes)?;
@@ -96,7 +96,7 @@ pub fn write_deployment(
         replace_file(&output_directory.join(name).join(CA_FILE), &trust_file, PUBLIC_MODE)?;
     }
     for (node, config) in spec.list_nodes().zip(configs) {
-        replace_file(&get_config_path(output_directory, node), &config, PUBLIC_MODE)?;
+        write_node_config(&get_config_path(output_directory, node), config)?;
     }
     for node in &spec.ledgers {
         let path = output_directory.join(&node.name).join(KEY_ENCRYPTION_KEY_FILE);
@@ -164,7 +164,24 @@ fn check_ledger_moves(spec: &Spec, previous: &[String], changes: &Changes) -> an
     Ok(())
 }
 
-fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
+/// Release 0.2.0 refuses `head_stores`, and a node may return to it with an existing file that lacks
+/// the field. The field then goes to [`HEADS_FILE`].
+fn write_node_config(path: &Path, mut config: Table) -> anyhow::Result<()> {
+    let write_table = |path: &Path, table: &Table| {
+        replace_file(path, &format!("{HEADER}{}", toml::to_string(table)?), PUBLIC_MODE)
+    };
+    let (heads_path, mut heads) = (path.with_file_name(HEADS_FILE), Table::new());
+    if load_toml::<Table>(path).is_ok_and(|existing| !existing.contains_key(HEADS_FIELD)) {
+        heads.extend(config.remove_entry(HEADS_FIELD));
+    }
+    // A copy of the directory would not remove the file from the node.
+    if !heads.is_empty() || heads_path.exists() {
+        write_table(&heads_path, &heads)?;
+    }
+    write_table(path, &config)
+}
+
+fn create_node_config(spec: &Spec, node: &Node) -> anyhow::Result<Table> {
     let mut table = Table::new();
     if let Role::Replica(slot) = node.role {
         table.insert("slot".into(), slot.0.into());
@@ -183,14 +200,13 @@ fn format_node_config(spec: &Spec, node: &Node) -> anyhow::Result<String> {
     table.insert("ledgers".into(), spec.list_ledger_addresses().into());
     table.insert("tls".into(), Value::try_from(list_tls_files(Path::new("")))?);
     table.extend(node.settings.clone());
-    let contents = format!("{HEADER}{}", toml::to_string(&table)?);
     match node.role {
-        Role::Signer => table.try_into::<SignerConfig>().map(drop),
-        _ => table.try_into::<LedgerConfig>().map(drop),
+        Role::Signer => table.clone().try_into::<SignerConfig>().map(drop),
+        _ => table.clone().try_into::<LedgerConfig>().map(drop),
     }
     .map_err(flatten_error)
     .with_context(|| format!("{}: the settings of {}", spec.path.display(), node.name))?;
-    Ok(contents)
+    Ok(table)
 }
 
 /// A replica that gets another key than the authority's fails only at its next start.

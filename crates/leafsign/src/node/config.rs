@@ -18,6 +18,16 @@ use super::stores::{
     HEADS_FIELD, STORES_FIELD, check_head_stores, check_stores_outside, parse_store_urls,
 };
 
+/// Is beside the configuration file, and applies if that has no `head_stores`.
+pub const HEADS_FILE: &str = "head-stores.toml";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HeadsFile {
+    #[serde(default)]
+    head_stores: Vec<usize>,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerConfig {
@@ -61,8 +71,13 @@ impl LedgerConfig {
         let stores = parse_store_urls(&config.reservation_stores)
             .and_then(|stores| check_stores_outside(&stores, &config.data_dir).map(|()| stores))
             .map_err(|error| ConfigError::for_field(path, STORES_FIELD, error))?;
+        let (heads_path, mut source_path) = (path.with_file_name(HEADS_FILE), path);
+        if config.head_stores.is_empty() && heads_path.exists() {
+            config.head_stores = load_toml::<HeadsFile>(&heads_path)?.head_stores;
+            source_path = &heads_path;
+        }
         check_head_stores(&stores, &config.head_stores, config.ledgers.len())
-            .map_err(|error| ConfigError::for_field(path, HEADS_FIELD, error))?;
+            .map_err(|error| ConfigError::for_field(source_path, HEADS_FIELD, error))?;
         Ok(config)
     }
 

@@ -13,7 +13,7 @@ use anyhow::Context;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-pub use self::config::{LedgerConfig, read_key_encryption_key};
+pub use self::config::{HEADS_FILE, LedgerConfig, read_key_encryption_key};
 pub use self::host::SystemHost;
 pub use self::metrics::render_metrics;
 pub use self::stores::{
