@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::{ReplicaId, is_mutant};
+use leafsign_protocol::{ReplicaId, Slot, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use super::confirmation::{Confirmation, is_confirmed_quorum};
@@ -26,6 +26,11 @@ impl Members {
     /// Returns whether `id` is a voter whose promotion is finished.
     pub fn is_promoted(&self, id: ReplicaId) -> bool {
         !self.voter_sets.is_empty() && self.voter_sets.iter().all(|voters| voters.contains(&id))
+    }
+
+    /// Returns the ID that holds the position of a slot without a head. No process has it.
+    pub fn get_vacant_id(slot: Slot) -> ReplicaId {
+        ReplicaId { slot, nonce: 0 }
     }
 
     /// Returns whether the IDs that satisfy `is_counted` are a majority of every voter set.

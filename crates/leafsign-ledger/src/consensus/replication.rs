@@ -291,14 +291,26 @@ impl Raft {
         self.outputs.push(Output::Send { to, priority: Priority::Log, message });
     }
 
+    /// Starts to replace the voter of `slot` by its vacant ID, if this replica can change the members.
+    pub fn vacate_slot(&mut self, now: Duration, slot: Slot) {
+        let (members, id) = (self.log.get_members(), Members::get_vacant_id(slot));
+        if self.can_change_members()
+            && members.finish_joint_change().is_none()
+            && !members.is_voter(id)
+        {
+            self.append_own_entry(now, Some(members.with_promotion(id)), &[]);
+        }
+    }
+
+    fn can_change_members(&self) -> bool {
+        self.replication.as_ref().is_some_and(|it| self.commit_count > it.first_index)
+            && self.log.is_membership_committed(self.commit_count)
+    }
+
     /// Replaces a slot's old ID in one joint change, once the new one keeps up with the log.
     fn choose_next_members(&mut self, now: Duration) -> Option<Members> {
+        self.can_change_members().then_some(())?;
         let (replication, members) = (self.replication.as_mut()?, self.log.get_members());
-        if self.commit_count <= replication.first_index
-            || !self.log.is_membership_committed(self.commit_count)
-        {
-            return None;
-        }
         if let Some(finished) = members.finish_joint_change() {
             return Some(finished);
         }

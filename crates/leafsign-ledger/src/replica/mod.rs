@@ -28,6 +28,7 @@ mod maintenance_routing;
 mod marks;
 mod messages;
 mod migration;
+mod migration_routing;
 mod operator;
 mod peer_routing;
 mod peers;
@@ -345,6 +346,7 @@ impl Replica {
         self.replace_stranded_head();
         self.confirm_incarnation_before_upgrade();
         self.log_incarnations();
+        self.vacate_slots_without_store();
         self.check_group();
         self.wait_for_claimed_replicas();
         self.answer_awaited_epoch(actions);

@@ -101,6 +101,9 @@ impl Replica {
     }
 
     pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
+        if self.must_withhold_status() {
+            return;
+        }
         let (status, health) = (self.get_peer_status(), self.create_health_report());
         let leader_delay =
             if self.raft.is_leader() { self.get_backlog_delay() } else { Duration::ZERO };

@@ -16,7 +16,7 @@ use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
 use super::store_routing::find_record_conflict;
 use super::{Action, Replica};
-use crate::state::{HEADS_VERSION, Seal};
+use crate::state::Seal;
 use crate::timing::HEAD_IDLE_TIMEOUT;
 use crate::work::{Metrics, Read, StatusRecipient};
 
@@ -163,9 +163,7 @@ impl Replica {
             statuses.filter(|status| status.is_committing).map(|status| status.last_refused_index);
         let common_version = self.find_common_version();
         let settled_slots = self.list_settled_slots();
-        let can_switch = settled_slots.len() == usize::from(self.config.replica_count)
-            && common_version >= Some(HEADS_VERSION)
-            && !self.summary.header.has_heads();
+        let can_switch = self.can_switch_to_heads(&settled_slots);
         ClusterView {
             is_ledger_full: self.is_ledger_full(),
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),

@@ -15,7 +15,7 @@ use crate::reservations::{
     MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState,
     StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
-use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, STATUS_INTERVAL};
+use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, NODE_TIMEOUT, STATUS_INTERVAL};
 
 #[derive(Clone, Debug)]
 pub struct Stores {
@@ -264,6 +264,12 @@ impl Stores {
     pub fn has_valid_majority(&self) -> bool {
         let records = self.list_valid_records();
         self.records.is_majority(records.filter(|(object, _)| object.get_error().is_none()).count())
+    }
+
+    /// Returns whether the record in `store_id` has failed for [`NODE_TIMEOUT`].
+    pub fn is_store_down(&self, store_id: u64) -> bool {
+        let mut objects = self.records.list_objects(&self.objects);
+        objects.any(|(id, object)| id == store_id && object.get_failure_duration() >= NODE_TIMEOUT)
     }
 
     /// Returns false if a majority of the stores fails or is empty. Empty stores alone do not count:

@@ -2,4 +2,3 @@
 
 mod restores;
 mod status;
-mod upgrades;

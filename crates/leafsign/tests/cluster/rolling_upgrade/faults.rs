@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
+use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
 use leafsign_testkit::cluster::{ClusterBuilder, Node, Release, wait_until};
 
+use super::list_cluster_versions;
 use crate::recovery_fixture::list_directory_stores;
 use crate::signing_fixture::Fixture;
 
@@ -20,32 +22,43 @@ fn start_upgrade(builder: ClusterBuilder<'_>) -> Fixture {
     fixture
 }
 
-#[test]
-#[should_panic(expected = "known issue: a crash during the upgrade seals the ledger")]
-fn known_issue_partly_upgraded_cluster_resumes_after_a_crash() {
+/// Upgrades one replica, kills all, and starts the first `upgraded_count` on this build.
+fn crash_during_upgrade(upgraded_count: usize) -> Fixture {
     let mut fixture = start_upgrade(create_release_builder());
     fixture.cluster.get_ledger(0).restart();
     fixture.cluster.wait_until_ready();
 
     fixture.cluster.ledgers.iter().for_each(Node::kill);
-    fixture.cluster.get_ledger(0).start();
+    fixture.cluster.ledgers[..upgraded_count].iter().for_each(Node::start);
     fixture.cluster.set_binary(&Release::V0_2.get_binary());
-    fixture.cluster.ledgers[1..].iter().for_each(Node::start);
+    fixture.cluster.ledgers[upgraded_count..].iter().for_each(Node::start);
     fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    let cluster = &fixture.cluster;
-    let has_state = |states: &[&str]| {
-        cluster.get_cluster_status()["state"].as_str().is_some_and(|state| states.contains(&state))
-    };
+    fixture
+}
+
+#[test]
+fn partly_upgraded_cluster_resumes_after_a_crash() {
+    let fixture = crash_during_upgrade(1);
+    fixture.cluster.wait_until_ready();
+    assert!(fixture.sign_batch_on(0, "before", 1)[0].replayed);
+    fixture.sign_batch_on(0, "after", 1);
+}
+
+/// The second replica's head has never been a voter, so neither release has a majority.
+#[test]
+#[should_panic(expected = "known issue: a crash during the upgrade seals the ledger")]
+fn known_issue_resumes_after_a_crash_while_neither_release_has_a_majority() {
+    let fixture = crash_during_upgrade(2);
     wait_until("the replicas are sealed or ready", || {
-        has_state(&["sealed", "ready"]).then_some(())
+        let status = fixture.cluster.get_cluster_status();
+        matches!(status["state"].as_str(), Some("sealed" | "ready")).then_some(())
     });
     let error = fixture.find_error("leafsign cluster status --wait --timeout 10");
     assert!(error.is_none(), "known issue: a crash during the upgrade seals the ledger: {error:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a store that fails during the upgrade cannot be moved")]
-fn known_issue_moves_a_store_that_fails_during_the_upgrade() {
+fn moves_a_store_that_fails_during_the_upgrade() {
     let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let builder =
         create_release_builder().reservation_stores(list_directory_stores(old_parent.path()));
@@ -60,22 +73,25 @@ fn known_issue_moves_a_store_that_fails_during_the_upgrade() {
         std::fs::remove_dir_all(&store).and_then(|()| std::fs::write(&store, "")).ok()
     });
     fixture.cluster.get_ledger(2).restart();
-    wait_until("the last replica answers", || fixture.cluster.get_statuses().swap_remove(2));
+    wait_until("the cluster switches to heads", || {
+        let statuses = fixture.cluster.get_statuses().into_iter().flatten();
+        (statuses.filter(|status| status.cluster_version == HEADS_VERSION).count() == 3)
+            .then_some(())
+    });
     fixture.sign_batch_on(0, "after", 1);
 
     fixture.cluster.reservation_stores = list_directory_stores(new_parent.path());
     fixture.cluster.write_spec();
-    let directory = fixture.cluster.directory();
-    let script = format!("cd {directory:?}; leafsign cluster move-stores spec.toml");
-    if let Some(error) = fixture.find_error(&script) {
-        assert!(error.contains("finish the upgrade first"), "{error}");
-        panic!("known issue: a store that fails during the upgrade cannot be moved: {error}");
-    }
+    let cluster = &fixture.cluster;
+    cluster.run_command(["cluster", "move-stores", "spec.toml"]);
+    cluster.wait_until_ready();
+    wait_until("the cluster version rises", || {
+        (list_cluster_versions(cluster) == [CLUSTER_VERSION; 3]).then_some(())
+    });
 }
 
 #[test]
-#[should_panic(expected = "known issue: 0.2.0 refuses the new configuration")]
-fn known_issue_one_of_five_replicas_returns_to_0_2_before_the_version_rises() {
+fn one_of_five_replicas_returns_to_0_2_before_the_version_rises() {
     let parent = tempfile::tempdir().unwrap();
     let builder = create_release_builder().reservation_stores(list_directory_stores(parent.path()));
     let mut cluster = start_upgrade(builder.ledger_count(5)).cluster;
@@ -89,20 +105,13 @@ fn known_issue_one_of_five_replicas_returns_to_0_2_before_the_version_rises() {
     }
     std::fs::write(spec_path, spec).unwrap();
     cluster.run_command(["cluster", "init", "spec.toml", "--output-directory", "."]);
-    cluster.get_ledger(0).restart();
+    cluster.get_ledger(1).restart();
     cluster.wait_until_ready();
+    let head = cluster.get_statuses().swap_remove(1).unwrap().head.0.unwrap();
+    assert_eq!(head.url, cluster.reservation_stores[0]);
 
     cluster.set_binary(&Release::V0_2.get_binary());
-    let node = cluster.get_ledger(0);
-    node.restart();
-    wait_until("the replica answers or exits", || {
-        (!node.is_running() || cluster.get_cluster_status()["replicas"][0]["status"].is_object())
-            .then_some(())
-    });
-    assert!(
-        !node.read_log().contains("unknown field `head_stores`"),
-        "known issue: 0.2.0 refuses the new configuration"
-    );
+    cluster.get_ledger(1).restart();
     cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
     cluster.wait_until_ready();
 }
