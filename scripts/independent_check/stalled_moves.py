@@ -98,15 +98,9 @@ class StalledMoves(StoreMoves, WrongAnswers):
             store.limit_head_writes(UNLIMITED)
 
     def recover_as_advised(self, run_command: Callable[..., subprocess.CompletedProcess[str]]) -> None:
-        """A restore needs its coordinator's head. If that one is stalled, the error must name the replica to stop."""
-        if (result := run_command()).returncode:
-            node = self.cluster.ledgers[self.slot]
-            self.history.expect_equal(f"the advice in {result.stderr!r}", f"stop {node.name}" in result.stderr, True)
-            self.cluster.kill_nodes([node])
-            self.history.expect_equal("exit status without --abandon-replica", run_command().returncode, 1)
-            result = run_command("--abandon-replica", node.name)
-            self.history.expect_equal(f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, 0)
-            self.cluster.start_nodes([node])
+        """A restore finishes even if the stalled head is its coordinator's."""
+        result = run_command()
+        self.history.expect_equal(f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, 0)
 
     def run_take_over_command(self) -> None:
         options = ("--restored", "--take-over", "--yes", "--timeout", 15)

@@ -22,7 +22,10 @@ pub fn stall_fill(
     world.inject_fault(Fault::MoveStores(store_set));
     assert!(world.run_until(3000, |world| count_steps(world) != earlier_counts)?);
     refuse_writes(world, store_indexes, duration_ms);
-    world.run_for(1000)?;
+    // No head has moved at the end of the fill.
+    let count_fills = |world: &World| world.get_counters().get("move.MovingHeads").copied();
+    let earlier_fill_count = count_fills(world);
+    world.run_until(1000, |world| count_fills(world) != earlier_fill_count)?;
     assert!(count_steps(world)[1] > earlier_counts[1], "the fill has not started");
     Ok(())
 }

@@ -271,22 +271,81 @@ fn finds_the_heads_of_a_new_epoch_after_a_restart_with_other_stores() {
 }
 
 #[test]
-fn names_the_store_that_refuses_the_head_of_a_restore_s_coordinator() {
+fn restores_while_a_store_refuses_the_head_of_the_coordinator() {
     assert_passes(&create_settings(), |world| {
         lose_disks_during_move(world)?;
-        refuse_writes(world, vec![3], 20_000);
+        refuse_writes(world, vec![3], FAULT_DURATION_MS);
         world.run_for(6000)?;
-        let request = OperatorRequest::PrepareRestore(world.create_restore_request());
-        let error = world.call_replica(Slot(0), request)?.expect_err("slot 0 has no head");
-        let cause = error.to_string();
-        assert!(cause.contains("cannot claim its head") && cause.contains("store-3"), "{cause}");
+        assert_eq!(recover_restored(world)?.chosen_slot, Slot(0));
+        keep_signing(world, 2000)
+    });
+}
+
+#[test]
+fn names_the_coordinator_s_store_if_the_other_replicas_are_no_majority() {
+    assert_passes(&create_settings(), |world| {
+        lose_disks_during_move(world)?;
+        refuse_writes(world, vec![3], FAULT_DURATION_MS);
+        kill(world, vec![NodeId::Replica(Slot(2))], FAULT_DURATION_MS);
+        world.run_for(6000)?;
+        let mut request = world.create_restore_request();
+        request.abandoned_replicas.0.push(Slot(2).to_string());
+        let request = OperatorRequest::PrepareRestore(request);
+        // Only the first claim shows that the store refuses writes.
+        for expected in ["has changed or failed", "cannot claim its head"] {
+            let reply = world.call_replica(Slot(0), request.clone())?;
+            let cause = reply.expect_err("slot 0 has no head").to_string();
+            assert!(cause.contains(expected) && cause.contains("store-3"), "{cause}");
+        }
         world.end_faults();
         recover_restored(world).map(drop)
     });
 }
 
+/// Only the coordinator has the backup, and its store returns before, during or after the copies.
+#[test]
+fn restores_while_the_coordinator_s_store_is_down() {
+    for replica_count in [3, 5] {
+        for delay_ms in [0, 20, 200, 5000] {
+            let settings = Settings { replica_count, max_latency_ms: 40, ..create_settings() };
+            let report = run_scenario(delay_ms, settings, |world| {
+                keep_signing(world, 1000)?;
+                isolate(world, vec![NodeId::Store(0)], FAULT_DURATION_MS);
+                world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+                world.inject_fault(Fault::RestoreBackup { slots: vec![Slot(0)], backup: 0 });
+                world.run_for(8000)?;
+                let request =
+                    RestoreRequest { stores: StoresAssertion::Intact, ..RestoreRequest::default() };
+                let (slot, plan) = world.prepare_restore(request)?.expect("two stores work");
+                world.send_to_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch });
+                world.run_for(delay_ms)?;
+                if delay_ms < 5000 {
+                    world.end_faults();
+                }
+                assert!(try_sign_within(world, 10_000)?, "epoch {} did not serve", plan.epoch);
+                Ok(())
+            });
+            assert_eq!(
+                report.violation, None,
+                "replica_count {replica_count}, delay_ms {delay_ms}"
+            );
+        }
+    }
+}
+
 #[test]
 fn resumed_coordinator_does_not_claim_the_stores_again() {
+    check_resumed_coordinator(Slot(0));
+}
+
+/// The case of seed 60044805 on release 0.3.0.
+#[test]
+fn resumed_coordinator_does_not_overtake_the_restore_of_another_replica() {
+    check_resumed_coordinator(Slot(1));
+}
+
+/// Resumes an attempt of slot 0 after `next_coordinator` has finished the restore.
+fn check_resumed_coordinator(next_coordinator: Slot) {
     for (delay_ms, take_over) in [30, 100].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let report = run_scenario(delay_ms, create_settings(), |world| {
             keep_signing(world, 500)?;
@@ -302,7 +361,11 @@ fn resumed_coordinator_does_not_claim_the_stores_again() {
             world.inject_fault(Fault::TakeSnapshot);
             world.set_latency(NodeId::Replica(Slot(0)), NodeId::Store(2), 0);
             world.run_for(500)?;
-            recover_restored(world)?;
+            if next_coordinator != Slot(0) {
+                kill(world, vec![NodeId::Replica(Slot(0))], FAULT_DURATION_MS);
+                world.run_for(2000)?;
+            }
+            assert_eq!(recover_restored(world)?.chosen_slot, next_coordinator);
             keep_signing(world, 1500)?;
             let nodes = vec![NodeId::Replica(Slot(0))];
             // It reads the stores before it hears of a later log.

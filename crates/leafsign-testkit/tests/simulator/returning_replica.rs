@@ -152,17 +152,19 @@ fn release_0_3_forms_no_quorum_with_a_replica_that_missed_version_4() {
         let count_upgraded =
             |world: &World| world.list_statuses().filter(|it| it.cluster_version == 4).count();
         assert!(world.run_until(5000, |world| count_upgraded(world) > 0)?);
-        isolate(world, vec![nodes[2]], 1000);
+        kill(world, vec![nodes[2]], 60_000);
         keep_signing(world, 500)?;
-        assert_eq!(count_upgraded(world), 2);
         drop_frames_in_flight(world)?;
         kill(world, nodes[..2].to_vec(), 60_000);
         world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
         world.run_for(2000)?;
+        world.end_faults();
+        kill(world, nodes[..2].to_vec(), 60_000);
         let nodes = vec![nodes[1]];
         world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: true });
         install_release_0_3(world, Slot(1));
         assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
+        assert_eq!(count_upgraded(world), 0);
         Ok(())
     });
 }

@@ -1,18 +1,19 @@
 //! Restores whose data reaches the other replicas slowly.
 
-use leafsign_testkit::cluster::{Node, wait_until};
+use leafsign_testkit::cluster::{ClusterBuilder, Node, wait_until};
 use leafsign_testkit::faults::network::Network;
 
 use crate::backups_uploads::grow_archive;
+use crate::recovery_fixture::list_directory_stores;
 use crate::signing_fixture::{Fixture, create_builder};
 
 const RECOVER: &str = "leafsign recover --restored --yes --replace-admin-tokens";
 
 /// Restores a backup of 6 MB on one replica, and limits the loopback interface to 4 Mbit/s.
-fn start_restored_cluster() -> (Fixture, Network) {
+fn start_restored_cluster(builder: ClusterBuilder<'_>) -> (Fixture, Network) {
     let network = Network::enter_namespace();
     let options = "--params h10w2/h10w2 --hash sha256-192 --max-rate 10000";
-    let fixture = Fixture::start_with_key(create_builder().signer_count(1), options);
+    let fixture = Fixture::start_with_key(builder.signer_count(1), options);
     grow_archive(&fixture, 6);
     fixture.run_shell("leafsign cluster backup --output-directory backup");
     let cluster = &fixture.cluster;
@@ -30,8 +31,12 @@ fn start_restored_cluster() -> (Fixture, Network) {
     (fixture, network)
 }
 
+fn find_admin_token(output: &str) -> &str {
+    output.split_whitespace().find(|word| word.starts_with("leafsign_")).expect(output)
+}
+
 fn check_admin_token(fixture: &Fixture, output: &str) {
-    let token = output.split_whitespace().find(|word| word.starts_with("leafsign_")).expect(output);
+    let token = find_admin_token(output);
     fixture.run_shell("tc qdisc del dev lo root");
     fixture.cluster.wait_until_ready();
     fixture.run_shell(&format!("LEAFSIGN_TOKEN={token} leafsign team list"));
@@ -39,14 +44,29 @@ fn check_admin_token(fixture: &Fixture, output: &str) {
 
 #[test]
 fn restore_waits_for_the_copies_until_its_timeout() {
-    let (fixture, _network) = start_restored_cluster();
+    let (fixture, _network) = start_restored_cluster(create_builder());
     check_admin_token(&fixture, &fixture.run_shell(&format!("{RECOVER} --timeout 140")));
 }
 
 #[test]
 fn restore_that_times_out_prints_its_admin_token() {
-    let (fixture, _network) = start_restored_cluster();
+    let (fixture, _network) = start_restored_cluster(create_builder());
     let error =
         fixture.find_error(&format!("{RECOVER} --timeout 15")).expect("the copies take over 25 s");
     check_admin_token(&fixture, &error);
+}
+
+#[test]
+fn restore_finishes_with_any_two_stores_of_three() {
+    let directory = tempfile::tempdir().unwrap();
+    let builder = create_builder().reservation_stores(list_directory_stores(directory.path()));
+    let (fixture, _network) = start_restored_cluster(builder);
+    // It has the head of the only replica with a log.
+    let store = directory.path().join("0");
+    wait_until("a file replaces the store's directory", || {
+        std::fs::remove_dir_all(&store).and_then(|()| std::fs::write(&store, "")).ok()
+    });
+    let output = fixture.run_shell(&format!("{RECOVER} --stores-intact --timeout 140"));
+    let token = find_admin_token(&output);
+    fixture.run_shell(&format!("LEAFSIGN_TOKEN={token} leafsign team create restored"));
 }

@@ -1,4 +1,3 @@
 //! The README's known issues. Each test asserts the right behaviour, and is expected to fail.
 
-mod restores;
 mod status;
