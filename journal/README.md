@@ -131,7 +131,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A quoted request ID found the wrong binding](bug-quoted-request-id.md).
 - [Each new leader refilled the teams' rate limits](bug-rate-limit-refilled.md).
 - [A record that no replica had stopped catch-ups and restores](bug-record-lost-everywhere.md).
-- [A refill or a resumed restore left the ledger sealed](bug-recovery-does-not-end.md).
+- [A refill, a restore or a move did not end](bug-recovery-does-not-end.md).
+- [Faults stalled the upgrade from 0.2.0](bug-stalled-upgrade.md).
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).
 - [A replica discarded data that no peer could supply](bug-replica-discards-only-copy.md).

@@ -20,6 +20,10 @@ A model-made test of the first fix, on real processes, found three gaps:
 | `--nothing-lost` never ended the wait of a replica with an empty disk | Below version 4 it did not report its confirmation | It always does |
 | One rolled-back region beside a restarted, lagging replica needed the skip by time | Two rolled-back regions look the same | The status says so, and `--nothing-lost` asserts that it was one |
 
+A reading of the limits found a fourth, and the simulator reproduced it. A region returned to a snapshot with release 0.3.0, beside a replica that had not applied version 4, and the two committed a second history.
+Version 4 now waits for H13: `release_0_3_forms_no_quorum_with_a_replica_that_missed_version_4` forks with the mutant `OmitsReleaseExclusion`.
+Waiting for a later mark in every head is not enough, since the lagging replica's own log passes its mark. The upgrade now needs every store, and the return to 0.3.0 ends one write before the version rises.
+
 | rejected | why |
 |---|---|
 | Gate only the votes, or only the acknowledgements | The model forks. |
@@ -38,5 +42,6 @@ The simulator's random schedule rolls one store back, or recreates its heads aft
 Moves, joint membership, the operator's confirmation and the upgrade are not in the model.
 
 **Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed, since no running node can tell it from a short pause: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.
-A replica that returns to release 0.3.0 counts any majority, until every head holds an entry of version 4.
+While another store has a head that no later release has written, no release can stop a return to 0.3.0. Let that head's replica and the rolled-back one both run 0.3.0, and let the third region be down.
+Every byte that they can read is as in a history in which the third region failed at the snapshot, and there 0.3.0 elects a leader: `known_issue_waits_for_the_absent_replica_after_a_rollback_to_release_0_3`.
 A late write still recreates a head, which now counts as the rollback of that one store.

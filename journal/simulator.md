@@ -152,9 +152,9 @@ In 124 runs a store was rolled back unreported, and in 19 of them the resulting 
 Its failure, seed 50055818, is a stall. The election's jitter was seeded with `nonce ^ slot`, and a bootstrap's nonces are `n + slot`, so two slots had the same jitter and always campaigned in one millisecond.
 The higher ballot had the shorter log, and a clone had forked the third voter, so neither won. Each voter now has its own jitter.
 
-**The failure on 9c4771f is open.** In seed 60044805 a replica resumes from a snapshot while it coordinates a restore with `--take-over`, and the operator starts the restore again on another replica.
+**The failure on 9c4771f.** In seed 60044805 a replica resumes from a snapshot while it coordinates a restore with `--take-over`, and the operator starts the restore again on another replica.
 Judging by the log, the first attempt then draws a higher epoch, and claims the heads just after the second has committed. The ledger seals, and asks for another restore. No leaf is reused.
-The check was not widened for it. An attempt could instead end once it sees a claim that is newer than its request.
+The check was not widened for it. An attempt [now ends](bug-recovery-does-not-end.md) once it sees a claim that is newer than its request.
 
 A model-made second reading of the checks below found none that excuses a reused leaf with intact stores. One is too broad: any earlier fault of a link or a store sets `has_failed_store`,
 so a needless new ID during a move can excuse a restore. It is now [tracked per store and interval](simulator-exemptions.md).

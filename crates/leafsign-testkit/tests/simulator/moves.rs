@@ -296,6 +296,7 @@ fn names_the_coordinator_s_store_if_the_other_replicas_are_no_majority() {
             let reply = world.call_replica(Slot(0), request.clone())?;
             let cause = reply.expect_err("slot 0 has no head").to_string();
             assert!(cause.contains(expected) && cause.contains("store-3"), "{cause}");
+            world.run_for(200)?;
         }
         world.end_faults();
         recover_restored(world).map(drop)
