@@ -15,6 +15,7 @@ Dropping the attempt at a clock gap was rejected, since a short revert shows non
 ## Cost
 
 A restore that races with another one must be repeated, which the command does. A refill exits with 1 while a running replica cannot vote.
+A restore without one head waits up to 4.5 s for the peers to adopt theirs, since it could not confirm them afterwards.
 A restore must be repeated if its coordinator has no head, and stops before another replica has the first entry. A new store that is emptied during the fill needs `refill-stores`.
 
 ## Tests

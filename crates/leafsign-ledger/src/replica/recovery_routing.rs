@@ -213,13 +213,21 @@ impl Replica {
             return;
         }
         let Some(nodes) = self.create_node_report() else { return };
+        let statuses = self.peers.list_statuses(self.now.monotonic);
+        let peer_heads = statuses.filter_map(PeerStatus::find_owned_head).collect();
         let Self { phase: Phase::Recovering(cold_start), raft, marks, stores, now, .. } = self
         else {
             return;
         };
         let (log, objects) = (raft.get_log(), stores.get_objects());
-        match cold_start.advance_attempt(ColdStartContext { now: *now, log, marks, objects, nodes })
-        {
+        match cold_start.advance_attempt(ColdStartContext {
+            now: *now,
+            log,
+            marks,
+            objects,
+            nodes,
+            peer_heads,
+        }) {
             Some(ColdStartEvent::Answer(caller, result)) => {
                 self.answer_caller(caller, result, actions)
             }

@@ -59,8 +59,9 @@ impl Claim {
         self.vote.term.epoch
     }
 
-    pub fn has_leader_head(&self) -> bool {
-        self.vote.leader != create_unclaimed_id(self.vote.leader.slot, self.entropy)
+    /// Returns false if `voter` stands for a slot whose head is not claimed.
+    pub fn has_head(&self, voter: ReplicaId) -> bool {
+        voter != create_unclaimed_id(voter.slot, self.entropy)
     }
 }
 

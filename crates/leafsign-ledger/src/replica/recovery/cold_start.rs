@@ -24,7 +24,9 @@ use crate::reservations::{
     compute_store_ids,
 };
 use crate::state::{Decision, LedgerState};
-use crate::timing::{HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, OPERATOR_TIMEOUT, STEP_TIMEOUT};
+use crate::timing::{
+    HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
+};
 use crate::work::Caller;
 use crate::{ReplicaConfig, ReplicaError};
 
@@ -66,6 +68,8 @@ pub struct ColdStartContext<'a> {
     pub marks: &'a mut Marks,
     pub objects: &'a mut Objects,
     pub nodes: NodeReport,
+    /// The heads with which the answering peers can vote.
+    pub peer_heads: Vec<Head>,
 }
 
 #[derive(Debug)]
@@ -318,6 +322,12 @@ impl ColdStart {
                     Step::Confirming(claim, context.objects.get_next_sequence())
                 }
                 Step::Confirming(claim, sequence) => {
+                    if now + NODE_TIMEOUT < attempt.deadline
+                        && self.awaits_adoption(context, &claim)
+                    {
+                        self.stores.read_objects(now, context.objects, sequence, Duration::MAX);
+                        return Err(AttemptError::Pending);
+                    }
                     let (_, plan) = self.plan_attempt(attempt, context, sequence, Some(&claim))?;
                     return Ok(Some(self.finish_attempt(attempt, context, &claim, plan)));
                 }
@@ -325,6 +335,19 @@ impl ColdStart {
             };
             attempt.deadline = now + STEP_TIMEOUT;
         }
+    }
+
+    /// Returns whether a slot is unclaimed, and a peer has not adopted its claimed head yet. H10 then
+    /// needs that peer confirmed, and the epoch confirms only incarnations from before its first entry.
+    fn awaits_adoption(&self, context: &ColdStartContext<'_>, claim: &Claim) -> bool {
+        let voters = self.stores.list_voters(context.objects, claim);
+        let is_awaited = |id: &ReplicaId| {
+            claim.has_head(*id)
+                && id.slot != self.config.slot
+                && context.nodes.participants.iter().any(|report| report.id.slot == id.slot)
+                && context.peer_heads.iter().all(|head| (head.id, head.vote) != (*id, claim.vote))
+        };
+        !voters.iter().all(|id| claim.has_head(*id)) && voters.iter().any(is_awaited)
     }
 
     /// Returns the positions that no history of these stores can reach, now that a restore has claimed
@@ -449,7 +472,7 @@ impl ColdStart {
         let voting = participants
             .iter()
             .filter(|it| self.stores.find_claimable_head(context.objects, it.id.slot).is_some());
-        if !claim.has_leader_head()
+        if !claim.has_head(claim.vote.leader)
             && (needs_all_stores || !is_majority(voting.count(), *replica_count))
         {
             return Err(create_own_head_error(slot));
@@ -467,7 +490,7 @@ impl ColdStart {
         let new_epoch = NewEpoch {
             vote: claim.vote,
             head_address: claim
-                .has_leader_head()
+                .has_head(claim.vote.leader)
                 .then(|| self.config.get_store_layout().get_head_address(self.config.slot)),
             voters: self.stores.list_voters(context.objects, claim),
             previous: attempt.kept.as_ref().and_then(|kept| kept.get_last_mark()),
