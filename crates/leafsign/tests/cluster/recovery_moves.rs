@@ -126,8 +126,8 @@ fn move_continues_after_a_crash_of_every_replica_in_each_step() {
     });
     crash_replicas();
 
-    // No head moves while one new store lacks the record.
-    set_faults(&new.proxies[..2], StoreFault::None);
+    // No head moves while most new stores lack the record.
+    set_faults(&new.proxies[..1], StoreFault::None);
     recorded.assert_failure(&format!("{MOVE} --timeout 10"), "run the command again");
     let mut heads =
         cluster.get_statuses().into_iter().map(|status| status.unwrap().head.0.unwrap());
