@@ -2,9 +2,7 @@
 
 import random
 import re
-import subprocess
 import time
-from collections.abc import Callable
 from copy import copy
 from dataclasses import replace
 from functools import partial
@@ -97,14 +95,9 @@ class StalledMoves(StoreMoves, WrongAnswers):
         for store in self.cluster.stores:
             store.limit_head_writes(UNLIMITED)
 
-    def recover_as_advised(self, run_command: Callable[..., subprocess.CompletedProcess[str]]) -> None:
-        """A restore finishes even if the stalled head is its coordinator's."""
-        result = run_command()
-        self.history.expect_equal(f"exit status of {result.args} ({result.stderr[-400:]})", result.returncode, 0)
-
     def run_take_over_command(self) -> None:
         options = ("--restored", "--take-over", "--yes", "--timeout", 15)
-        self.recover_as_advised(partial(self.cluster.run_operator_command, None, "recover", *options))
+        self.cluster.run_operator_command(0, "recover", *options)
 
     def resume_teams(self) -> None:
         """A restore precedes this call, and so runs while the move is stalled."""
@@ -163,7 +156,7 @@ class StalledMoves(StoreMoves, WrongAnswers):
         self.roll_back(self.cluster.nodes, disks)
         self.refuse_recovery("--nothing-lost")
         time.sleep(1.5)
-        self.recover_as_advised(partial(self.run_recover_command, "--timeout", 15))
+        self.run_recover(0, "--timeout", 15)
         self.resume_teams()
         self.expect_finished_move(self.old_stores)
 

@@ -104,12 +104,7 @@ class WrongAnswers(Restores):
         self.roll_back(self.cluster.nodes, disks)
         time.sleep(2)
         expect_refusal(self.cluster, "--restored", "--yes")
-        if not self.run_recover(None, "--timeout", 15, "--stores-intact"):
-            # The replica with the highest log coordinates a restore, and needs its own head for that.
-            node = self.cluster.ledgers[store_index]
-            self.cluster.kill_nodes([node])
-            self.run_recover(0, "--timeout", 15, "--stores-intact", "--abandon-replica", node.name)
-            self.cluster.start_nodes([node])
+        self.run_recover(0, "--timeout", 15, "--stores-intact")
         self.cluster.stores[store_index].set_fault(StoreFault.NONE)
         self.resume_teams()
 

@@ -326,6 +326,8 @@ pub struct ReplicaStatus {
     pub head: Appended<Option<HeadStatus>>,
     /// While its log or its applier is stalled, `suspect_keys` is empty.
     pub stall: Appended<Option<StalledStage>>,
+    /// The mark in its head, or the default until its incarnation is confirmed. `None` from release 0.3.0.
+    pub acknowledged: Appended<Option<LogPosition>>,
 }
 
 /// A stage in which work has waited too long, without any of it finishing.

@@ -28,6 +28,8 @@ impl Replica {
         let mut voting_replicas: Vec<_> = ready.map(|status| status.disk.id.slot).collect();
         voting_replicas.sort_unstable();
         let heard = self.peers.list_known().filter(|peer| peer.is_heard(now) && !peer.is_delayed);
+        let acknowledged =
+            own.find_owned_head().and_then(|head| head.mark).filter(|_| self.raft.is_confirmed());
         ReplicaStatus {
             id: own.disk.id,
             role: own.role,
@@ -62,6 +64,9 @@ impl Replica {
             version: own.version,
             head: Appended(Some(self.stores.get_head_status())),
             stall: Appended(self.stalls.find_stalled_stage()),
+            acknowledged: Appended(Some(
+                acknowledged.map(|mark| mark.position).unwrap_or_default(),
+            )),
         }
     }
 

@@ -54,6 +54,12 @@ impl S3Server {
         format_store_url(self.address, &self.get_credentials_path(), prefix)
     }
 
+    /// Deletes every object below `prefix` at once.
+    pub fn empty_store(&self, prefix: &str) {
+        let removed = tempfile::tempdir_in(self.data_directory.parent().unwrap()).unwrap();
+        std::fs::rename(self.data_directory.join(BUCKET).join(prefix), removed.path()).unwrap();
+    }
+
     pub fn get_credentials_path(&self) -> PathBuf {
         self.directory.path().join("credentials")
     }

@@ -216,6 +216,26 @@ fn refills_one_store_after_another_without_a_pause() {
     recorded.assert_resumed(epoch);
 }
 
+/// The cluster is idle, so only the refill's own entry shows a replica that its head is gone.
+#[test]
+fn refill_returns_only_once_the_new_head_is_confirmed() {
+    let stores = Stores::start(3);
+    let recorded = stores.start_cluster();
+    for (slot, prefix) in ["a", "b", "c"].into_iter().enumerate().cycle().take(6) {
+        let get_status = || recorded.fixture.cluster.get_statuses().swap_remove(slot).unwrap();
+        let earlier_id = get_status().id;
+        set_faults(&stores.proxies, StoreFault::None);
+        stores.proxies[slot].set_fault(StoreFault::Slow(Duration::from_millis(100)));
+        stores.server.empty_store(prefix);
+        recorded.run_shell("leafsign cluster refill-stores");
+        let status = get_status();
+        assert!(
+            status.id != earlier_id && status.voting_replicas.contains(&status.id.slot),
+            "{status:?}"
+        );
+    }
+}
+
 #[test]
 fn moves_a_head_between_the_same_stores() {
     let directory = tempfile::tempdir().unwrap();

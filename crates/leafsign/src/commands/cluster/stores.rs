@@ -88,7 +88,7 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     print_stores(&operator, &advice, options).await
 }
 
-/// Waits until every store holds the record and every running replica votes, and lists the stores.
+/// Waits until every store holds the record and every running replica is a confirmed voter, and lists the stores.
 /// Until then, emptying another store would leave no majority of the heads.
 async fn print_stores(
     operator: &Operator,
@@ -99,18 +99,25 @@ async fn print_stores(
         !status.stores.is_empty()
             && status.stores.iter().all(|store| store.state == StoreState::Current)
     };
+    // A replica notices the loss of its head only when it writes the command's entry there.
+    let first = ClusterStatus::wait_until(operator, operator.timeout, is_filled).await;
+    ensure!(is_filled(&first), "not every reservation store holds the record\n{first}");
+    let applied =
+        first.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.applied?.position)).max();
     let has_heads = |status: &ClusterStatus| {
         let mut replicas = status.replicas.iter().filter_map(|row| row.status.as_ref());
-        replicas.all(|it| it.is_voter && it.head.0.as_ref().is_none_or(|head| head.error.is_none()))
+        replicas.all(|it| {
+            it.is_voter
+                && it.acknowledged.0.is_none_or(|position| Some(position) >= applied)
+                && it.head.0.as_ref().is_none_or(|head| head.error.is_none())
+        })
     };
-    let is_finished = |status: &ClusterStatus| is_filled(status) && has_heads(status);
-    let status = ClusterStatus::wait_until(operator, operator.timeout, is_finished).await;
-    ensure!(is_filled(&status), "not every reservation store holds the record\n{status}");
+    let status = ClusterStatus::wait_until(operator, operator.timeout, has_heads).await;
     ensure!(
         has_heads(&status),
         "every store holds the record, but not every replica votes yet\n{status}"
     );
-    let urls: Vec<_> = status.stores.iter().map(|store| store.url.as_str()).collect();
+    let urls: Vec<_> = first.stores.iter().map(|store| store.url.as_str()).collect();
     let document = serde_json::json!({ "reservation_stores": urls });
     print_result(options, &document, |_| {
         format!("The record is in every store:\n  {}{advice}", urls.join("\n  "))

@@ -247,6 +247,7 @@ mod tests {
             suspect_keys: Vec::new(),
             head: Default::default(),
             stall: Default::default(),
+            acknowledged: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {
