@@ -458,7 +458,7 @@ impl Replica {
             highest_commit,
             voters: has_comparable_heads.then(|| self.raft.get_log().get_members().clone()),
             lost_marks,
-            common_version: self.find_common_version(),
+            common_version: self.get_answering_version(),
         })
     }
 

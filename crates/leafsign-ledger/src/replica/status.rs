@@ -156,10 +156,16 @@ impl Replica {
 
     /// Returns the highest cluster version that every slot supports, if all answer.
     pub(super) fn find_common_version(&self) -> Option<u32> {
+        let peer_count = self.peers.list_statuses(self.now.monotonic).count();
+        (peer_count + 1 == usize::from(self.config.replica_count))
+            .then(|| self.get_answering_version())
+    }
+
+    /// Returns the highest cluster version that every answering replica supports.
+    pub(super) fn get_answering_version(&self) -> u32 {
         let statuses = self.peers.list_statuses(self.now.monotonic);
-        let versions = statuses.clone().map(|status| status.version.max_cluster_version);
-        let do_all_answer = statuses.count() + 1 == usize::from(self.config.replica_count);
-        do_all_answer.then(|| versions.fold(self.config.max_cluster_version, u32::min))
+        let versions = statuses.map(|status| status.version.max_cluster_version);
+        versions.fold(self.config.max_cluster_version, u32::min)
     }
 
     pub(super) fn create_cluster_view(&self) -> ClusterView {

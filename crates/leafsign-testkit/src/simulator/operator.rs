@@ -2,6 +2,7 @@
 //!
 //! While the stores are intact no answer may reuse a leaf, so a careless operator gives random ones.
 
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_ledger::storage::MemoryFileSystem;
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::operator::{
@@ -12,9 +13,11 @@ use leafsign_protocol::{Address, Appended, ConnectionId, Slot, encode};
 
 use super::call::{ADMIN_TOKEN, Answer, Request};
 use super::clock::Clock;
+use super::fault_kinds::Fault;
+use super::network::NodeId;
 use super::operator_state::{Reply, open_backup};
 use super::report::{Property, Violation, ensure};
-use super::settings::choose;
+use super::settings::{Build, choose};
 use super::workload::{MAIN_KEY, TEAM, create_key_request};
 use super::world::World;
 
@@ -222,6 +225,10 @@ impl World {
 
     /// Tries each allowed recovery of a sealed ledger once, the cheapest first, with true assertions.
     pub(super) fn recover_ledger(&mut self, may_restore: bool) -> Result<(), Violation> {
+        if std::mem::take(&mut self.operator.needs_upgrade) {
+            self.finish_upgrade();
+            return Ok(());
+        }
         self.operator.is_asserting = !self.operator.is_careless;
         let causes = self.checker.causes;
         let needs_refill = (causes.are_stores_lost && causes.has_damaged_stores)
@@ -249,6 +256,16 @@ impl World {
         }
         self.operator.is_asserting = false;
         Ok(())
+    }
+
+    fn finish_upgrade(&mut self) {
+        for slot in self.list_slots() {
+            let build = self.get_replica(NodeId::Replica(slot)).build;
+            if build.max_cluster_version < CLUSTER_VERSION {
+                let build = Build { max_cluster_version: CLUSTER_VERSION, ..build };
+                self.inject_fault(Fault::InstallBuild { slot, build });
+            }
+        }
     }
 
     /// Notes a committed restore, after which any replica may discard its history.
@@ -356,7 +373,11 @@ impl World {
                     self.run_for(RETRY_INTERVAL_MS)?;
                     self.choose_running_slot()
                 }
-                reply => return Ok((slot, reply)),
+                reply => {
+                    self.operator.needs_upgrade |= matches!(&reply, Err(OperatorError::Refused(cause))
+                        if cause.contains("Restart every replica on this release"));
+                    return Ok((slot, reply));
+                }
             };
         }
     }

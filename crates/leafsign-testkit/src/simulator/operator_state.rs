@@ -21,6 +21,8 @@ pub struct Operator {
     pub works_on_copies: bool,
     /// Set while a command with a true assertion runs; nothing is rolled back meanwhile.
     pub is_asserting: bool,
+    /// A recovery was refused because a replica runs an earlier release.
+    pub needs_upgrade: bool,
     /// A restore may have claimed the stores, and none has been committed since.
     pub has_unfinished_restore: bool,
     /// Every set of stores that a configuration has named; the last is the current one.

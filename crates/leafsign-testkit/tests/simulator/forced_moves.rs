@@ -4,7 +4,7 @@ use leafsign_ledger::reservations::ObjectName;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    Fault, MAIN_KEY, NodeId, Property, Settings, World, run_scenario,
+    Build, Fault, MAIN_KEY, NodeId, Property, Settings, World, run_scenario,
 };
 
 use crate::interrupted_moves::stall_fill;
@@ -161,15 +161,19 @@ fn leave_failed_stores(world: &mut World, start_epoch: Scenario) -> Outcome<bool
     Ok(world.is_record_retired(0))
 }
 
+fn assert_retires_stores(settings: Settings, start_epoch: Scenario) {
+    let mut is_refused = false;
+    let report = run_scenario(0, settings, |world| {
+        assert!(leave_failed_stores(world, start_epoch)?, "store 0 is not retired");
+        is_restore_refused(world, 0).map(|it| is_refused = it)
+    });
+    assert_eq!((is_refused, report.violation), (true, None));
+}
+
 #[test]
 fn cold_start_on_other_stores_retires_the_earlier_ones() {
     for start_epoch in [refill_stores, skip_by_time] {
-        let mut is_refused = false;
-        let report = run_scenario(0, create_settings(), |world| {
-            assert!(leave_failed_stores(world, start_epoch)?);
-            is_restore_refused(world, 0).map(|it| is_refused = it)
-        });
-        assert_eq!((is_refused, report.violation), (true, None));
+        assert_retires_stores(create_settings(), start_epoch);
     }
 }
 
@@ -209,16 +213,43 @@ fn known_issue_restore_retires_a_destination_that_no_store_names() {
     assert!(is_retired, "known issue: nothing names the destination of a lost move");
 }
 
+/// Restarts the first `replica_count` replicas on this release, and stops the others if `stops_others`.
+fn upgrade_replicas(world: &mut World, replica_count: usize, stops_others: bool) -> Outcome {
+    if stops_others {
+        kill(world, list_replicas(world).split_off(replica_count), 15_000);
+    }
+    for slot in world.list_slots().into_iter().take(replica_count) {
+        world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
+    }
+    world.run_for(3000)
+}
+
 #[test]
-#[should_panic(expected = "known issue: a cold start before cluster version 4 retires no store")]
-fn known_issue_cold_start_of_older_data_retires_the_stores_that_it_leaves() {
-    let (settings, mut is_retired) = (Settings { first_version: 3, ..create_settings() }, None);
-    let report = run_scenario(0, settings, |world| {
-        leave_failed_stores(world, refill_stores).map(|it| is_retired = Some(it))
+fn cold_start_of_older_data_retires_the_stores_that_it_leaves() {
+    let scenarios: [Scenario; 3] = [
+        |world| upgrade_replicas(world, 3, false).and_then(|()| refill_stores(world)),
+        |world| upgrade_replicas(world, 2, true).and_then(|()| refill_stores(world)),
+        |world| upgrade_replicas(world, 2, true).and_then(|()| skip_by_time(world)),
+    ];
+    for start_epoch in scenarios {
+        assert_retires_older_stores(start_epoch);
+    }
+}
+
+#[test]
+fn cold_start_leaves_no_stores_beside_a_replica_of_an_earlier_release() {
+    assert_retires_older_stores(|world| {
+        upgrade_replicas(world, 2, false)?;
+        // An upgraded replica has the highest log, and so coordinates.
+        world.inject_fault(Fault::EraseDisks(list_replicas(world).split_off(2)));
+        let request = OperatorRequest::RefillStores { are_stores_lost: true };
+        world.run_for(3000)?;
+        assert_refused(world.call_coordinator(request)?.1, "Restart every replica on this release");
+        upgrade_replicas(world, 3, false)?;
+        refill_stores(world)
     });
-    assert_eq!(report.violation, None);
-    assert!(
-        is_retired.unwrap(),
-        "known issue: a cold start before cluster version 4 retires no store"
-    );
+}
+
+fn assert_retires_older_stores(start_epoch: Scenario) {
+    assert_retires_stores(Settings { first_version: 3, ..create_settings() }, start_epoch);
 }

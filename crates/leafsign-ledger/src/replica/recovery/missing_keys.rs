@@ -64,8 +64,6 @@ pub fn create_freeze(state: &LedgerState, key_index: KeyIndex) -> Change {
         operation_id: 0,
         credential_id: None,
         event: AdminEvent::SetKeyFrozen { key_index, is_frozen: true },
-        description: format!(
-            "restore: freeze key {name}, which may share its seed with another key"
-        ),
+        description: format!("freeze key {name}, which may share its seed with another key"),
     }
 }

@@ -119,6 +119,11 @@ pub enum RecoveryError {
         "the new epoch's first entry, which lists every key, has {0} bytes; the log takes up to {MAX_DECISION_BYTES}"
     )]
     EntryTooLong(usize),
+    #[error(
+        "this recovery must retire the stores {0}, which a replica of an earlier release cannot do. Restart \
+         every replica on this release, and run the command again"
+    )]
+    RetirementNeedsUpgrade(String),
 }
 
 #[derive(Clone, Debug)]
@@ -208,6 +213,12 @@ pub fn plan_recovery(
         check_replicas(nodes, request)?;
     }
 
+    let (layout, earlier) = (config.get_store_layout(), state.extension.placement.as_deref());
+    let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
+    earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
+    store_commands.enter_stores(&layout);
+    let version = choose_version(nodes, state, recovery, &store_commands.unretired_urls, config)?;
+
     let mut record = collect_ceilings(report, state);
     let bounds = match recovery {
         Recovery::Refill => Vec::new(),
@@ -218,8 +229,10 @@ pub fn plan_recovery(
         absent_keys.iter().map(|key| (key.id, key.ceiling)).collect();
     let missing_keys = restore.map(|request| list_missing_keys(state, request, absent_keys));
     let missing_keys = missing_keys.unwrap_or_default();
-    let frozen_keys = restore.map(|_| list_seed_sharing_keys(state, &missing_keys));
-    let frozen_keys = frozen_keys.unwrap_or_default();
+    let frozen_keys = match restore.is_some() || version >= EXTENSION_4_VERSION {
+        true => list_seed_sharing_keys(state, &missing_keys),
+        false => Vec::new(),
+    };
     let get_name = |key_index: &KeyIndex| state.get_key(*key_index).identity.name.to_string();
     let description = RecoveryPlan {
         epoch,
@@ -256,7 +269,6 @@ pub fn plan_recovery(
         actor: "operator".into(),
         description: format!("{action} (epoch {epoch})"),
     };
-    let (layout, earlier) = (config.get_store_layout(), state.extension.placement.as_deref());
     // Only a higher generation retires the stores that this start leaves.
     let is_outranked = |generation: &u64| {
         let earlier = earlier.filter(|it| !trusts_stores && it.generation >= *generation);
@@ -275,11 +287,6 @@ pub fn plan_recovery(
     let freezes = frozen_keys.into_iter().map(|key_index| create_freeze(state, key_index));
     let changes = kept.protective_changes.iter().cloned().chain(freezes);
     decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
-    // Only version 4 can log what a restore covers, so a restore does not wait for its leader to raise it.
-    let common_version = nodes.common_version.filter(|_| restore.is_some()).unwrap_or(0);
-    let version = (header.get_entry_version())
-        .max(config.max_cluster_version.min(HEADS_VERSION))
-        .max(common_version.min(EXTENSION_4_VERSION));
     if version >= HEADS_VERSION {
         let placement = StorePlacement { layout: layout.clone(), generation, pending_move: None };
         decisions.push(Decision::RaiseVersion { cluster_version: version });
@@ -288,9 +295,6 @@ pub fn plan_recovery(
         decisions.extend(restore.map(|_| Decision::SetCoveredPosition(covered_position)));
     }
     if version >= EXTENSION_4_VERSION {
-        let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
-        earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
-        store_commands.enter_stores(&layout);
         decisions.push(Decision::SetStoreCommands(Box::new(store_commands)));
         let coverage = restore.map(|request| {
             compute_coverage(report, kept, request, is_time_skip.then_some(skip_start_ms))
@@ -318,6 +322,28 @@ pub fn plan_recovery(
     };
     let (creates_records, needs_all_stores) = (!trusts_stores, restore.is_none());
     Ok(Plan { decisions, version, description, record, creates_records, needs_all_stores })
+}
+
+/// Returns the cluster version of the new epoch. Only version 4 can log what a restore covers, and the
+/// `unretired_urls`. Their records would allow a restore, so for them it waits for no missing replica.
+fn choose_version(
+    nodes: &NodeReport,
+    state: &LedgerState,
+    recovery: &Recovery,
+    unretired_urls: &[String],
+    config: &ReplicaConfig,
+) -> Result<u32, RecoveryError> {
+    let version =
+        state.header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
+    let raised_version = version.max(config.max_cluster_version.min(EXTENSION_4_VERSION));
+    let can_raise = raised_version <= version.max(nodes.common_version);
+    let do_all_answer = nodes.participants.len() == usize::from(nodes.replica_count);
+    match unretired_urls {
+        [] if can_raise && do_all_answer && recovery.is_restore() => Ok(raised_version),
+        [] => Ok(version),
+        _ if can_raise => Ok(raised_version),
+        urls => Err(RecoveryError::RetirementNeedsUpgrade(urls.join(", "))),
+    }
 }
 
 /// Checks the conditions of `recovery`, and returns whether it relies on the stores' ceilings.

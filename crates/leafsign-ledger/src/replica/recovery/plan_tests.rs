@@ -54,7 +54,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         highest_commit: None,
         voters: None,
         lost_marks: Vec::new(),
-        common_version: None,
+        common_version: 0,
     }
 }
 

@@ -47,8 +47,8 @@ pub struct NodeReport {
     pub voters: Option<Arc<Members>>,
     /// The answers of the histories that this log lacks.
     pub lost_marks: Vec<AnsweredMark>,
-    /// The highest cluster version that every slot supports, if all answer.
-    pub common_version: Option<u32>,
+    /// The highest cluster version that every answering replica supports.
+    pub common_version: u32,
 }
 
 /// The stores that answer, by what they hold.
