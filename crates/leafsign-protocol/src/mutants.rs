@@ -20,6 +20,8 @@ pub enum Mutant {
     IgnoresReceipt,
     /// R1: a signer uses a binding without raising its mark.
     BindsBeforeRaisingMark,
+    /// R3: restarted replicas elect a leader in the next term, which a lost history may have had.
+    RepeatsTerm,
     /// R4: a receipt drops the keys that the restored backup lacks.
     DropsAbsentKeysFromReceipt,
     /// P3: a wrong stored leaf takes its whole subtree with it.

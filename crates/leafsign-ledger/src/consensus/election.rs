@@ -35,6 +35,8 @@ pub(super) struct Election {
     /// Whether `waiting_since` is the time at which the head stored a vote.
     has_stored_vote: bool,
     vote_latency: Duration,
+    /// The wall time, while a campaign must take its term from it (R3).
+    campaign_time_ms: Option<u64>,
     /// The last frame from the leader of the vote, until [`Output::CutOff`].
     leader_heard_at: Option<Duration>,
     campaign_count: u32,
@@ -80,6 +82,7 @@ impl Election {
             waiting_since: now,
             has_stored_vote: false,
             vote_latency: Duration::ZERO,
+            campaign_time_ms: None,
             leader_heard_at: None,
             campaign_count: 0,
             successor: None,
@@ -144,6 +147,12 @@ impl Raft {
     /// Sets how long the other voters take to write their heads.
     pub fn set_vote_latency(&mut self, latency: Duration) {
         self.election.vote_latency = latency;
+    }
+
+    /// With `wall_time_ms`, a campaign's term is at least the age of its epoch in milliseconds. It then
+    /// exceeds every term of a history that a rollback of the heads has lost.
+    pub fn set_campaign_time(&mut self, wall_time_ms: Option<u64>) {
+        self.election.campaign_time_ms = wall_time_ms.filter(|_| !is_mutant!(RepeatsTerm));
     }
 
     /// Returns whether this replica leads, is a candidate, or is the leader's successor.
@@ -233,7 +242,10 @@ impl Raft {
         // A log that lacks its own head's mark can still hold every commit, as the others' votes show.
         let is_granted = |id| election.pre_votes.contains(&id) && (id != self.id || is_intact);
         if self.log.get_members().has_quorum(is_granted) {
-            let ballot = get_next_ballot(election.highest_pre_vote, self.id);
+            let mut ballot = get_next_ballot(election.highest_pre_vote, self.id);
+            let Term { epoch, number } = ballot.term;
+            let age_ms = election.campaign_time_ms.unwrap_or(0).saturating_sub(epoch.number);
+            ballot.term.number = number.max(age_ms);
             self.cast_vote(now, ballot);
         }
     }

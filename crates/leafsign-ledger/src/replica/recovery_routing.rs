@@ -102,6 +102,14 @@ impl Replica {
         }
     }
 
+    /// Returns whether this replica is in a majority with continuous uptime, which knows every term
+    /// that has had a leader.
+    pub(super) fn has_surviving_majority(&self) -> bool {
+        let peers = self.peers.list_statuses(self.now.monotonic);
+        let peer_count = peers.filter(|status| status.disk.has_continuous_uptime).count();
+        self.gate.has_continuous_uptime() && is_majority(peer_count + 1, self.config.replica_count)
+    }
+
     /// Returns why the ledger is sealed, as the replica with the highest log sees it.
     pub(super) fn find_seal_cause(&self) -> Option<SealCause> {
         let coordinator = self.diagnosis.map(|_| self.choose_coordinator());

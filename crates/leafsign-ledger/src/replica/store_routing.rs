@@ -33,6 +33,8 @@ impl Replica {
             excludes_release_0_3: self.must_exclude_release_0_3(),
         });
         self.route_head_event(event);
+        let campaign_time_ms = (!self.has_surviving_majority()).then_some(self.now.wall_time_ms);
+        self.raft.set_campaign_time(campaign_time_ms);
         if let HeadAccess::Contested(head) = self.stores.get_head_access()
             && !self.raft.is_last_head(&head)
         {

@@ -9,8 +9,10 @@ use std::collections::BTreeSet;
 use leafsign_protocol::{Ballot, LogPosition, Mark};
 use serde::{Deserialize, Serialize};
 
-/// Of ranges, and of marks. Forgetting one loses evidence, and never creates any.
+/// Of marks, of ranges of failovers, and of other ranges. Forgetting one loses evidence, and never creates any.
 const MAX_ITEM_COUNT: usize = 64;
+/// After a restart of most replicas, the term rises by at least the milliseconds of an election timeout.
+const MAX_FAILOVER_TERM_COUNT: u64 = 32;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -28,18 +30,35 @@ pub struct SkippedRange {
     pub is_time_skip: bool,
 }
 
+impl SkippedRange {
+    fn is_failover(&self) -> bool {
+        let (first, last) = (self.previous.term, self.ballot.term);
+        first.epoch == last.epoch && last.number.abs_diff(first.number) <= MAX_FAILOVER_TERM_COUNT
+    }
+}
+
 impl Lineage {
+    /// A failover evicts no range of a restart or a restore, in which a lost history has its marks.
     pub fn add_range(&mut self, range: SkippedRange) {
-        extend_bounded(&mut self.ranges, [range]);
+        if self.ranges.insert(range) {
+            let mut ranges =
+                self.ranges.iter().filter(|it| it.is_failover() == range.is_failover());
+            if let Some(oldest) = ranges.nth_back(MAX_ITEM_COUNT).copied() {
+                self.ranges.remove(&oldest);
+            }
+        }
     }
 
     pub fn add_mark(&mut self, mark: Mark) {
-        extend_bounded(&mut self.marks, [mark]);
+        self.marks.insert(mark);
+        if self.marks.len() > MAX_ITEM_COUNT {
+            self.marks.pop_first();
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
-        extend_bounded(&mut self.ranges, other.ranges.iter().copied());
-        extend_bounded(&mut self.marks, other.marks.iter().copied());
+        other.ranges.iter().for_each(|range| self.add_range(*range));
+        other.marks.iter().for_each(|mark| self.add_mark(*mark));
     }
 
     /// Returns the range by which a committed entry at `position` proves a rollback of the stores.
@@ -75,13 +94,6 @@ impl Lineage {
     }
 }
 
-fn extend_bounded<T: Ord>(set: &mut BTreeSet<T>, items: impl IntoIterator<Item = T>) {
-    set.extend(items);
-    while set.len() > MAX_ITEM_COUNT {
-        set.pop_first();
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use leafsign_protocol::Term;
@@ -105,6 +117,15 @@ mod tests {
         (0..=MAX_ITEM_COUNT as u8).for_each(|it| lineage.add_range(create_range((it, 1), it + 1)));
         assert_eq!(lineage.find_contradiction(create_position((0, 2))), None);
         assert!(lineage.find_contradiction(create_position((1, 2))).is_some());
+    }
+
+    #[test]
+    fn failovers_do_not_evict_the_range_of_a_restart() {
+        let mut lineage = Lineage::default();
+        lineage.add_range(create_range((0, 1), 100));
+        (100..250).for_each(|it| lineage.add_range(create_range((it, 1), it + 1)));
+        assert!(lineage.find_contradiction(create_position((1, 2))).is_some());
+        assert_eq!(lineage.ranges.len(), MAX_ITEM_COUNT + 1);
     }
 
     proptest! {

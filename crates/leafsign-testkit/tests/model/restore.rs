@@ -191,12 +191,16 @@ mod lineage {
         entry_count: 3,
         election_count: 3,
         restore_count: 2,
+        has_advancing_clock: false,
         includes_repeated_ballots: false,
     };
 
     crate::define_model_tests! {
         LineageModel;
-        safe: [(TWO_RESTORES)]
+        safe: [
+            (TWO_RESTORES),
+            (Config { has_advancing_clock: true, includes_repeated_ballots: true, ..TWO_RESTORES })
+        ]
         counterexamples: [
             shows_limit_of_a_repeated_ballot:
                 (Config { includes_repeated_ballots: true, ..TWO_RESTORES }) => SEALS,

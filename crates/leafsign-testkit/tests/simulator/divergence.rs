@@ -3,6 +3,7 @@
 //! The simulator exempts a run after such a denial, so each test checks its result outside the run.
 
 use leafsign_protocol::admin::KeyStatus;
+use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{Cut, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
 
@@ -239,10 +240,14 @@ fn distrusts_stores_whose_history_skipped_the_kept_entries() {
     assert_records_prove_divergence(LOST_BACKUP, false, 600_000);
 }
 
-/// The kept entries have the higher term, so only the hash in the lineage shows the other history.
+/// With the mutant, as with old clocks, the kept entries have the higher term, so only the hash in the
+/// lineage shows the other history.
 #[test]
 fn suspects_keys_if_the_kept_entries_lack_a_mark_of_the_stores() {
-    assert_records_prove_divergence(LOST_BACKUP, true, 600_000);
+    for mutant in [Some(Mutant::RepeatsTerm), None] {
+        ACTIVE_MUTANT.set(mutant);
+        assert_records_prove_divergence(LOST_BACKUP, true, 600_000);
+    }
 }
 
 #[test]
@@ -313,22 +318,55 @@ fn freezes_keys_when_only_a_replica_proves_the_lost_history() {
     assert_eq!(list_suspect_names(&statuses), [MAIN_KEY]);
 }
 
-/// The restore keeps neither history, and the one of the stores reaches the position of the lost mark.
-#[test]
-#[should_panic(expected = "known issue: a restore covers a lost mark of a repeated ballot")]
-fn known_issue_seals_on_a_lost_mark_whose_position_the_stores_repeated() {
-    let is_sealed = run_to_result(|world| {
+/// Runs `continue_snapshot` twice, and `WITNESS` sees only the first history. The second one is longer,
+/// and a restore keeps neither. Returns whether `WITNESS` then seals the ledger.
+fn is_sealed_after_two_histories(continue_snapshot: Scenario) -> bool {
+    run_to_result(|world| {
         world.inject_fault(Fault::TakeSnapshot);
-        world.run_for(2000)?;
+        kill(world, vec![WITNESS], 500);
+        continue_snapshot(world)?;
+        append_entries(world, 20)?;
         kill(world, vec![WITNESS], 30_000);
-        drop_frames_in_flight(world)?;
-        world.inject_fault(Fault::RestoreDisks { nodes: world.list_stores(), snapshot: 0 });
-        let nodes = [list_replicas(world), vec![NodeId::Signer(0)]].concat();
-        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
-        world.run_for(10_000)?;
+        continue_snapshot(world)?;
+        append_entries(world, 40)?;
         restore_with_intact_stores(world, 0)?.expect("nothing shows the rollback");
         world.run_for(25_000)?;
         Ok(world.find_seal().is_some())
+    })
+}
+
+/// A signature would end the run at the first reused leaf.
+fn append_entries(world: &mut World, entry_count: usize) -> Outcome {
+    (0..entry_count).try_for_each(|_| {
+        get_key_status(world, MAIN_KEY)?;
+        world.run_for(100)
+    })
+}
+
+fn restore_disks(world: &mut World) -> Outcome {
+    drop_frames_in_flight(world)?;
+    let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
+    world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+    wait_for_seal(world)?;
+    recover_nothing_lost(world)
+}
+
+#[test]
+fn seals_on_a_lost_mark_whose_position_the_stores_repeated() {
+    for mutant in [Some(Mutant::RepeatsTerm), None] {
+        ACTIVE_MUTANT.set(mutant);
+        assert_eq!(is_sealed_after_two_histories(restore_disks), mutant.is_none(), "{mutant:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore covers a lost mark of a repeated ballot")]
+fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
+    let is_sealed = is_sealed_after_two_histories(|world| {
+        drop_frames_in_flight(world)?;
+        let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 60_000 });
+        Ok(())
     });
     assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }

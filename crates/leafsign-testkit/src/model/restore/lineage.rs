@@ -17,6 +17,8 @@ pub struct Config {
     pub entry_count: u8,
     pub election_count: u8,
     pub restore_count: u8,
+    /// Whether the clocks go on across the rollback, so that the next election takes its term from them.
+    pub has_advancing_clock: bool,
     /// Whether [`SEALS`] also applies to a lost mark whose ballot the stores' history has repeated.
     /// Only a kept log can compare the hashes of two entries with one position.
     pub includes_repeated_ballots: bool,
@@ -119,7 +121,9 @@ impl Protocol for State {
             }
             Action::Elect => {
                 self.election_count += 1;
-                let ballot = (head.ballot.0, head.ballot.1 + 1);
+                let uses_clock = self.is_stopped && model.config.has_advancing_clock;
+                let min_term = if uses_clock { self.get_time() } else { 0 };
+                let ballot = (head.ballot.0, min_term.max(head.ballot.1 + 1));
                 self.append_entry(ballot);
                 self.stores.ranges.push((head.get_position(), ballot));
                 self.stores.marks.push(self.stores.head);
@@ -166,9 +170,12 @@ impl Stores {
 }
 
 impl State {
+    fn get_time(&self) -> u8 {
+        self.entry_count + self.election_count + self.restore_count
+    }
+
     fn append_entry(&mut self, ballot: (u8, u8)) {
-        let hash = self.entry_count + self.election_count + self.restore_count;
-        let mark = Mark { ballot, index: self.log.len() as u8, hash };
+        let mark = Mark { ballot, index: self.log.len() as u8, hash: self.get_time() };
         self.log.push(mark);
         self.stores.bounded_entries.push(mark);
         (self.stores.head, self.is_stopped) = (mark, false);
