@@ -9,10 +9,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+/// The holder of the operator's certificates.
+pub const OPERATOR_NAME: &str = "operator";
 /// In hexadecimal digits.
 const HOLDER_PREFIX_LEN: usize = 16;
 const ISSUE_TIME_LEN: usize = 12;
@@ -67,6 +70,18 @@ impl RevokedCertificates {
             })
     }
 
+    /// Like [`Self::contains`], also for a serial number of release 0.3.0, which does not name its holder.
+    pub fn contains_issued(&self, id: &CertificateId, name: &str, issue_time_ms: u64) -> bool {
+        let holder_id = CertificateId::new(id.generation, name, issue_time_ms, [0; 6]);
+        let has_holder = holder_id.parse_issue_time_ms(&id.serial_number).is_some();
+        self.contains(id) || !has_holder && self.contains(&holder_id)
+    }
+
+    /// An `id` of release 0.3.0 has no issue time, and precedes every revocation by name.
+    pub fn contains_operator(&self, id: &CertificateId) -> bool {
+        self.contains_issued(id, OPERATOR_NAME, 0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.generation == 0 && self.serial_numbers.is_empty()
     }
@@ -79,6 +94,15 @@ impl RevokedCertificates {
             self.serial_numbers.extend(other.serial_numbers.iter().cloned());
         }
         is_same_authority
+    }
+
+    /// Adds these revocations to `authorities`, which has one element per authority.
+    pub fn merge_into(&self, authorities: &mut Arc<[Self]>) {
+        let mut merged = authorities.to_vec();
+        if !merged.iter_mut().any(|known| known.merge(self)) {
+            merged.push(self.clone());
+        }
+        *authorities = merged.into();
     }
 }
 

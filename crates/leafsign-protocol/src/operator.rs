@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::TokenRole;
 use crate::audit::AuditHead;
-pub use crate::certificates::{CertificateId, RevokedCertificates};
+pub use crate::certificates::{CertificateId, OPERATOR_NAME, RevokedCertificates};
 use crate::links::LinkStatus;
 use crate::signer::Readiness;
 use crate::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::admin::{AdminReply, AdminRequest, TokenRole};
+use crate::certificates::RevokedCertificates;
 use crate::{
     Appended, Attributes, Epoch, ExpectedKey, FencingToken, Mark, MessageDigest, Priority, Refusal,
     SessionId, Slot, TeamId, TokenHash, TreeId, TreeLeafIndex,
@@ -235,6 +236,8 @@ pub struct HeartbeatReply {
     pub has_version_4: Appended<bool>,
     /// The wall time of the latest applied entry.
     pub ledger_time_ms: Appended<Option<u64>>,
+    /// Those of the log, one element per authority. Empty if this connection has had them.
+    pub revocations: Appended<Vec<RevokedCertificates>>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]

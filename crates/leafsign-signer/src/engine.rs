@@ -14,7 +14,7 @@ use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::operation::CallIdentity;
-use leafsign_protocol::signer::{ReplicaFrame, SignRequest};
+use leafsign_protocol::signer::{ReplicaFrame, ReplicaMessage, SignRequest};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link};
 use parking_lot::Mutex;
@@ -42,6 +42,7 @@ const MAX_INLINE_REPLY_BYTES: usize = 4 << 10;
 
 pub(crate) struct Engine {
     state: Mutex<State>,
+    credentials: Arc<Credentials>,
     pub links: Vec<Link>,
     pub pool: Pool<SignTask>,
     pub polls: PollQueue,
@@ -121,6 +122,7 @@ impl Engine {
                 )
             };
             Self {
+                credentials: credentials.clone(),
                 state: State {
                     core,
                     callers: HashMap::new(),
@@ -230,8 +232,13 @@ impl Engine {
     }
 
     fn decode_frame(&self, slot: Slot, frame: &Bytes) {
-        match leafsign_protocol::decode(frame) {
-            Ok(frame) => self.handle_input(Input::Frame { slot, frame }),
+        match leafsign_protocol::decode::<ReplicaFrame>(frame) {
+            Ok(frame) => {
+                if let ReplicaMessage::Heartbeat(reply) = &frame.message {
+                    reply.revocations.0.iter().for_each(|it| self.credentials.add_revocations(it));
+                }
+                self.handle_input(Input::Frame { slot, frame })
+            }
             Err(error) => tracing::warn!(%slot, %error, "ignoring a frame"),
         }
     }

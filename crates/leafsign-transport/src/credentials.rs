@@ -119,7 +119,8 @@ impl CredentialsError {
 }
 
 impl SavedRevocations {
-    /// A replica replaces a damaged file, since the ledger has its contents. A signer has no copy.
+    /// A replica replaces a damaged file, since the ledger has its contents. A signer would trust a
+    /// revoked replica until it reaches another.
     fn load(data_dir: &Path, role: Role) -> Result<Self, CredentialsError> {
         let path = data_dir.join(REVOCATIONS_FILE);
         let revocations = match (load_revocations(&path), role) {
@@ -223,6 +224,11 @@ impl Credentials {
     /// Adds those of `revocations` that belong to the authority of `tls.ca_file`, within a second.
     pub fn set_logged_revocations(&self, revocations: Arc<[RevokedCertificates]>) {
         *self.logged_revocations.lock() = revocations;
+    }
+
+    /// Like [`Self::set_logged_revocations`], and keeps the earlier ones, which a lagging replica lacks.
+    pub fn add_revocations(&self, added: &RevokedCertificates) {
+        added.merge_into(&mut self.logged_revocations.lock());
     }
 
     /// Returns the revocations in force.

@@ -76,11 +76,7 @@ impl CertificateInfo {
     }
 
     pub fn is_revoked(&self, revoked: &RevokedCertificates) -> bool {
-        let id = self.get_id();
-        // The serial numbers of release 0.3.0 do not name their holder.
-        let holder_id = CertificateId::new(self.generation, &self.name, self.issue_time_ms, [0; 6]);
-        let has_holder = holder_id.parse_issue_time_ms(&id.serial_number).is_some();
-        revoked.contains(&id) || !has_holder && revoked.contains(&holder_id)
+        revoked.contains_issued(&self.get_id(), &self.name, self.issue_time_ms)
     }
 
     /// Parses `certificate`, which must name exactly one role.

@@ -135,14 +135,22 @@ impl Replica {
             OperatorRequest::PlanRestore(request) => {
                 return self.request_recovery(
                     caller,
-                    Recovery::Restore { request, is_dry_run: true },
+                    Recovery::Restore {
+                        request,
+                        is_dry_run: true,
+                        certificate: certificate.into(),
+                    },
                     actions,
                 );
             }
             OperatorRequest::PrepareRestore(request) => {
                 return self.request_recovery(
                     caller,
-                    Recovery::Restore { request, is_dry_run: false },
+                    Recovery::Restore {
+                        request,
+                        is_dry_run: false,
+                        certificate: certificate.into(),
+                    },
                     actions,
                 );
             }

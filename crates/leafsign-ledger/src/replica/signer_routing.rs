@@ -183,6 +183,8 @@ impl Replica {
             Ok(new_jobs) => new_jobs,
             Err(error) => return self.stop(Err(error), actions),
         };
+        let revocations = self.get_logged_revocations().clone();
+        let has_revocations = self.signers.has_revocations(to, &revocations);
         let reply = HeartbeatReply {
             counter,
             readiness,
@@ -198,6 +200,7 @@ impl Replica {
             backlog_ms: Appended(convert_to_millis(self.get_backlog_delay())),
             has_version_4: Appended(self.summary.header.has_version_4()),
             ledger_time_ms: Appended(Some(self.summary.header.clock.wall_time_ms)),
+            revocations: Appended(if has_revocations { Vec::new() } else { revocations.to_vec() }),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);
         let clock_offset_ms = self.find_clock_offset(evidence.wall_time_ms);
@@ -208,6 +211,7 @@ impl Replica {
             is_tree_builder: job_capacity > 0 || !jobs.is_empty(),
             release,
             has_continuous_uptime: has_continuous_uptime.0,
+            sent_revocations: revocations,
         };
         self.signers.record_heartbeat(self.now.monotonic, to, connection);
     }

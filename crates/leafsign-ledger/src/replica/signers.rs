@@ -1,10 +1,12 @@
 //! What the replica remembers about each signer's connection.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use leafsign_protocol::ConnectionId;
+use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::signer::SignerEvidence;
 
 use super::messages::{AnsweredMark, ObservedMarks};
@@ -28,6 +30,7 @@ pub struct Connection {
     pub is_tree_builder: bool,
     pub release: CompactString,
     pub has_continuous_uptime: bool,
+    pub sent_revocations: Arc<[RevokedCertificates]>,
 }
 
 impl Signers {
@@ -37,6 +40,16 @@ impl Signers {
 
     pub fn get_observed_marks(&self) -> ObservedMarks {
         self.observed
+    }
+
+    /// Returns whether `revocations` were sent on the connection `id`.
+    pub fn has_revocations(
+        &self,
+        id: ConnectionId,
+        revocations: &Arc<[RevokedCertificates]>,
+    ) -> bool {
+        let connection = self.connections.get(&id);
+        connection.is_some_and(|(_, it)| Arc::ptr_eq(&it.sent_revocations, revocations))
     }
 
     pub fn record_heartbeat(&mut self, now: Duration, id: ConnectionId, connection: Connection) {

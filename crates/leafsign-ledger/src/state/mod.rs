@@ -17,6 +17,7 @@ mod key;
 mod leaves;
 pub mod limits;
 mod operations;
+mod operator_login;
 mod ranges;
 mod rate;
 mod records;

@@ -18,6 +18,11 @@ impl LoggedRevocations {
         local.contains(id) || self.find_authority(local).is_some_and(|logged| logged.contains(id))
     }
 
+    /// Like [`Self::is_revoked`], also if the operator's name revokes `id` of release 0.3.0.
+    pub fn is_operator_revoked(&self, local: &RevokedCertificates, id: &CertificateId) -> bool {
+        [local].into_iter().chain(self.find_authority(local)).any(|it| it.contains_operator(id))
+    }
+
     /// Returns the next part of `local` that the log lacks.
     pub fn find_missing(&self, local: &RevokedCertificates) -> Option<RevokedCertificates> {
         let empty = RevokedCertificates::default();
@@ -32,11 +37,7 @@ impl LoggedRevocations {
     }
 
     pub(super) fn add_revocations(&mut self, added: RevokedCertificates) {
-        let mut authorities = self.0.to_vec();
-        if !authorities.iter_mut().any(|logged| logged.merge(&added)) {
-            authorities.push(added);
-        }
-        self.0 = authorities.into();
+        added.merge_into(&mut self.0);
     }
 
     fn find_authority(&self, local: &RevokedCertificates) -> Option<&RevokedCertificates> {

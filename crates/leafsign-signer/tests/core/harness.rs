@@ -214,6 +214,7 @@ impl Harness {
                     backlog_ms: Appended(self.backlog_ms),
                     has_version_4: Appended(true),
                     ledger_time_ms: Appended(self.ledger_time_ms),
+                    revocations: Appended::default(),
                 };
                 self.deliver(slot, ReplicaMessage::Heartbeat(reply));
             }

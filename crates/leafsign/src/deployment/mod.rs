@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use leafsign_client::ClientConfig;
 use leafsign_process::config::{load_toml, read_text};
+use leafsign_protocol::operator::OPERATOR_NAME;
 use leafsign_signer::SignerConfig;
 use leafsign_transport::authority::CertifiedPem;
 use leafsign_transport::{Role, TlsFiles};
@@ -32,7 +33,7 @@ pub const CLIENT_FILE: &str = "client.toml";
 pub const CA_FILE: &str = "ca.pem";
 /// The name of each has a directory and a configuration file.
 pub const OPERATORS: [(Role, &str); 2] =
-    [(Role::Operator, "operator"), (Role::BackupOperator, "backup-operator")];
+    [(Role::Operator, OPERATOR_NAME), (Role::BackupOperator, "backup-operator")];
 const CONFIG_FILE: &str = "config.toml";
 const HEADER: &str =
     "# Written by `leafsign cluster init`; a rerun overwrites changes to this file.\n";

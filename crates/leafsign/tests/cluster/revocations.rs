@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::process::Command;
 
-use leafsign_testkit::cluster::{Cluster, Node, copy_directory, expect_success, wait_until};
+use leafsign_testkit::cluster::{
+    Cluster, ClusterBuilder, Node, Release, copy_directory, expect_success, wait_until,
+};
 
 use crate::signing_fixture::create_builder;
 
@@ -91,19 +93,39 @@ fn restored_authority_notices_a_certificate_whose_directory_is_gone() {
 
 #[test]
 fn old_output_directory_revokes_the_certificates_that_it_does_not_know() {
-    let cluster = create_builder().signer_count(1).start();
+    assert_revokes_forgotten_operator(create_builder(), |_| {});
+}
+
+#[test]
+fn old_output_directory_revokes_the_admin_tokens_of_a_certificate_of_release_0_3() {
+    assert_revokes_forgotten_operator(ClusterBuilder::new(Release::V0_3.get_binary()), |cluster| {
+        cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")))
+    });
+}
+
+fn assert_revokes_forgotten_operator(
+    builder: ClusterBuilder<'_>,
+    upgrade_cluster: fn(&mut Cluster),
+) {
+    let mut cluster = builder.signer_count(1).start();
     run_shell(&cluster, "mkdir old && cp -Rp authority operator operator.toml old");
     run_shell(&cluster, &format!("{INIT} . --renew"));
     save_operator(&cluster, "renewed");
     let token = run_shell(&cluster, "leafsign cluster admin-token create");
+    upgrade_cluster(&mut cluster);
+    expect_success(cluster.create_command(["key", "list"]).env("LEAFSIGN_TOKEN", token.trim()));
 
     run_shell(&cluster, &format!("{REPLACE} --operator-config old/operator.toml"));
     run_shell(&cluster, "cd old && cp --parents ledger-*/ca.pem ..");
     wait_until_refused(&cluster, "renewed");
     assert!(list_status_errors(&cluster, "old").is_empty());
+    wait_for_token_revocation(&cluster, token.trim());
+}
+
+fn wait_for_token_revocation(cluster: &Cluster, token: &str) {
     wait_until("the certificate's token is revoked", || {
         let mut command = cluster.create_command(["key", "list"]);
-        let output = command.env("LEAFSIGN_TOKEN", token.trim()).output().unwrap();
+        let output = command.env("LEAFSIGN_TOKEN", token).output().unwrap();
         String::from_utf8_lossy(&output.stderr).contains("revoked").then_some(())
     });
 }
@@ -185,22 +207,33 @@ fn coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the admin token of a restore outlives its operator")]
-fn known_issue_revocation_ends_the_admin_token_of_a_restore() {
+fn revocation_ends_the_admin_token_of_a_restore() {
     let cluster = create_builder().signer_count(1).start();
     roll_back_ledger(&cluster, |_| {}, "true");
     let restore = "leafsign recover --restored --yes --stores-intact --replace-admin-tokens";
     let output = run_shell(&cluster, restore);
     let token = output.split_whitespace().last().unwrap();
     cluster.wait_until_ready();
-    let is_accepted = || {
-        let mut command = cluster.create_command(["key", "list"]);
-        command.env("LEAFSIGN_TOKEN", token).output().unwrap().status.success()
-    };
-    assert!(is_accepted());
+    expect_success(cluster.create_command(["key", "list"]).env("LEAFSIGN_TOKEN", token));
     revoke_operator(&cluster);
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    assert!(!is_accepted(), "known issue: the admin token of a restore outlives its operator");
+    wait_for_token_revocation(&cluster, token);
+}
+
+#[test]
+fn signer_refuses_a_replica_that_only_the_ledger_has_revoked() {
+    let cluster = create_builder().signer_count(1).start();
+    let signer = cluster.get_signer(0);
+    run_shell(&cluster, "mkdir output && cp -Rp authority operator* ledger-* signer-* output");
+    cluster.get_ledger(2).kill();
+    let replace = "leafsign cluster replace spec.toml --node ledger-2";
+    run_shell(&cluster, &format!("{replace} --operator-config output/operator.toml"));
+    run_shell(&cluster, "cp output/ledger-0/ca.pem ledger-0");
+    cluster.get_ledger(2).start();
+    wait_until("the signer refuses ledger-2", || {
+        let is_refusal = |line: &str| line.contains("ledger-2") && line.contains("Revoked");
+        signer.read_log().lines().any(is_refusal).then_some(())
+    });
+    cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
 }
 
 #[test]

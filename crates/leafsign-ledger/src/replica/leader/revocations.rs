@@ -11,7 +11,6 @@ use leafsign_protocol::{Refusal, TokenHash};
 
 use super::entry::EntryBuilder;
 use super::operations::{find_outcome, record_outcome};
-use super::tokens::parse_operator_login;
 use crate::replica::messages::Request;
 use crate::state::{ADMIN_TEAM_ID, AdminEvent, Answer, LedgerState, OperationKey, Origin, Token};
 
@@ -68,8 +67,7 @@ impl Revocations {
         });
         let Some(scan) = unfinished_scan else { return };
         let token_hashes = scan.select_next_tokens(entry.get_state(), |token| {
-            let certificate = token.login.as_deref().and_then(parse_operator_login);
-            certificate.is_some_and(|id| revoked.contains(&id))
+            token.login.as_ref().is_some_and(|login| login.has_revoked_certificate(revoked))
         });
         unfinished_scan.take_if(|scan| scan.is_finished);
         decide_step(entry, token_hashes, "whose operator certificate is revoked");
@@ -123,7 +121,11 @@ pub(super) fn is_sender_revoked(
     local: &RevokedCertificates,
     request: &Request,
 ) -> bool {
-    request.get_certificate().is_some_and(|id| state.extension_4.revocations.is_revoked(local, id))
+    let logged = &state.extension_4.revocations;
+    request.get_certificate().is_some_and(|id| match request.get_signer_command() {
+        Some(_) => logged.is_revoked(local, id),
+        None => logged.is_operator_revoked(local, id),
+    })
 }
 
 /// The origin passes this answer to an operator, and declines a signer's submission.

@@ -12,11 +12,6 @@ use crate::state::{
     TokenLogin,
 };
 
-/// The login rule of the admin tokens that descend from an operator's certificate. No real rule's
-/// name has a space.
-const OPERATOR_RULE_NAME: &str = "operator certificate";
-const GENERATION_CLAIM: &str = "certificate_generation";
-const SERIAL_NUMBER_CLAIM: &str = "certificate_serial_number";
 /// Bounds the size of one entry.
 const MAX_REPAIRED_ID_COUNT: usize = 64;
 
@@ -34,7 +29,7 @@ pub fn decide_admin_token_change(
     let event = match change {
         AdminTokenChange::Create { token_hash, role, expires_in_seconds } => create_token(
             entry.get_state(),
-            (TokenRole::Admin, certificate.map(create_operator_login)),
+            (TokenRole::Admin, certificate.map(TokenLogin::from_certificate)),
             ADMIN_TEAM,
             token_hash,
             Some(role),
@@ -113,19 +108,4 @@ pub fn revoke_token(state: &LedgerState, team: &str, id: &str) -> Result<Event, 
         .ok_or_else(|| Refusal::NotFound(format!("token {id:?} of team {team:?}")))?;
     let description = format!("revoke token {} of team {team}", token_hash.to_token_id());
     Ok((AdminEvent::RevokeTokens { token_hashes: vec![token_hash] }, description))
-}
-
-fn create_operator_login(certificate: CertificateId) -> TokenLogin {
-    let claims = [
-        (GENERATION_CLAIM, certificate.generation.to_string()),
-        (SERIAL_NUMBER_CLAIM, certificate.serial_number),
-    ];
-    TokenLogin { rule_name: OPERATOR_RULE_NAME.into(), claims: claims.into_iter().collect() }
-}
-
-pub fn parse_operator_login(login: &TokenLogin) -> Option<CertificateId> {
-    Some(CertificateId {
-        generation: login.claims.get(GENERATION_CLAIM)?.parse().ok()?,
-        serial_number: login.claims.get(SERIAL_NUMBER_CLAIM)?.into(),
-    })
 }

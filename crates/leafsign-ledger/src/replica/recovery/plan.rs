@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leafsign_protocol::operator::{KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion};
+use leafsign_protocol::admin::TokenRole;
+use leafsign_protocol::operator::{
+    CertificateId, KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion,
+};
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
 use super::divergence::{compute_skip_start_ms, create_missing_seal, list_divergences};
@@ -21,8 +24,8 @@ use crate::reservations::{
 };
 use crate::state::limits::MAX_DECISION_BYTES;
 use crate::state::{
-    CeilingId, Coverage, Decision, EXTENSION_4_VERSION, EpochCause, EpochRecord, EpochStart,
-    HEADS_VERSION, KeyIndex, LedgerState,
+    ADMIN_TEAM_ID, AdminEvent, CeilingId, Change, Coverage, Decision, EXTENSION_4_VERSION,
+    EpochCause, EpochRecord, EpochStart, HEADS_VERSION, KeyIndex, LedgerState, TokenLogin,
 };
 
 #[derive(Clone, Debug)]
@@ -40,6 +43,8 @@ pub enum Recovery {
     Restore {
         request: RestoreRequest,
         is_dry_run: bool,
+        /// The operator's, which a new admin token must not outlive.
+        certificate: Box<CertificateId>,
     },
 }
 
@@ -284,6 +289,11 @@ pub fn plan_recovery(
     };
     let mut decisions = Vec::from_iter(create_missing_seal(nodes, kept, &divergences));
     decisions.push(Decision::StartEpoch(Box::new(start)));
+    if let Recovery::Restore { request, certificate, .. } = recovery
+        && let Some(token_hash) = request.new_admin_token_hash
+    {
+        decisions.extend(bind_admin_token(token_hash, CertificateId::clone(certificate)));
+    }
     let freezes = frozen_keys.into_iter().map(|key_index| create_freeze(state, key_index));
     let changes = kept.protective_changes.iter().cloned().chain(freezes);
     decisions.extend(changes.map(|change| Decision::Change(Box::new(change))));
@@ -344,6 +354,21 @@ fn choose_version(
         _ if can_raise => Ok(raised_version),
         urls => Err(RecoveryError::RetirementNeedsUpgrade(urls.join(", "))),
     }
+}
+
+/// Gives the token of [`EpochCause::Restored`] its `certificate`, by decisions that every release applies.
+fn bind_admin_token(token_hash: TokenHash, certificate: CertificateId) -> [Decision; 2] {
+    let event = AdminEvent::CreateToken {
+        token_hash,
+        team_id: ADMIN_TEAM_ID,
+        expires_at_ms: None,
+        role: TokenRole::Admin,
+        login: Some(TokenLogin::from_certificate(certificate)),
+    };
+    let description =
+        format!("create token {} of team admin (role admin)", token_hash.to_token_id());
+    let change = Change { operation_id: 0, credential_id: None, event, description };
+    [Decision::RemoveTokens { token_hashes: vec![token_hash] }, Decision::Change(Box::new(change))]
 }
 
 /// Checks the conditions of `recovery`, and returns whether it relies on the stores' ceilings.

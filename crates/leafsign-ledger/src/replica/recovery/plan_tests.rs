@@ -126,12 +126,16 @@ fn plan_start(
     plan_recovery(report, &kept, &recovery, epoch, &config)
 }
 
+fn create_restore(request: RestoreRequest, is_dry_run: bool) -> Recovery {
+    Recovery::Restore { request, is_dry_run, certificate: Default::default() }
+}
+
 fn plan_restore(
     report: &ClusterReport,
     log: &Fixture,
     request: RestoreRequest,
 ) -> Result<Plan, RecoveryError> {
-    plan_start(report, log, Recovery::Restore { request, is_dry_run: false })
+    plan_start(report, log, create_restore(request, false))
 }
 
 fn plan_with_stores(report: &ClusterReport, log: &Fixture) -> Plan {
@@ -238,7 +242,7 @@ fn tells_a_missing_key_from_a_live_one_of_its_name() {
         RecordedKey { id: CeilingId([1; 7]), ceiling: 9, name: "firmware".into(), seed_id: None };
     Arc::make_mut(&mut report.stores.records[0]).merge_keys([missing]);
     let request = create_request(&report, StoresAssertion::Unstated, None);
-    let plan = plan_start(&report, &log, Recovery::Restore { request, is_dry_run: true }).unwrap();
+    let plan = plan_start(&report, &log, create_restore(request, true)).unwrap();
     assert_eq!(plan.description.missing_keys.0, ["firmware@01010101010101"]);
 }
 
@@ -252,7 +256,7 @@ fn names_a_key_that_the_backup_lacks_and_keeps_its_ceiling() {
         let request = create_request(&report, StoresAssertion::Unstated, None);
         let request =
             RestoreRequest { accepted_key_losses: Appended(vec![name.into()]), ..request };
-        plan_start(&report, &backup, Recovery::Restore { request, is_dry_run })
+        plan_start(&report, &backup, create_restore(request, is_dry_run))
     };
     let error = plan_accepting("other", false).unwrap_err();
     assert!(
