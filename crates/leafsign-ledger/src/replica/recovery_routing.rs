@@ -45,6 +45,7 @@ impl Replica {
             may_campaign: self.gate.may_campaign(),
             is_refill_pending: matches!(&self.phase, Phase::Recovering(cold_start)
                 if cold_start.is_refill_pending(self.summary.header.epoch)),
+            later_stores_loss: self.find_loss_in_later_stores(),
         };
         let unconfirmed = self.find_unconfirmed_quorum(&view, &peer_heads).filter(|_| is_lost);
         let diagnosis = is_lost.then(|| match (view.diagnose_group(), unconfirmed) {
@@ -73,6 +74,13 @@ impl Replica {
         }
         self.seal_cause = seal_cause;
         self.is_sealed = self.find_seal_cause().is_some();
+    }
+
+    fn find_loss_in_later_stores(&self) -> Option<Loss> {
+        let Phase::Recovering(cold_start) = &self.phase else { return None };
+        let (origin, placement) =
+            self.summary.header.origin.zip(self.summary.placement.as_ref())?;
+        cold_start.find_loss_in_later_stores(self.raft.get_log(), origin, placement)
     }
 
     /// A peer's status can be older than a commit or a vote that this replica knows of, so a seal

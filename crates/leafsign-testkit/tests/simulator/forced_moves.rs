@@ -177,6 +177,18 @@ fn cold_start_on_other_stores_retires_the_earlier_ones() {
     }
 }
 
+#[test]
+fn advises_the_restore_of_data_from_before_a_move_whose_old_stores_are_gone() {
+    assert_passes(&create_settings(), |world| {
+        world.inject_fault(Fault::MoveStores(2));
+        assert!(world.run_until(15_000, World::is_move_finished)?, "the move did not finish");
+        isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        assert!(wait_for_seal(world)?.contains("--restored"));
+        recover_restored(world).map(drop)
+    });
+}
+
 /// Moves to the stores 3 to 5, loses store 4 and `erased_stores`, and restores a backup from before the
 /// move on the emptied store 4. Returns whether the other two are then retired.
 fn restore_from_before_a_move(erased_stores: &[usize]) -> bool {

@@ -22,7 +22,6 @@ mod examples;
 mod faults;
 mod ignored_input;
 mod key_limits;
-mod known_issues;
 mod links;
 mod login;
 mod networks;

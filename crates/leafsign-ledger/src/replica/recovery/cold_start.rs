@@ -185,6 +185,24 @@ impl ColdStart {
                 || records.iter().any(|record| record.resumed_epoch.is_some()))
     }
 
+    /// Returns what `log` lacks, if the configured stores have replaced those of its `placement`, and
+    /// most of their heads would refuse it.
+    pub fn find_loss_in_later_stores(
+        &self,
+        log: &Log,
+        origin: Epoch,
+        placement: &StorePlacement,
+    ) -> Option<Loss> {
+        let stores = &self.stores_report;
+        let records = stores.records.iter();
+        let later =
+            records.filter(|it| it.origin == origin && it.generation > placement.generation);
+        let mut losses = stores.list_heads().filter_map(|head| find_loss(log, head));
+        let is_proven = stores.is_majority(later.count())
+            && is_majority(losses.clone().count(), self.config.replica_count);
+        losses.next().filter(|_| is_proven)
+    }
+
     /// Starts an attempt, which then needs [`Self::set_snapshot`].
     pub fn start_attempt(
         &mut self,

@@ -32,6 +32,8 @@ pub struct GroupView<'a> {
     pub may_campaign: bool,
     /// See [`ColdStart::is_refill_pending`](super::ColdStart::is_refill_pending).
     pub is_refill_pending: bool,
+    /// See [`ColdStart::find_loss_in_later_stores`](super::ColdStart::find_loss_in_later_stores).
+    pub later_stores_loss: Option<Loss>,
 }
 
 /// Whether a campaign with this log would count a voter, from the best outcome to the worst.
@@ -62,7 +64,10 @@ impl GroupView<'_> {
         Diagnosis::Sealed(match outcomes.into_iter().find(has_quorum) {
             Some(VoteOutcome::Counted) if self.may_campaign => return self.diagnose_candidate(),
             Some(VoteOutcome::Counted) => self.describe_closed_gate(),
-            Some(VoteOutcome::Delayed) => return Diagnosis::Unavailable,
+            Some(VoteOutcome::Delayed) => match self.later_stores_loss {
+                Some(loss) if self.delayed_slots.is_empty() => SealCause::RolledBack(loss),
+                _ => return Diagnosis::Unavailable,
+            },
             Some(_) => self.describe_disk_count(self.list_counted_statuses().count()),
             None => self.describe_refusals(),
         })

@@ -58,6 +58,7 @@ impl Fixture {
             heads: self.nodes.assess_heads(&heads),
             may_campaign: self.may_campaign,
             is_refill_pending: false,
+            later_stores_loss: None,
         };
         view.diagnose_group()
     }
