@@ -328,6 +328,8 @@ pub struct ReplicaStatus {
     pub stall: Appended<Option<StalledStage>>,
     /// The mark in its head, or the default until its incarnation is confirmed. `None` from release 0.3.0.
     pub acknowledged: Appended<Option<LogPosition>>,
+    /// The start time for a new call. `None` from release 0.3.0.
+    pub ledger_time_ms: Appended<Option<u64>>,
 }
 
 /// A stage in which work has waited too long, without any of it finishing.

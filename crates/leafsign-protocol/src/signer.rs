@@ -234,7 +234,7 @@ pub struct HeartbeatReply {
     pub backlog_ms: Appended<u32>,
     /// Whether the cluster version is 4 or later, so that every replica decodes wire version 5.
     pub has_version_4: Appended<bool>,
-    /// The wall time of the latest applied entry.
+    /// The start time for a new call: that of the latest applied entry, or later just after a restore.
     pub ledger_time_ms: Appended<Option<u64>>,
     /// Those of the log, one element per authority. Empty if this connection has had them.
     pub revocations: Appended<Vec<RevokedCertificates>>,

@@ -219,7 +219,8 @@ impl Operator {
 
     /// Returns the ID for all attempts of a call that starts now, by the ledger's clock.
     pub async fn create_operation_id(&self, request: &impl Serialize) -> anyhow::Result<u128> {
-        let started_at_ms = self.wait_for_ready_status().await?.wall_time_ms;
+        let status = self.wait_for_ready_status().await?;
+        let started_at_ms = status.ledger_time_ms.0.unwrap_or(status.wall_time_ms);
         let nonce = derive_id(&(*generate_secret(), SystemClock.get_monotonic_time())).to_string();
         Ok(CallIdentity { started_at_ms, nonce }.derive_operation_id(request))
     }

@@ -67,6 +67,7 @@ impl Replica {
             acknowledged: Appended(Some(
                 acknowledged.map(|mark| mark.position).unwrap_or_default(),
             )),
+            ledger_time_ms: Appended(Some(self.summary.header.get_call_time_ms())),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use leafsign_protocol::audit::AuditRecord;
+use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::{FencingToken, SessionId, TeamId, decode, encode, format_token_id};
 use sha2::{Digest, Sha256};
 
@@ -13,7 +14,7 @@ use super::decision::{
 use super::effects::{Effects, Reply};
 use super::limits::truncate_description;
 use super::records::{BlobKind, Records};
-use super::{Key, LedgerState, Session, Team, Token};
+use super::{Header, Key, LedgerState, Session, Team, Token};
 use crate::consensus::Entry;
 use crate::storage::{MAX_BLOB_LEN, StorageError};
 
@@ -21,6 +22,29 @@ use crate::storage::{MAX_BLOB_LEN, StorageError};
 const RECENT_OPERATION_COUNT: usize = 1024;
 /// A longer step back corrects wrong clocks, whose time must not expire every new token.
 const MAX_CLOCK_STEP_MS: u64 = 60_000;
+
+impl Header {
+    /// Returns the start time for a new call.
+    pub fn get_call_time_ms(&self) -> u64 {
+        self.clock.wall_time_ms.max(self.get_min_call_time_ms())
+    }
+
+    /// Returns whether a history that the latest restore has lost may have answered `operation_id` (I11).
+    pub fn may_have_lost_outcome(&self, operation_id: u128) -> bool {
+        get_start_time_ms(operation_id).is_some_and(|time_ms| time_ms < self.get_min_call_time_ms())
+    }
+
+    /// The lost history's clocks can have been ahead of the restore's. A clock that was far ahead must
+    /// not block the changes after its correction.
+    fn get_min_call_time_ms(&self) -> u64 {
+        let restored_at_ms = self.accepted.wall_time_ms;
+        let is_corrected = self.clock.wall_time_ms + MAX_CLOCK_STEP_MS < restored_at_ms;
+        match self.has_version_4() && self.last_restore.is_some() && !is_corrected {
+            true => self.covered_until_ms.clamp(restored_at_ms, restored_at_ms + MAX_CLOCK_STEP_MS),
+            false => 0,
+        }
+    }
+}
 
 impl LedgerState {
     /// Applies the next entry, whose payload is `batch`.

@@ -161,7 +161,8 @@ pub struct Header {
     /// Identifies the key-encryption key that wraps the seeds.
     pub key_fingerprint: Option<[u8; 32]>,
     pub clock: LedgerClock,
-    /// The latest mark that a majority of the records holds. It is unused from [`HEADS_VERSION`] on.
+    /// The latest mark that a majority of the records holds. From [`HEADS_VERSION`] on, only a restore
+    /// changes it, and sets its time.
     pub accepted: AcceptedMark,
     /// Only a restore ends a seal.
     pub seal: Option<Seal>,

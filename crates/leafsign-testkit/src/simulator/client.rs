@@ -6,20 +6,34 @@ use std::time::Duration;
 use leafsign_client::policy::{
     CallOptions, ProbeResult, Reply, RetryPolicy, Step, TICK_INTERVAL, get_attempt_timeout,
 };
+use leafsign_protocol::admin::AdminRequest;
 use leafsign_signer::core::{CallId, Input};
 
 use super::call::Request;
 use super::client_state::{CallResult, RetriedCall, RetryingClient};
+use super::settings::START_TIME_MS;
 use super::world::World;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl World {
+    /// Returns an attempt of a call that starts now.
+    pub fn identify_change(&mut self, request: AdminRequest) -> Request {
+        self.workload.identify_change(self.get_ledger_time_ms(), request)
+    }
+
+    /// Returns the first answer to `GET /v1/time`, or else the client's own time.
+    pub(super) fn get_ledger_time_ms(&self) -> u64 {
+        let mut processes = self.signers.iter().filter_map(|signer| signer.process.as_ref());
+        let time_ms = processes.find_map(|process| process.core.get_ledger_time_ms().ok());
+        time_ms.unwrap_or(START_TIME_MS + self.now_ms)
+    }
+
     /// Sends `request` until it has a definite answer; see [`Self::take_call_results`].
     pub fn send_with_retries(&mut self, request: Request) {
         let now = Duration::from_millis(self.now_ms);
         let request = match request {
-            Request::Admin(request) => self.workload.identify_change(self.now_ms, request),
+            Request::Admin(request) => self.identify_change(request),
             request => request,
         };
         let client = self.workload.client.get_or_insert_with(|| RetryingClient {

@@ -83,7 +83,8 @@ impl World {
     }
 
     fn send_workload(&mut self) {
-        for request in self.workload.generate_requests(self.now_ms, &self.settings, &mut self.rng) {
+        let time_ms = self.get_ledger_time_ms();
+        for request in self.workload.generate_requests(time_ms, &self.settings, &mut self.rng) {
             if matches!(request, Request::Sign(..)) && self.rng.bool() {
                 self.send_with_retries(request);
                 continue;

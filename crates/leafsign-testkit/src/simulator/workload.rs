@@ -12,7 +12,7 @@ use leafsign_signer::core::CallId;
 
 use super::call::{ADMIN_TOKEN, Answer, Call, Request};
 use super::client_state::{CallResult, RetryingClient};
-use super::settings::{START_TIME_MS, Settings, choose};
+use super::settings::{Settings, choose};
 
 pub const TEAM: &str = "builders";
 pub const MAIN_KEY: &str = "main";
@@ -59,9 +59,9 @@ pub fn create_quota_update(team: &str, leaf_quota: u64) -> AdminRequest {
 }
 
 impl Workload {
-    pub fn identify_change(&mut self, now_ms: u64, request: AdminRequest) -> Request {
+    pub fn identify_change(&mut self, started_at_ms: u64, request: AdminRequest) -> Request {
         self.identity_count += 1;
-        let (started_at_ms, nonce) = (START_TIME_MS + now_ms, self.identity_count.to_string());
+        let nonce = self.identity_count.to_string();
         Request::Attempt(request, CallIdentity { started_at_ms, nonce })
     }
 
@@ -88,7 +88,7 @@ impl Workload {
     /// Returns the requests that arrive during one step.
     pub fn generate_requests(
         &mut self,
-        now_ms: u64,
+        ledger_time_ms: u64,
         settings: &Settings,
         rng: &mut Rng,
     ) -> Vec<Request> {
@@ -96,7 +96,7 @@ impl Workload {
             return Vec::new();
         }
         let request_count = if rng.u8(..40) == 0 { rng.usize(2..30) } else { 1 };
-        (0..request_count).map(|_| self.generate_request(now_ms, settings, rng)).collect()
+        (0..request_count).map(|_| self.generate_request(ledger_time_ms, settings, rng)).collect()
     }
 
     pub fn record_answer(&mut self, call: Call, answer: Answer) {
@@ -122,7 +122,7 @@ impl Workload {
         }
     }
 
-    fn generate_team_request(&mut self, now_ms: u64, rng: &mut Rng) -> Request {
+    fn generate_team_request(&mut self, ledger_time_ms: u64, rng: &mut Rng) -> Request {
         let name = format!("updated-{}", self.updates.len() / TEAM_UPDATE_COUNT);
         match rng.u8(..6) {
             0 => Request::Admin(AdminRequest::CreateTeam(TeamSpec { name, ..TeamSpec::default() })),
@@ -131,14 +131,19 @@ impl Workload {
             2..4 if !self.updates.is_empty() => choose(rng, &self.updates),
             _ => {
                 let update = create_quota_update(&name, self.updates.len() as u64);
-                let attempt = self.identify_change(now_ms, update);
+                let attempt = self.identify_change(ledger_time_ms, update);
                 self.updates.push(attempt.clone());
                 attempt
             }
         }
     }
 
-    fn generate_request(&mut self, now_ms: u64, settings: &Settings, rng: &mut Rng) -> Request {
+    fn generate_request(
+        &mut self,
+        ledger_time_ms: u64,
+        settings: &Settings,
+        rng: &mut Rng,
+    ) -> Request {
         let is_extra_key = !self.extra_key_names.is_empty() && rng.u8(..3) == 0;
         let key_name =
             if is_extra_key { choose(rng, &self.extra_key_names) } else { MAIN_KEY.into() };
@@ -179,7 +184,7 @@ impl Workload {
             420..620 if !self.tokens.is_empty() => {
                 self.create_sign_request(MAIN_KEY, choose(rng, &self.tokens))
             }
-            620..670 => self.generate_team_request(now_ms, rng),
+            620..670 => self.generate_team_request(ledger_time_ms, rng),
             _ => self.create_sign_request(&key_name, ADMIN_TOKEN),
         }
     }

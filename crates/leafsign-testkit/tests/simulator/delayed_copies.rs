@@ -198,6 +198,48 @@ fn answers_each_signer_that_has_an_attempt_of_one_key_creation() {
     });
 }
 
+#[test]
+fn answered_unfreeze_is_not_applied_again_after_a_restore() {
+    assert_passes(&create_two_signer_settings(), |world| {
+        apply_change(world, create_freeze_request(true))?;
+        take_backup(world)?;
+        let unfreeze = world.identify_change(create_freeze_request(false));
+        assert_eq!(call_signer(world, 0, unfreeze.clone())?, None);
+        apply_change(world, create_freeze_request(true))?;
+        restore_backup(world, 1)?;
+        let code = call_signer(world, 0, unfreeze)?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.state, KeyState::Frozen);
+        assert_eq!(code, Some(ErrorCode::Unavailable));
+        let unfreeze = world.identify_change(create_freeze_request(false));
+        assert_eq!(call_signer(world, 0, unfreeze)?, None);
+        Ok(())
+    });
+}
+
+#[test]
+fn answered_key_creation_creates_no_other_key_after_a_restore() {
+    assert_passes(&create_settings(), |world| {
+        let creation = world.identify_change(create_key_request("lost", "h5w2", 40));
+        assert_eq!(call_signer(world, 0, creation.clone())?, None);
+        restore_backup(world, 0)?;
+        assert_eq!(call_signer(world, 0, creation)?, Some(ErrorCode::Unavailable));
+        create_key(world, "lost", "h5w2")
+    });
+}
+
+#[test]
+fn refused_change_is_not_applied_after_a_restore() {
+    let settings = create_two_signer_settings();
+    assert_caught(Mutant::ForgetsOperations, Property::Linearizability, settings, |world| {
+        let update = world.identify_change(create_quota_update("late", 1));
+        assert_eq!(call_signer(world, 0, update.clone())?, Some(ErrorCode::NotFound));
+        restore_backup(world, 0)?;
+        let spec = TeamSpec { name: "late".into(), ..TeamSpec::default() };
+        apply_change(world, AdminRequest::CreateTeam(spec))?;
+        call_signer(world, 0, update).map(drop)
+    });
+}
+
 /// The signer cannot tell the attempt from a new one, which a caller may make after a refusal.
 #[test]
 #[should_panic(expected = "known issue: an attempt that a proxy holds open spends a leaf")]

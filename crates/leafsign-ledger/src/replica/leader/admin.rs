@@ -39,6 +39,11 @@ pub fn check_key_request(
     check_key_policy(create_key_policy(spec), spec.params)?;
     match state.find_key(&spec.name) {
         Ok(index) if state.get_key(index).identity.operation_id == operation_id => Ok(false),
+        _ if state.header.may_have_lost_outcome(operation_id)
+            && !leafsign_protocol::is_mutant!(RecreatesLostKey) =>
+        {
+            Err(Refusal::OperationExpired)
+        }
         Ok(_) => Err(Refusal::AlreadyExists(format!("key {:?}", spec.name))),
         Err(_) if state.keys.len() + state.absent_ceilings.len() >= MAX_KEY_COUNT => {
             Err(Refusal::InvalidRequest(format!(

@@ -44,6 +44,8 @@ impl KeptHistory {
                             change.description
                         );
                         kept.protective_changes.extend(event.map(|event| Change {
+                            // A copy of the call must not take this part for the whole change.
+                            operation_id: 0,
                             event,
                             description,
                             ..*change

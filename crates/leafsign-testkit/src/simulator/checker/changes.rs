@@ -24,6 +24,8 @@ pub(super) struct Update {
     /// The time and the entry of each reply that confirms it.
     confirmations: Vec<(u64, Mark)>,
     is_refused: bool,
+    /// The latest commit when the call first got a definite answer.
+    answered_at: Option<Mark>,
 }
 
 impl Checker {
@@ -49,6 +51,13 @@ impl Checker {
         ensure(self.find_update(quota, mark).is_none(), Property::Linearizability, || {
             format!("the update to quota {quota} was applied again at {}", mark.position)
         })?;
+        let Outline { last_restore, cluster_version, .. } = *self.history.get_outline(mark);
+        let is_late = self.get_update(quota).answered_at.is_some_and(|answered_at| {
+            Some(answered_at.epoch()) < last_restore && cluster_version >= EXTENSION_4_VERSION
+        });
+        ensure(!is_late, Property::Linearizability, || {
+            format!("the answered update to quota {quota} was applied after a restore")
+        })?;
         self.get_update(quota).marks.push(mark);
         self.check_refusal(quota)
     }
@@ -66,6 +75,8 @@ impl Checker {
         match answer {
             Answer::Admin(_, mark) => {
                 self.count_event("confirmed_updates");
+                let last_commit = self.last_commit.expect("clients start after the bootstrap");
+                self.get_update(quota).answered_at.get_or_insert(last_commit);
                 self.get_update(quota).confirmations.push((now_ms, *mark));
                 ensure(self.find_update(quota, *mark).is_some(), Property::Linearizability, || {
                     format!("the update to quota {quota} was confirmed, but not applied")
@@ -77,6 +88,7 @@ impl Checker {
                 let last_restore = self.history.get_outline(mark).last_restore;
                 let is_in_history = self.find_update(quota, mark).is_some();
                 let update = self.get_update(quota);
+                update.answered_at.get_or_insert(mark);
                 if update.last_restore != last_restore && !is_in_history {
                     // A restore has dropped any entry that applied it, so the refusal is true.
                     return Ok(());

@@ -248,6 +248,7 @@ mod tests {
             head: Default::default(),
             stall: Default::default(),
             acknowledged: Default::default(),
+            ledger_time_ms: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {
