@@ -40,6 +40,16 @@ A model-made test of the fix, on real processes, found six.
 
 A request that is sent within a heartbeat of its grant now takes one more round trip.
 
+## After a restore
+
+A model-made review asked whether an outcome is final across a restore, and the simulator showed that it was not: the backup lacks the later outcomes, so for two minutes a held unfreeze undid a freeze again.
+A call that started before the restore, and has no outcome in the kept state, now gets an unknown outcome. That includes the creation of a key. The lost history's clocks can have been ahead,
+so the limit is the time that the restore covers, up to a minute ahead, and `/v1/time` reports no earlier time. The restore's epoch in each identity was rejected, since it changes the header and the operation ID.
+A revocation that a restore repeats no longer has its call's ID, which confirmed the whole change to a retry.
+
+A client that sends its own clock's time can get 503 for up to a minute after a restore; 26 s with the default timing.
+The tests are `answered_unfreeze_is_not_applied_again_after_a_restore` and its two neighbours. The simulator checks the rule on every seed, and its clients now read the signers' time.
+
 ## What no signer can fix
 
 Take two histories. In one, a proxy holds an attempt to sign, its retry gets 409, an admin unfreezes the key, and the proxy delivers the attempt.

@@ -8,6 +8,7 @@ Found by model-made tests of the restore tools and of storage, on release 0.3.0.
 | After Ctrl-C, `cluster restore` refused its own files. | It refused any file. | It writes `unfinished-restore` first, and replaces the files beside that one unless a replica has added any. | `replaces_only_the_files_of_an_interrupted_restore` |
 | A long backup was not recorded. | The replica answers "unavailable" while it looks up an entry that has left its memory. | The command retries for 10 s. | `records_a_backup_whose_checkpoint_has_left_the_log_in_memory` |
 | An empty replica refused `move-stores` with "finish the upgrade". | It judged the request by its empty state. | It leaves moves and refills to the other replicas. | `empty_replica_gives_no_final_answer_to_a_move` |
+| With a backup from before the stores were replaced, the status asked to repair the old ones. | The diagnosis used only the heads that the log names. | If those fail, and most configured stores have a later generation and heads beyond the log, it advises the restore. | `status_names_the_restore_of_data_from_before_a_store_replacement` |
 
 The manual's repair of a segment was refused if `LEAFSIGN_OPERATOR_CONFIG` was set. The manual and the error now say to unset it.
 

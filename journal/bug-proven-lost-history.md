@@ -50,13 +50,25 @@ The model `restore::lineage` shows that a restore then trusts only stores whose 
 
 Rejected: taking a head with a higher ballot and a lower index as proof, which misses a longer history.
 
-Still open: if both histories reach one position in one ballot, and the restore keeps neither, no log remains to compare their hashes. Release 0.3.0 removes the lineage when it writes a record.
+## A repeated ballot
+
+Restarted replicas elected a leader in the next term, so two histories from one snapshot could reach one position in one ballot. A restore that kept neither then covered the lost mark.
+A candidate now takes its term from the clock, as the epoch's age in milliseconds, unless it is in a majority with continuous uptime. The range of that election holds every mark of the lost history, and no failover evicts it.
+In `restore::lineage`, the repeated ballot's counterexample disappears with that rule. A wrong clock only loses this evidence, since any higher term is valid in Raft.
+
+Rejected: the time of each ballot in the lineage, compared with the time of the mark. A signer with an old clock would seal an intact ledger.
+
+The expected failure was wrong: its lost history had no entry, so no seal was due. `seals_on_a_lost_mark_whose_position_the_stores_repeated` now has entries in both, and requires that the mutant `RepeatsTerm` misses the seal.
+
+**What remains.** If memory, clocks and stores go back together, no replica has an input that differs, so both histories have the same positions. After a restore that keeps neither, only the hash tells a lost mark from a covered one.
+A node may hold any of the n covered marks, their hashes are random, and a test of membership among n random values needs space in proportion to n. So the stores would have to keep the log's hashes for ever.
+For the same reason a bounded record forgets some restart. Release 0.3.0 removes the lineage when it writes a record.
 
 ## Cost
 
 A seal for a missing mark always needs the skip by time. If the lost history had an election, every key used in the epoch becomes suspect, and without `--diverged-at` the skip covers the epoch.
 The same holds for a branch from before cluster version 4. If the lineage is the proof, every key becomes suspect.
-An election costs up to one more write of the record, which grows by about 90 bytes per election, up to 6 kB.
+An election costs up to one more write of the record, which grows by about 90 bytes per election, up to 10 kB. After a restart of most replicas, terms no longer count elections, and take up to 5 more bytes in each mark.
 
 ## Tests
 

@@ -16,8 +16,17 @@ A restore from an older backup gets the later revocations from any replica's `ca
 A model-made test of this fix restored the ledger with a revoked certificate, through a coordinator with old files, although both other replicas refused it. A replica that does not commit now sends its
 revocations with each status, and its peers enforce them for operators (`coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked`).
 
-**What remains.** The admin token of a restore names no certificate, so no revocation ends it. Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten,
-and does not end the admin tokens of a forgotten certificate of release 0.3.0.
+Three more gaps were closed later:
+
+| gap | fix | test |
+|---|---|---|
+| The admin token of a restore named no certificate. | The epoch's first entry creates it again with the operator's, by decisions that 0.3.0 applies too. | `revocation_ends_the_admin_token_of_a_restore` |
+| Revocation by name missed the tokens of a forgotten certificate of 0.3.0, whose serial number is random. | Such a token counts as the operator's earliest. | `old_output_directory_revokes_the_admin_tokens_of_a_certificate_of_release_0_3` |
+| A signer with old files trusted a revoked replica for ever. | A heartbeat's reply carries the log's revocations, once per connection and change. The signer saves them. | `signer_refuses_a_replica_that_only_the_ledger_has_revoked` |
+
+**What remains.** A node with old files that reaches only a revoked one reads the same bytes as if nothing were revoked, so it cannot refuse.
+Before cluster version 4, only the leader's and the receiving replica's files count. Revocation by name takes the operator's clock as correct for certificates that the authority has forgotten.
+The bootstrap's token is permanent, as the manual of 0.3.0 says.
 
 **Cost.** About 42 bytes for each forwarded batch, and a lookup for each frame of a signer; neither was measured. Revocations stay in the state for ever, at 41 bytes each.
 

@@ -128,6 +128,20 @@ mod tests {
         assert_eq!(lineage.ranges.len(), MAX_ITEM_COUNT + 1);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: later restarts evict the range of a rollback")]
+    fn known_issue_keeps_the_range_of_every_restart() {
+        let mut lineage = Lineage::default();
+        let mut range = create_range((0, 1), 100);
+        for _ in 0..=MAX_ITEM_COUNT {
+            lineage.add_range(range);
+            range.previous.term.number += 100;
+            range.ballot.term.number += 100;
+        }
+        let range = lineage.find_contradiction(create_position((1, 2)));
+        assert!(range.is_some(), "known issue: later restarts evict the range of a rollback");
+    }
+
     proptest! {
         #[test]
         fn passes_exactly_the_positions_outside_the_ranges(

@@ -219,21 +219,49 @@ fn revocation_ends_the_admin_token_of_a_restore() {
     wait_for_token_revocation(&cluster, token);
 }
 
+/// Revokes ledger-2 in the files of ledger-0 alone, and restarts it on its old certificate.
+fn revoke_replica(cluster: &Cluster) {
+    run_shell(cluster, "mkdir output && cp -Rp authority operator* ledger-* signer-* output");
+    cluster.get_ledger(2).kill();
+    let replace = "leafsign cluster replace spec.toml --node ledger-2";
+    run_shell(cluster, &format!("{replace} --operator-config output/operator.toml"));
+    run_shell(cluster, "cp output/ledger-0/ca.pem ledger-0");
+    cluster.get_ledger(2).start();
+}
+
+fn has_refused_replica(node: &Node) -> bool {
+    let is_refusal = |line: &str| line.contains("ledger-2") && line.contains("revoked");
+    node.read_log().to_lowercase().lines().any(is_refusal)
+}
+
 #[test]
 fn signer_refuses_a_replica_that_only_the_ledger_has_revoked() {
     let cluster = create_builder().signer_count(1).start();
-    let signer = cluster.get_signer(0);
-    run_shell(&cluster, "mkdir output && cp -Rp authority operator* ledger-* signer-* output");
-    cluster.get_ledger(2).kill();
-    let replace = "leafsign cluster replace spec.toml --node ledger-2";
-    run_shell(&cluster, &format!("{replace} --operator-config output/operator.toml"));
-    run_shell(&cluster, "cp output/ledger-0/ca.pem ledger-0");
-    cluster.get_ledger(2).start();
+    revoke_replica(&cluster);
     wait_until("the signer refuses ledger-2", || {
-        let is_refusal = |line: &str| line.contains("ledger-2") && line.contains("Revoked");
-        signer.read_log().lines().any(is_refusal).then_some(())
+        has_refused_replica(cluster.get_signer(0)).then_some(())
     });
     cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a signer with old files trusts a revoked replica")]
+fn known_issue_signer_refuses_a_revoked_replica_before_it_reaches_another() {
+    let cluster = create_builder().signer_count(1).start();
+    let signer = cluster.get_signer(0);
+    signer.kill();
+    revoke_replica(&cluster);
+    wait_until("the revocation is logged", || {
+        has_refused_replica(cluster.get_ledger(1)).then_some(())
+    });
+    cluster.ledgers[..2].iter().for_each(Node::kill);
+    signer.start();
+    let is_refused = wait_until("the signer connects to ledger-2, or refuses it", || {
+        let status = cluster.get_statuses().pop()??;
+        let is_refused = has_refused_replica(signer);
+        (is_refused || status.signers.iter().any(|it| it.is_connected)).then_some(is_refused)
+    });
+    assert!(is_refused, "known issue: a signer with old files trusts a revoked replica");
 }
 
 #[test]
