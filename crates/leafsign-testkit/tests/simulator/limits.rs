@@ -50,3 +50,11 @@ fn needs_no_exemption_for_a_catch_up_from_an_altered_leader() {
         world.run_for(12_000)
     });
 }
+
+#[test]
+fn recovers_with_a_new_key_if_the_main_key_is_exhausted() {
+    let settings = Settings { key_params: "h5w2", ..create_settings() };
+    assert_counted("exemption.KeyExhausted", &settings, |world| {
+        (0..32).try_for_each(|_| sign(world, MAIN_KEY))
+    });
+}
