@@ -76,3 +76,6 @@ A model-made review of 0.3.0 found the first three too broad. `limits.rs` and `e
 One correction accepts more than commit f01302f did. Seeds 71000278 and 71003157 erased the leader's disk just after both followers had restarted, so its head named an entry that no disk had.
 The ledger waited for `--nothing-lost`, as [the manual](../docs/recovery.md#a-replica-restarted-while-another-is-down) states, and the checker expected no operator.
 The ledger cannot tell this from a commit that a follower has lost together with its store. `stalls.rs` requires that wait.
+
+Two more failures were the simulator's own. Its operator refused to refill the records of version 2 until a restored replica was ready, which needs that refill; it now waits only until the replica has applied a new entry.
+And a snapshot ran the queued tasks of a replica with altered memory, so that the counters' assertion ended the run instead of the process; such a replica now has no memory image.

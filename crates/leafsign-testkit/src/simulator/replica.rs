@@ -177,12 +177,11 @@ impl ReplicaMachine {
 
     /// Finishes the queued tasks, and copies the memory. Copy the disk afterwards.
     ///
-    /// On a failing or damaged disk a task may not finish, so there is no image.
+    /// With a failing or damaged disk, or with altered memory, a task may not finish, so there is no image.
     pub fn take_image(&mut self, now_ms: u64) -> Option<MemoryImage> {
-        let Process { memory, workers, .. } = self
-            .process
-            .as_mut()
-            .filter(|_| !(self.truth.is_disk_failing || self.truth.is_corrupted))?;
+        let Process { memory, workers, .. } = self.process.as_mut().filter(|_| {
+            !(self.truth.is_disk_failing || self.truth.is_corrupted || self.truth.is_altered)
+        })?;
         let mut completions = Vec::new();
         let image = workers.take_image(now_ms, &mut completions);
         memory.inputs.extend(completions.into_iter().map(Input::from));

@@ -85,9 +85,11 @@ impl World {
             let are_stores_lost = (self.checker.causes.are_stores_lost
                 || self.find_live_store_set().is_none())
                 && !self.replicas.values().any(|replica| {
-                    // A replica without a head becomes ready only after the refill.
-                    let head = replica.status.as_ref().and_then(|status| status.head.0.as_ref());
-                    replica.truth.is_rolled_back && head.is_none_or(|head| head.error.is_none())
+                    // A replica that has caught up may become ready only after the refill.
+                    let applied = replica.status.as_ref().and_then(|status| status.applied);
+                    let entry = applied.map(|mark| self.checker.history.get_entry(mark));
+                    replica.truth.is_rolled_back
+                        && entry.map(|it| it.logged_at_ms) <= replica.truth.lost_data_at_ms
                 });
             self.operator.is_asserting = true;
             if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()

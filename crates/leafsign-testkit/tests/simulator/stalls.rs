@@ -142,3 +142,13 @@ fn waits_for_the_operator_if_the_followers_restart_and_the_leader_s_mark_is_lost
         Ok(())
     });
 }
+
+/// Before the switch to heads, no replica is ready without a majority of the records.
+#[test]
+fn refills_the_records_of_version_2_once_a_restored_replica_has_caught_up() {
+    assert_counted("refills", &Settings { first_version: 2, ..create_settings() }, |world| {
+        (0..2).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
+        world.inject_fault(Fault::RestoreBackup { slots: vec![rank_slots(world)[2]], backup: 0 });
+        world.run_for(3000)
+    });
+}
