@@ -2,7 +2,7 @@
 //! journal/link-paths.md.
 //!
 //! Random loss is no signal. The window grows until a queue stands at the bottleneck for a whole
-//! round trip, or a large share of packets is lost, and then falls to just below what the path
+//! round trip, or its rate causes many losses, and then falls to just below what the path
 //! delivered. That empties the queue if it is the channel's own.
 //!
 //! The log ignores a queue that this does not empty, since TCP flows that fill it ignore it too.
@@ -13,15 +13,13 @@ use std::time::Duration;
 use leafsign_protocol::Priority;
 
 use super::erasure::MAX_BLOCK_TIME;
+use super::loss_tolerance::{LossTolerance, LossVerdict, RoundCounts, TOLERATED_BURST_COUNT};
 use super::timing::{IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, VERDICT_LIFETIME};
 
 const MIN_WINDOW_LEN: f64 = 2400.0;
 const MAX_WINDOW_LEN: f64 = (32 << 20) as f64;
 /// A round has at least this many round-trip samples, so that one late wake-up is no congestion.
 const MIN_SAMPLE_COUNT: u32 = 3;
-/// Any sequence of rounds may lose this share of its packets, and [`TOLERATED_BURST_COUNT`] more.
-const TOLERATED_LOSS: f64 = 0.1;
-const TOLERATED_BURST_COUNT: f64 = 40.0;
 /// The share of the delivered rate that the window allows after congestion.
 const DRAIN_GAIN: f64 = 0.95;
 /// The least share of the window that a congested round leaves.
@@ -58,6 +56,8 @@ pub struct Controller {
     open_rate: f64,
     /// Whether it gives way to a delay that it does not cause.
     is_background: bool,
+    /// False for the control channel, whose few bytes congest no path.
+    yields_to_loss: bool,
     /// The round trip without this channel's own queue.
     base_round_trip: Duration,
     window_len: f64,
@@ -65,8 +65,7 @@ pub struct Controller {
     uncongested_round_count: u32,
     /// Whether the latest congestion showed as losses, not as delay.
     was_lossy: bool,
-    /// Packets lost lately beyond [`TOLERATED_LOSS`].
-    excess_loss_count: f64,
+    loss_tolerance: LossTolerance,
     round: Option<Round>,
     /// The highest delivery rate of the latest rounds, if they were all delayed and none was lossy.
     delayed_rate: Option<f64>,
@@ -142,12 +141,13 @@ impl Controller {
             target_delay: Duration::from_millis(target_delay_ms),
             open_rate,
             is_background: priority == Priority::Bulk,
+            yields_to_loss: priority != Priority::Control,
             base_round_trip: Duration::ZERO,
             window_len: MIN_WINDOW_LEN,
             next_send_time: Duration::ZERO,
             uncongested_round_count: u32::MAX,
             was_lossy: false,
-            excess_loss_count: 0.0,
+            loss_tolerance: LossTolerance::default(),
             round: None,
             delayed_rate: None,
             was_slowed: false,
@@ -205,7 +205,7 @@ impl Controller {
     }
 
     pub fn forget_losses(&mut self) {
-        (self.was_lossy, self.excess_loss_count) = (false, 0.0);
+        (self.was_lossy, self.loss_tolerance) = (false, LossTolerance::default());
     }
 
     pub fn record_ack(&mut self, mut sample: Sample, feedback: &Feedback) {
@@ -234,9 +234,10 @@ impl Controller {
         } else if !self.was_congested_recently() && !round.total.has_backlog {
             self.jitter = (7 * self.jitter + round.total_delay / round.sample_count) / 8;
         }
-        let is_lossy = self.record_losses(&round.total);
         let Feedback { delivered_count, lost_count, .. } = round.total;
-        if f64::from(lost_count) > TOLERATED_LOSS * f64::from(delivered_count + lost_count) {
+        let counts = RoundCounts { sent_count: delivered_count + lost_count, lost_count };
+        let verdict = self.loss_tolerance.record_round(sample.now, counts);
+        if self.loss_tolerance.count_excess_losses(counts) > 0.0 {
             self.delayed_rate = None;
         }
         let is_foreign = self.detect_foreign_queue(sample.now, &round, is_delayed);
@@ -244,10 +245,22 @@ impl Controller {
             true => round.min_round_trip.max(sample.base_round_trip),
             false => sample.base_round_trip,
         };
-        let window_len = match is_delayed && !is_foreign {
-            true => self.shrink_window(&round, false),
-            false if is_lossy => self.shrink_window(&round, true),
-            false => self.grow_window(round.delivery_rate),
+        let window_len = match verdict {
+            _ if is_delayed && !is_foreign => self.shrink_window(&round, false),
+            LossVerdict::Congested if self.yields_to_loss => self.shrink_window(&round, true),
+            LossVerdict::Congested | LossVerdict::Tolerated => {
+                self.grow_window(round.delivery_rate)
+            }
+            LossVerdict::Measuring(max_len) => {
+                // Recovery shards would add to the load.
+                self.uncongested_round_count =
+                    self.uncongested_round_count.min(CAUTIOUS_ROUND_COUNT / 2);
+                self.grow_window(round.delivery_rate).min(max_len)
+            }
+            LossVerdict::RateIndependent => {
+                (self.uncongested_round_count, self.was_lossy) = (u32::MAX, false);
+                self.window_len / MAX_DECREASE
+            }
         };
         let max_len = self.update_ceiling(sample.now, &round);
         self.window_len = window_len.min(max_len).max(MIN_WINDOW_LEN);
@@ -353,16 +366,6 @@ impl Controller {
         self.short_queue_time.is_some_and(|time| now < time + VERDICT_LIFETIME)
     }
 
-    /// Returns whether the losses show congestion.
-    fn record_losses(&mut self, total: &Feedback) -> bool {
-        let tolerated_count = TOLERATED_LOSS * f64::from(total.delivered_count + total.lost_count);
-        let excess_count = self.excess_loss_count + f64::from(total.lost_count) - tolerated_count;
-        let is_congested = excess_count > TOLERATED_BURST_COUNT;
-        // The next round still reports losses of the old window.
-        self.excess_loss_count = if is_congested { 0.0 } else { excess_count.max(0.0) };
-        is_congested
-    }
-
     fn was_congested_recently(&self) -> bool {
         self.uncongested_round_count < CAUTIOUS_ROUND_COUNT
     }
@@ -382,6 +385,10 @@ impl Controller {
         }
         (self.uncongested_round_count, self.was_lossy) = (0, is_lossy);
         let drained_len = DRAIN_GAIN * round.delivery_rate * self.base_round_trip.as_secs_f64();
+        let has_queue = self.get_last_loss().is_some_and(|(_, was_queued)| was_queued);
+        if is_lossy && !has_queue && drained_len >= MAX_DECREASE * self.window_len {
+            self.loss_tolerance.start_measurement(drained_len / DRAIN_GAIN);
+        }
         // A delay costs no more of the rate than a loss costs TCP. The channel's own queue still
         // shrinks by that factor in each round trip.
         let min_rate = CUBIC_DECREASE * self.delayed_rate.unwrap_or(0.0);

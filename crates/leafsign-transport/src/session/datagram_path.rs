@@ -14,6 +14,7 @@ const MAX_UNACKNOWLEDGED_COUNT: u32 = 32;
 /// While the stream works, the interval between probes is the time since the datagrams failed,
 /// divided by this. So a short fault has a short aftermath, and a lasting one costs few packets.
 const PROBE_INTERVAL_DIVISOR: u32 = 16;
+const MIN_PROBE_INTERVAL: Duration = ACK_SLACK.saturating_mul(2);
 
 /// How soon a packet must be acknowledged.
 #[derive(Clone, Copy)]
@@ -50,6 +51,8 @@ pub struct DatagramPath {
     last_number: u64,
     /// Of a packet that the peer must acknowledge.
     last_send_time: Option<Duration>,
+    /// Of the latest short probe.
+    last_probe_time: Option<Duration>,
     highest_acknowledged_number: u64,
     last_ack_time: Duration,
     /// The length of the longest packet that is known to pass.
@@ -213,6 +216,7 @@ impl DatagramPath {
             return Some(self.max_packet_len);
         }
         self.get_short_probe_time(probing).filter(|time| *time <= now)?;
+        self.last_probe_time = Some(now);
         Some(if let Probing::InUse { .. } = probing { 0 } else { MIN_PACKET_LEN })
     }
 
@@ -223,6 +227,12 @@ impl DatagramPath {
         let overdue_time =
             last_time + KEEPALIVE_INTERVAL.min(self.round_trips.get_base() + ACK_SLACK);
         match probing {
+            // A lost probe must not cost another round trip.
+            Probing::InUse { has_packets_in_flight: true }
+                if self.last_probe_time == Some(last_time) =>
+            {
+                Some(overdue_time.min(last_time + MIN_PROBE_INTERVAL))
+            }
             Probing::InUse { has_packets_in_flight: true } => Some(overdue_time),
             Probing::InUse { .. } => Some(last_time + KEEPALIVE_INTERVAL),
             Probing::Standby { failure_time, fallback_time, trial_run } => {
@@ -230,7 +240,7 @@ impl DatagramPath {
                     Some((end_time, interval)) if last_time < end_time => last_time + interval,
                     _ => {
                         let interval = last_time.saturating_sub(time) / PROBE_INTERVAL_DIVISOR;
-                        last_time + interval.clamp(2 * ACK_SLACK, IDLE_INTERVAL)
+                        last_time + interval.clamp(MIN_PROBE_INTERVAL, IDLE_INTERVAL)
                     }
                 });
                 let test_time = failure_time.map(|time| time.max(last_time + KEEPALIVE_INTERVAL));

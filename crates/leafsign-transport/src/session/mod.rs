@@ -9,6 +9,7 @@ mod datagram_path;
 mod erasure;
 mod frames;
 mod loss;
+mod loss_tolerance;
 mod receiver;
 mod route;
 mod sender;

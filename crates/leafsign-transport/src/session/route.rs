@@ -17,6 +17,9 @@ use super::trial::Trial;
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// After a partition either path may be first, so the other path must answer this often alone.
 const MIN_ANSWER_COUNT: u32 = 2;
+/// The same for a stream that has lost a ping within [`IDLE_INTERVAL`], while datagrams still deliver.
+/// At 30% loss, one ping in three is answered in time by chance.
+const LOSSY_ANSWER_COUNT: u32 = 16;
 /// The first penalty of the stream. Each further failure multiplies it by [`PENALTY_GAIN`].
 const MIN_PENALTY: Duration = IDLE_INTERVAL.checked_div(2).unwrap();
 const PENALTY_GAIN: u32 = 4;
@@ -41,6 +44,8 @@ pub struct Route {
     /// Bytes per second that datagrams delivered during the failure that started `trial`.
     datagram_rate: f64,
     stream_penalty: Option<Penalty>,
+    /// When a ping last needed a retransmission.
+    late_answer_time: Option<Duration>,
 }
 
 struct Failure {
@@ -70,6 +75,7 @@ impl Route {
             trial: Trial::new(),
             datagram_rate: 0.0,
             stream_penalty: None,
+            late_answer_time: None,
         }
     }
 
@@ -160,6 +166,7 @@ impl Route {
     /// a retransmission, so the stream may be no better.
     pub fn record_stream_answer(&mut self, now: Duration, is_late: bool) {
         if is_late {
+            self.late_answer_time = Some(now);
             self.failure.iter_mut().for_each(|failure| failure.answer_count = 0);
         } else if let Some(rate) = self.count_answer(now, self.find_stream_rate(now)) {
             // One probe shows when a blocked path opens again.
@@ -188,7 +195,12 @@ impl Route {
         let is_other_better = other_rate.is_none_or(|other_rate| {
             failure.health == Health::Stalled || duration >= JUDGEMENT_TIME && other_rate > rate
         });
-        (failure.answer_count >= MIN_ANSWER_COUNT && is_other_better).then_some(rate)
+        let is_stream_lossy = self.late_answer_time.is_some_and(|time| now < time + IDLE_INTERVAL);
+        let min_count = match (self.path, failure.health) {
+            (Path::Datagrams, Health::Degraded) if is_stream_lossy => LOSSY_ANSWER_COUNT,
+            _ => MIN_ANSWER_COUNT,
+        };
+        (failure.answer_count >= min_count && is_other_better).then_some(rate)
     }
 
     fn end_fallback(&mut self) {

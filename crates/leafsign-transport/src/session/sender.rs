@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,6 +21,10 @@ const REORDERING_TIME: Duration = MAX_BLOCK_TIME.saturating_mul(2);
 const SUSPECT_LOSS_COUNT: u32 = 2;
 /// A segment that is lost this often shows that the path does not deliver data.
 const STUCK_LOSS_COUNT: u32 = 2 * SUSPECT_LOSS_COUNT;
+/// Above this loss, a block's recovery shards often fail. Each further loss of a segment then stalls
+/// its channel for a round trip, so a retransmission has [`DUPLICATE_COUNT`] duplicates.
+const HEAVY_LOSS: f64 = 0.1;
+const DUPLICATE_COUNT: usize = 2;
 /// Bulk bytes that a near stream may have in flight whatever its window. On a busy host, scheduling
 /// delays exceed such a path's round trip, and look like a queue.
 const MIN_NEAR_WINDOW_LEN: usize = 512 << 10;
@@ -167,6 +172,13 @@ impl Sender {
                 self.block_end_time = now + MAX_BLOCK_TIME;
             }
             self.block.push(segment.clone());
+            if loss_count > 0
+                && loss > HEAVY_LOSS
+                && !matches!(self.get_last_loss(), Some((_, true)))
+                && !self.controller.is_path_full(self.in_flight_len)
+            {
+                self.repairs.extend(repeat_n((body, segment.payload.clone()), DUPLICATE_COUNT));
+            }
         }
         let payload = segment.payload.clone();
         match self.uses_datagrams {

@@ -146,19 +146,27 @@ fn stays_on_datagrams_when_the_stream_is_no_better() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the log stalls with 30% loss on both paths")]
-fn known_issue_log_keeps_up_with_heavy_loss_on_both_paths() {
-    let mut harness = Harness::start(Conditions::new(140), 32);
-    harness.run_load(2000, WEEKDAY);
+fn log_keeps_up_with_heavy_loss_on_both_paths() {
+    for (seed, (round_trip_ms, loss)) in (32..).zip([(140, 0.3), (70, 0.3), (140, 0.4), (70, 0.2)])
+    {
+        let mut harness = Harness::start(Conditions::new(round_trip_ms), seed);
+        harness.run_load(2000, WEEKDAY);
+        (harness.conditions.loss, harness.conditions.tcp_loss) = (loss, loss);
+        harness.run_load(10_000, WEEKDAY);
+        harness.conditions = Conditions::new(round_trip_ms);
+        harness.drain_frames(30_000);
+        assert_at_most(harness.take_extra_delay(Log, 1.0), 1500 * MS);
+        assert_at_most(harness.take_extra_delay(Control, 1.0), 1000 * MS);
+    }
+}
+
+#[test]
+fn bulk_progresses_with_heavy_loss_on_both_paths() {
+    let mut harness = Harness::start(Conditions::new(140), 36);
     (harness.conditions.loss, harness.conditions.tcp_loss) = (0.3, 0.3);
-    harness.run_load(10_000, WEEKDAY);
-    harness.conditions = Conditions::new(140);
-    harness.drain_frames(30_000);
-    let delay = harness.take_extra_delay(Log, 1.0);
-    assert!(
-        delay <= 3000 * MS,
-        "known issue: the log stalls with 30% loss on both paths: a frame is {delay:?} late"
-    );
+    let load = Load([30_000, 400_000, 1_000_000]);
+    harness.run_load(10_000, load);
+    assert_at_most(200e3, measure_bulk_rate(&mut harness, 10, load));
 }
 
 #[test]
