@@ -23,6 +23,10 @@ const MAX_BACKOFF_FACTOR: u32 = 8;
 /// A stored vote waits for up to this many writes of other heads in turn: one that is in flight, the
 /// vote, and a proxy write.
 const AWAITED_WRITE_COUNT: u32 = 3;
+/// The suspicion timeout is at least this multiple of the peers' jitter, up to
+/// [`MAX_SUSPICION_TIMEOUT_COUNT`] election timeouts. See journal/bug-impaired-links.md.
+const JITTER_FACTOR: u32 = 4;
+const MAX_SUSPICION_TIMEOUT_COUNT: u32 = 4;
 /// A successor that lacks more gives way to its voter sooner than a link carries them.
 const MAX_RELAY_BYTES: usize = 1 << 20;
 
@@ -37,6 +41,7 @@ pub(super) struct Election {
     vote_latency: Duration,
     /// The wall time, while a campaign must take its term from it (R3).
     campaign_time_ms: Option<u64>,
+    peer_jitter: Duration,
     /// The last frame from the leader of the vote, until [`Output::CutOff`].
     leader_heard_at: Option<Duration>,
     campaign_count: u32,
@@ -83,6 +88,7 @@ impl Election {
             has_stored_vote: false,
             vote_latency: Duration::ZERO,
             campaign_time_ms: None,
+            peer_jitter: Duration::ZERO,
             leader_heard_at: None,
             campaign_count: 0,
             successor: None,
@@ -101,14 +107,27 @@ impl Election {
 
     pub fn get_deadline(&self, config: &Config) -> Duration {
         if self.has_leader {
-            return self.waiting_since + config.suspicion_timeout;
+            return self.waiting_since + self.get_suspicion_timeout(config);
         }
         let timeout =
             config.election_timeout * (1 + self.campaign_count / 2).min(MAX_BACKOFF_FACTOR);
-        let write_count = if self.has_stored_vote { AWAITED_WRITE_COUNT } else { 0 };
         self.waiting_since
             + timeout * (64 + (self.jitter >> 59) as u32) / 64
-            + write_count * self.vote_latency
+            + self.get_vote_delay(config)
+    }
+
+    /// Returns how long the other votes may take after this replica has stored its own, or zero.
+    fn get_vote_delay(&self, config: &Config) -> Duration {
+        if !self.has_stored_vote {
+            return Duration::ZERO;
+        }
+        let transit_delay = self.get_suspicion_timeout(config) - config.suspicion_timeout;
+        AWAITED_WRITE_COUNT * self.vote_latency + transit_delay
+    }
+
+    pub fn get_suspicion_timeout(&self, config: &Config) -> Duration {
+        let max_timeout = MAX_SUSPICION_TIMEOUT_COUNT * config.election_timeout;
+        (JITTER_FACTOR * self.peer_jitter).min(max_timeout).max(config.suspicion_timeout)
     }
 
     pub fn find_vote(&self, slot: Slot, ballot: Ballot) -> Option<&ReceivedVote> {
@@ -130,7 +149,7 @@ impl Raft {
     /// frames is still replaced soon.
     pub(super) fn record_indirect_leader_contact(&mut self, now: Duration) {
         let election = &mut self.election;
-        let timeout = self.config.suspicion_timeout;
+        let timeout = election.get_suspicion_timeout(&self.config);
         if election.has_leader {
             election.waiting_since = election.waiting_since.max(now.saturating_sub(timeout / 2));
         }
@@ -153,6 +172,11 @@ impl Raft {
     /// exceeds every term of a history that a rollback of the heads has lost.
     pub fn set_campaign_time(&mut self, wall_time_ms: Option<u64>) {
         self.election.campaign_time_ms = wall_time_ms.filter(|_| !is_mutant!(RepeatsTerm));
+    }
+
+    /// Sets how late the frames of running peers have recently been.
+    pub fn set_peer_jitter(&mut self, jitter: Duration) {
+        self.election.peer_jitter = jitter;
     }
 
     /// Returns whether this replica leads, is a candidate, or is the leader's successor.
@@ -185,7 +209,7 @@ impl Raft {
         }
         let election = &mut self.election;
         (election.has_leader, election.waiting_since, election.campaign_count) = (true, now, 0);
-        election.leader_heard_at = Some(now);
+        (election.leader_heard_at, election.has_stored_vote) = (Some(now), false);
         election.pre_votes.clear();
         true
     }
@@ -227,7 +251,11 @@ impl Raft {
         last: Option<Mark>,
     ) {
         self.record_peer_entry(last);
-        if self.get_leader(now).is_none() && self.accepts_log(last) {
+        // Another campaign would replace the votes that are still being written.
+        let election = &self.election;
+        let is_voting = election.unsent_vote.is_some()
+            || now < election.waiting_since + election.get_vote_delay(&self.config);
+        if self.get_leader(now).is_none() && !is_voting && self.accepts_log(last) {
             self.send_control(from.slot, Message::GrantPreVote { vote: self.vote });
         }
     }

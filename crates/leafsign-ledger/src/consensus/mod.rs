@@ -51,7 +51,7 @@ pub struct Config {
     pub replica_count: u8,
     pub heartbeat_interval: Duration,
     /// Silence of the leader after which a follower votes for the leader's successor, and of a
-    /// quorum after which the leader does.
+    /// quorum after which the leader does. The peers' jitter lengthens it.
     pub suspicion_timeout: Duration,
     /// Time without a leader after which a voter campaigns.
     pub election_timeout: Duration,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use leafsign_protocol::{ReplicaId, is_mutant};
 
+use super::election::get_next_ballot;
 use super::{Confirmation, Raft};
 use crate::reservations::{Head, HeadUpdate, StoredHead};
 
@@ -56,6 +57,17 @@ impl Raft {
             (*head, HeadUpdate { mark, ..blocked })
         };
         usable_heads.filter(|_| is_sufficient).map(plan_write).collect()
+    }
+
+    /// Starts a higher ballot if only the votes in `heads` prevent the writes for `blocked` (H3).
+    pub fn campaign_above_heads(&mut self, now: Duration, blocked: HeadUpdate, heads: &[Head]) {
+        let votes = heads.iter().filter(|head| self.can_use_head(head)).map(|head| head.vote);
+        if let Some(vote) = votes.max().filter(|vote| *vote > blocked.vote)
+            && self.is_intact()
+            && !self.plan_proxy_writes(HeadUpdate { vote, ..blocked }, heads).is_empty()
+        {
+            self.cast_vote(now, get_next_ballot(vote, self.id));
+        }
     }
 
     /// Counts the vote and the acknowledgement in another slot's `head`, which this process wrote.

@@ -122,7 +122,7 @@ impl Raft {
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Duration, stall: Duration) {
-        let timeout = self.config.suspicion_timeout;
+        let timeout = self.election.get_suspicion_timeout(&self.config);
         let replication = self.replication.as_mut().expect("only a leader sends heartbeats");
         replication.next_heartbeat_at = now + self.config.heartbeat_interval;
         replication.heartbeat_count += 1;

@@ -8,6 +8,7 @@ use super::backlog::convert_to_millis;
 use super::messages::HealthReport;
 use super::placement::LeaderView;
 use super::{Action, Phase, Replica};
+use crate::consensus::Confirmation;
 use crate::timing::STATUS_INTERVAL;
 use crate::work::{ApplyTask, Completion, Task};
 
@@ -52,6 +53,15 @@ impl Replica {
             longest_stalls_ms: self.stalls.get_longest_stalls().map(convert_to_millis),
             has_tree_builder: self.signers.list_connected().any(|signer| signer.is_tree_builder),
             head_latency_ms: convert_to_millis(self.stores.get_max_head_latency()),
+            can_lead: self.is_replicating()
+                && self.raft.is_intact()
+                && self.raft.has_head()
+                && self.gate.may_campaign()
+                && self.stalls.find_stalled_stage().is_none()
+                && self.eligibility.is_eligible()
+                && self.draining_since.is_none()
+                && self.get_seal().is_none()
+                && !self.checkpoints.is_diverged(),
         }
     }
 
@@ -65,20 +75,23 @@ impl Replica {
             && needed.all(|peer| peer.find_health().is_some_and(|it| it.is_blocking_peers))
     }
 
-    /// Returns how long the fastest majority of the running replicas takes to store a vote.
+    /// Returns how long the fastest quorum of the running replicas takes to store a vote. Without a
+    /// confirmed majority, that needs every vote (H10).
     pub(super) fn estimate_vote_latency(&self) -> Duration {
         let (now, own_latency) = (self.now.monotonic, self.stores.get_max_head_latency());
         let voters = self.peers.list_answering(now).filter(|peer| {
             self.peers.get_idle_duration(now, peer.get_slot()) < 3 * STATUS_INTERVAL
                 && peer.get_status().find_owned_head().is_some()
         });
-        let peer_latencies = voters.map(|peer| match peer.find_health() {
-            Some(health) => Duration::from_millis(health.head_latency_ms.into()),
-            None => own_latency,
-        });
-        let mut latencies = Vec::from_iter(peer_latencies.chain([own_latency]));
+        let peer_latencies =
+            voters.map(|peer| (peer.find_head_latency().unwrap_or(own_latency), peer.get_slot()));
+        let mut latencies = Vec::from_iter(peer_latencies.chain([(own_latency, self.config.slot)]));
         latencies.sort_unstable();
-        latencies.get(usize::from(self.config.replica_count / 2)).copied().unwrap_or_default()
+        let mut confirmed = latencies.iter().filter(|(_, slot)| {
+            !matches!(self.predict_confirmation(*slot), Confirmation::Unconfirmed { .. })
+        });
+        let slowest = confirmed.nth(usize::from(self.config.replica_count / 2));
+        slowest.or(latencies.last()).map_or(own_latency, |(latency, _)| *latency)
     }
 
     pub(super) fn place_leadership(&mut self) {

@@ -118,12 +118,23 @@ impl Replica {
         let blocked_duration =
             self.confirmations.record_blocking(now, self.raft.get_commit_count());
         let heads = self.stores.read_peer_heads(now);
-        for (head, update) in self.raft.plan_proxy_writes(blocked, &heads) {
-            if self.peers.get_idle_duration(now, head.id.slot) >= timeout
-                || blocked_duration >= 2 * timeout
-            {
-                self.stores.write_peer_head(self.now, head, update);
-            }
+        let is_overdue = |head: &Head| {
+            // The replica finishes one write of its head before it starts the awaited one.
+            let peer = self
+                .peers
+                .find_peer(head.id.slot)
+                .filter(|it| it.get_status().find_owned_head().is_some());
+            let latency = peer.and_then(|it| it.find_head_latency()).unwrap_or_default();
+            self.peers.get_idle_duration(now, head.id.slot) >= timeout
+                || blocked_duration >= 2 * (timeout + latency)
+        };
+        let writes = self.raft.plan_proxy_writes(blocked, &heads);
+        if writes.is_empty() {
+            let overdue_heads = Vec::from_iter(heads.into_iter().filter(is_overdue));
+            return self.raft.campaign_above_heads(now, blocked, &overdue_heads);
+        }
+        for (head, update) in writes.into_iter().filter(|(head, _)| is_overdue(head)) {
+            self.stores.write_peer_head(self.now, head, update);
         }
     }
 
@@ -248,7 +259,7 @@ impl Replica {
     }
 
     /// Returns how this log would count a vote of the process that last reported for `slot`.
-    fn predict_confirmation(&self, slot: Slot) -> Confirmation {
+    pub(super) fn predict_confirmation(&self, slot: Slot) -> Confirmation {
         match self.peers.find_peer(slot) {
             Some(peer) => {
                 let incarnation = peer.find_incarnation().map(|report| report.incarnation);

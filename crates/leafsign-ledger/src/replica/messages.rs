@@ -166,6 +166,8 @@ pub struct HealthReport {
     pub has_tree_builder: bool,
     /// A time that few writes of its head exceed.
     pub head_latency_ms: u32,
+    /// Whether it has no fault that would keep it from serving as the leader.
+    pub can_lead: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

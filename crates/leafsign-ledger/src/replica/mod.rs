@@ -20,6 +20,7 @@ mod fuzz_tests;
 mod health_routing;
 mod incarnation_routing;
 mod io;
+mod jitter;
 mod job_queues;
 mod key_builds;
 mod leader;
@@ -337,6 +338,7 @@ impl Replica {
         self.signers.remove_timed_out(now);
         self.measure_stalls();
         self.raft.set_vote_latency(self.estimate_vote_latency());
+        self.raft.set_peer_jitter(self.peers.get_max_jitter(now));
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
         self.record_promotion(actions);

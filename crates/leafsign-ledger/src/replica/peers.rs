@@ -8,6 +8,7 @@ use leafsign_protocol::signer::CONGESTION_DELAY;
 use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
 
 use super::io::Now;
+use super::jitter::JitterMeter;
 use super::messages::{Echo, HealthReport, IncarnationReport, PeerStatus, StatusReport};
 use crate::timing::NODE_TIMEOUT;
 
@@ -42,6 +43,7 @@ pub struct Peer {
     heard_at: Duration,
     round_trips_us: VecDeque<u64>,
     pub round_trip_us: Option<u64>,
+    pub jitter: JitterMeter,
 }
 
 pub struct ReportOutcome {
@@ -111,6 +113,12 @@ impl Peers {
             .list_statuses(now)
             .filter(|status| status.role == Role::Leader && status.is_committing);
         leaders.max_by_key(|status| status.vote)
+    }
+
+    /// Returns the highest jitter of a peer that answers. A new leader's links were idle, so its own
+    /// jitter would not show what the log's load does to them.
+    pub fn get_max_jitter(&self, now: Duration) -> Duration {
+        self.list_answering(now).map(|peer| peer.jitter.get_jitter()).max().unwrap_or_default()
     }
 
     /// Returns the counter of this replica's next report.
@@ -209,8 +217,12 @@ impl Peers {
             while progress.pop_front_if(|(heard_at, _)| *heard_at + NODE_TIMEOUT < now).is_some() {}
             progress.extend(report.status.is_ready.then_some((now, mark.position)));
         }
-        let mut round_trips_us =
-            peers.remove(&id.slot).map(|peer| peer.round_trips_us).unwrap_or_default();
+        let previous = peers.remove(&id.slot);
+        let interval = (previous.as_ref())
+            .filter(|peer| report.counter.checked_sub(peer.report.counter) == Some(1))
+            .map(|peer| now.saturating_sub(peer.heard_at));
+        let (mut round_trips_us, mut jitter) =
+            previous.map(|peer| (peer.round_trips_us, peer.jitter)).unwrap_or_default();
         if let Some(echo) = echo {
             round_trips_us.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
             round_trips_us
@@ -227,6 +239,11 @@ impl Peers {
             }
         };
         let round_trip_us = round_trips_us.iter().min().copied();
+        if let Some(interval) = interval {
+            let queue_delay_us =
+                echo.and(round_trip_us).map_or(0, |min_us| round_trips_us[0] - min_us);
+            jitter.record_report(interval, Duration::from_micros(queue_delay_us));
+        }
         peers.insert(
             id.slot,
             Peer {
@@ -236,6 +253,7 @@ impl Peers {
                 heard_at: now,
                 round_trips_us,
                 round_trip_us,
+                jitter,
             },
         );
         ReportOutcome { is_new: true, has_unsent_echo }
@@ -257,6 +275,11 @@ impl Peer {
 
     pub fn find_health(&self) -> Option<HealthReport> {
         self.report.health.0
+    }
+
+    /// See [`HealthReport::head_latency_ms`].
+    pub fn find_head_latency(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.find_health()?.head_latency_ms.into()))
     }
 
     /// See [`HealthReport::longest_stalls_ms`].

@@ -18,7 +18,7 @@ const STALL_BACKOFF_FACTOR: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct LeaderPlacement {
-    /// Why, and since when, a better replica than this leader has been ready.
+    /// Why, and since when, a better replica than this leader has existed.
     outranked: Option<(HandoverCause, Duration)>,
 }
 
@@ -52,12 +52,12 @@ impl LeaderPlacement {
         own: &LeaderView,
     ) {
         let members = raft.get_log().get_members();
-        let candidates = peers.list_answering(now).filter(|peer| {
-            peer.get_status().is_ready && members.is_promoted(peer.get_status().disk.id)
-        });
+        let voters =
+            peers.list_answering(now).filter(|peer| members.is_promoted(peer.get_status().disk.id));
+        let candidates = voters.clone().filter(|peer| peer.get_status().is_ready);
         let best = candidates.clone().min_by_key(|peer| get_rank(peer));
         // A replica whose reports pause would lose the lead again.
-        let better = (candidates.clone())
+        let better = voters
             .filter(|peer| peers.get_idle_duration(now, peer.get_slot()) < 2 * STATUS_INTERVAL)
             .filter_map(|peer| Some((find_handover_cause(own, peer)?, peer)))
             .min_by_key(|(cause, peer)| (*cause, get_rank(peer)));
@@ -95,10 +95,15 @@ impl HandoverCause {
     }
 }
 
-/// Returns why the ready `peer` should lead instead of `own`, if it should.
+/// Returns why `peer` should lead instead of `own`, if it should.
 fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
     let (status, [longest_stall, repeated_stall]) = (peer.get_status(), peer.get_longest_stalls());
-    if !is_majority(usize::from(status.heard_count) + 1, own.replica_count) {
+    // No peer stays ready if the leader's fault stops the commits.
+    let can_lead = status.is_ready
+        || (peer.find_health().is_some_and(|health| health.can_lead)
+            && status.vote == own.status.vote
+            && status.disk.last >= own.status.disk.kept.map(|mark| mark.position));
+    if !can_lead || !is_majority(usize::from(status.heard_count) + 1, own.replica_count) {
         return None;
     }
     if own.stall_duration > STALL_BACKOFF_FACTOR * repeated_stall {
@@ -109,6 +114,9 @@ fn find_handover_cause(own: &LeaderView, peer: &Peer) -> Option<HandoverCause> {
     }
     if !own.status.can_use_stores() {
         return Some(HandoverCause::UnusableStores);
+    }
+    if !status.is_ready {
+        return None;
     }
     match (own.health.has_tree_builder, peer.find_health().map(|it| it.has_tree_builder)) {
         (false, Some(true)) => return Some(HandoverCause::NoTreeBuilder),

@@ -146,3 +146,48 @@ fn needs_no_operator_when_the_replicas_restart_after_the_sessions_expired() {
         measure_max_latency(world, 3000).map(drop)
     });
 }
+
+/// The absent follower voted for the successor while it was cut off, so its head refuses a proxy
+/// write in the leader's ballot (H3).
+#[test]
+fn signs_after_a_restart_beside_an_absent_head_with_a_higher_vote() {
+    for absent_rank in [1, 2] {
+        // The restart is shorter than the suspicion timeout, so the leader does not resign.
+        let mut settings = create_tolerant_settings(3);
+        settings.timing.election_timeout_ms = 1000;
+        let report = run_scenario(0, settings, |world| {
+            keep_signing(world, 1000)?;
+            let absent = rank_replicas(world)[absent_rank];
+            world.inject_fault(Fault::Partition {
+                nodes: vec![absent],
+                cut: Cut::Drop,
+                duration_ms: 60_000,
+            });
+            keep_signing(world, 500)?;
+            kill(world, vec![absent], 60_000);
+            keep_signing(world, 2000)?;
+            let follower = rank_replicas(world).into_iter().rfind(|it| *it != absent);
+            kill(world, Vec::from_iter(follower), 0);
+            assert!(try_sign_within(world, 10_000)?, "absent_rank {absent_rank}");
+            Ok(())
+        });
+        assert_eq!(report.violation, None);
+    }
+}
+
+/// A step of the wall clock is all that a resumed memory snapshot shows (H9).
+#[test]
+fn waits_for_an_absent_region_after_a_clock_step_and_then_needs_no_operator() {
+    assert_passes(&create_regional_settings(3), |world| {
+        sign(world, MAIN_KEY)?;
+        let absent = rank_replicas(world)[2];
+        isolate(world, vec![absent, get_head_store(absent)], 30_000);
+        keep_signing(world, 2000)?;
+        let nodes = vec![rank_replicas(world)[0]];
+        world.inject_fault(Fault::SetClocks { nodes, offset_ms: 15_000, duration_ms: 1000 });
+        world.run_for(1000)?;
+        assert_waits_for(world, absent)?;
+        assert!(try_sign_within(world, 30_000)?, "the region's return did not end the wait");
+        Ok(())
+    });
+}

@@ -10,6 +10,7 @@ use leafsign_testkit::simulator::{
 
 use crate::liveness::{create_regional_settings, measure_max_latency};
 use crate::script::*;
+use crate::seals::create_tolerant_settings;
 
 const MAX_FAILOVER_MS: u64 = 3000;
 const ALL_WORKERS: [StalledWorkers; 3] =
@@ -253,5 +254,85 @@ fn failover_with_slow_stores_adds_only_their_latency() {
             assert!(is_signed && term_count <= 3, "{store_indexes:?}: {term_count} terms");
             Ok(())
         });
+    }
+}
+
+/// Nothing commits without the leader's acknowledgement, so no follower stays ready.
+#[test]
+fn stalled_leader_hands_over_beside_a_restarted_follower() {
+    for (rank, workers) in [1, 2].into_iter().flat_map(|rank| ALL_WORKERS.map(|it| (rank, it))) {
+        run_settled(3, 0, |world| {
+            let slots = rank_slots(world);
+            kill(world, vec![NodeId::Replica(slots[rank])], 1000);
+            stall_workers(world, &slots[..1], workers, FAULT_DURATION_MS);
+            assert!(try_sign_within(world, MAX_FAILOVER_MS + 1000)?, "rank {rank}, {workers:?}");
+            measure_max_latency(world, 5000).map(drop)
+        });
+    }
+}
+
+#[test]
+fn leader_that_cannot_acknowledge_hands_over_to_its_only_linked_follower() {
+    for (rank, is_store_cut) in [(1, false), (2, false), (1, true), (2, true)] {
+        let report = run_scenario(0, create_tolerant_settings(3), |world| {
+            keep_signing(world, 1000)?;
+            let (slots, nodes) = (rank_slots(world), rank_replicas(world));
+            cut_links(world, vec![nodes[0]], vec![nodes[rank]], Cut::Drop, FAULT_DURATION_MS);
+            cut_links(world, vec![nodes[rank]], vec![nodes[0]], Cut::Drop, FAULT_DURATION_MS);
+            keep_signing(world, 4000)?;
+            match is_store_cut {
+                true => isolate(world, vec![get_head_store(nodes[0])], FAULT_DURATION_MS),
+                false => stall_workers(world, &slots[..1], StalledWorkers::Log, FAULT_DURATION_MS),
+            }
+            measure_max_latency(world, 8000).map(drop)
+        });
+        assert_eq!(report.violation, None, "rank {rank}, is_store_cut {is_store_cut}");
+    }
+}
+
+/// The restarted replica is unconfirmed, so the election needs the vote in the slow store (H10).
+#[test]
+fn restart_of_the_leader_beside_a_slow_store_adds_only_its_latency() {
+    const DELAY_MS: u64 = 900;
+    for (rank, downtime_ms) in [(1, 0), (2, 0), (1, 1000), (2, 1000)] {
+        run_settled(3, 0, |world| {
+            delay_stores(world, vec![rank_slots(world)[rank].0.into()], DELAY_MS);
+            keep_signing(world, 5000)?;
+            let first_number = get_term_number(world);
+            kill(world, vec![rank_replicas(world)[0]], downtime_ms);
+            let is_signed = try_sign_within(world, MAX_FAILOVER_MS + 2 * DELAY_MS)?;
+            let term_count = get_term_number(world) - first_number;
+            assert!(is_signed && term_count <= 2, "rank {rank}: {term_count} terms");
+            Ok(())
+        });
+    }
+}
+
+/// Lossy links, full queues and starved machines all delay frames by more than the suspicion timeout.
+#[test]
+fn repeated_delays_cause_no_repeated_elections() {
+    let faults: [fn(&mut World, u64); 2] = [
+        |world, duration_ms| {
+            cut_links(world, list_replicas(world), list_replicas(world), Cut::Hold, duration_ms)
+        },
+        |world, duration_ms| {
+            let nodes = Vec::from_iter(world.find_leader().map(NodeId::Replica));
+            world.inject_fault(Fault::Freeze { nodes, duration_ms });
+        },
+    ];
+    for (index, delay_frames) in faults.into_iter().enumerate() {
+        for replica_count in [3, 5] {
+            run_settled(replica_count, 0, |world| {
+                let mut term_counts = Vec::new();
+                for duration_ms in [200, 400, 300].repeat(15) {
+                    delay_frames(world, duration_ms);
+                    term_counts.push(count_terms_under_load(world, 1000)?);
+                }
+                // The first delays are unexpected, and the leadership then returns to the best replica.
+                assert_eq!(term_counts[10..], [0; 35], "fault {index}: {term_counts:?}");
+                kill(world, vec![rank_replicas(world)[0]], FAULT_DURATION_MS);
+                measure_max_latency(world, 5000).map(drop)
+            });
+        }
     }
 }
