@@ -35,7 +35,7 @@ In `tests/core/congestion.rs`, a delay that rises from 65 to 300, 450, 800 or 1,
 - **A slow ledger that is also overloaded** (600 ms, twice its capacity, one signer, simulated) delivers about 70% of its capacity, and the fixed target 15%. Six other formulas gave 64% to 90%; the best needed a threshold and an average.
 - **A router's queue that the log itself fills looks like another flow's**, until the link's own congestion control moves it into the sender. It delays heartbeats, so the onset of a slow UDP link has several elections.
   With `slow-links --bandwidth 300000` at 3,000/s, the longest gap was 0.7 s in three runs before, and 1.7 to 6.6 s in five runs of the first versions.
-  The table has the signatures of the first 7 s at 200,000 bytes/s and 2,000/s, with the variants side by side. The spread hides any ranking, so none was adopted, and **this remains open**.
+  The table has the signatures of the first 7 s at 200,000 bytes/s and 2,000/s, with the variants side by side. The spread hides any ranking, so none was adopted, and [the suspicion timeout now follows the delays](bug-impaired-links.md).
 
 | rule | runs | mean | range |
 |---|---|---|---|

@@ -12,11 +12,12 @@ A retired store that was rolled back did the same, and so did a late write that 
 A log knows the incarnations since its first checkpoint, and counts a vote from before that as unconfirmed. Until cluster version 4, a replica that is ready is confirmed, so the upgrade costs no pause.
 A process that finds its own last head again, as after stale reads, keeps its incarnation. S7 took one rolled-back head beside a lagging one for the loss of most stores; it now excuses one store if the other lagging heads are confirmed.
 
-A model-made test of the first fix, on real processes, found three gaps:
+A model-made test of the first fix, on real processes, found these gaps:
 
 | how it showed | cause | fix |
 |---|---|---|
 | Two disks went back to before the upgrade, with one store, and 99 of 100 leaves were reused | H10 applied only from an applied version 4, which the rollback took back | It applies unless an earlier release is heard |
+| A follower restarted beside an absent one before the leader resigned, and nothing committed again (`signs_after_a_restart_beside_an_absent_head_with_a_higher_vote`) | The absent head held a higher vote, which forbids the proxy write | The leader or candidate campaigns above that vote |
 | `--nothing-lost` never ended the wait of a replica with an empty disk | Below version 4 it did not report its confirmation | It always does |
 | One rolled-back region beside a restarted, lagging replica needed the skip by time | Two rolled-back regions look the same | The status says so, and `--nothing-lost` asserts that it was one |
 
@@ -34,6 +35,7 @@ Waiting for a later mark in every head is not enough, since the lagging replica'
 
 **Cost.** One entry for each restart. A restart beside a stopped replica needs a read and about three writes of that replica's head.
 Signing now waits after a restart or a clock gap if that head is unreachable or lost, is in the restarted replica's store, or has a mark that no running disk holds. The status then names the replica and its store.
+A mere step of the wall clock waits too, since a resumed memory snapshot shows its process nothing else (`waits_for_an_absent_region_after_a_clock_step_and_then_needs_no_operator`).
 `recover --nothing-lost` is then often coordinated by a replica without a head, so it now reports success once the others serve (`nothing_lost_reports_its_success_with_an_empty_store`).
 
 **Tests.** The `incarnations` model, with a counterexample for each weaker rule; its largest search has 2.8 million states. `returning_replica.rs` in the simulator,

@@ -22,3 +22,15 @@ With one store at 0.7 s per write, the loss of the leader stopped signing for 6 
 **Cost:** with slow stores, a failed campaign is repeated that much later.
 
 **Test.** `failover_with_slow_stores_adds_only_their_latency`.
+
+## The leader's restart took 7 to 10 terms
+
+With another replica's store at 0.9 s per request, a kill and a restart of the leader stopped signing for 8 to 11 s.
+
+**Cause.** The restarted replica is unconfirmed, so the election needs the slow vote (H10), but the timer counted it in the fastest majority.
+Voters also granted pre-votes while their own votes were being written, and a proxy write raced the slow replica's own.
+
+**Fix.** The timer counts only confirmed voters, or else the slowest. A voter grants no pre-vote during that time, and a proxy write waits for two writes of a replica that answers.
+The simulated pause is 3.3 s. **Cost:** with slow stores, the failure of a candidate is noticed later.
+
+**Test.** `restart_of_the_leader_beside_a_slow_store_adds_only_its_latency`.

@@ -96,5 +96,5 @@ At 45 MB/s, which is 250,000 requests/s, each end takes 0.3 cores with packets o
 
 - A policer behind another flow's queue looks like a bottleneck, so the link stays on UDP.
 - A log that its window limits takes more than a TCP flow's share, since it tolerates 10% loss.
-- With 30% loss on both paths, the log's window collapses, and the link is named as degraded.
+- With 30% loss on both paths, the log's window collapsed; [that is fixed](bug-impaired-links.md).
 - A link to 0.2.0 has no acknowledgements on TCP and no loss rate. It resets if a segment no longer fits.
