@@ -30,7 +30,7 @@ With another replica's store at 0.9 s per request, a kill and a restart of the l
 **Cause.** The restarted replica is unconfirmed, so the election needs the slow vote (H10), but the timer counted it in the fastest majority.
 Voters also granted pre-votes while their own votes were being written, and a proxy write raced the slow replica's own.
 
-**Fix.** The timer counts only confirmed voters, or else the slowest. A voter grants no pre-vote during that time, and a proxy write waits for two writes of a replica that answers.
+**Fix.** The timer counts only confirmed voters, or else the slowest. A voter or the successor grants no pre-vote during that time, and a proxy write waits for two writes of a replica that answers.
 The simulated pause is 3.3 s. **Cost:** with slow stores, the failure of a candidate is noticed later.
 
 **Test.** `restart_of_the_leader_beside_a_slow_store_adds_only_its_latency`.

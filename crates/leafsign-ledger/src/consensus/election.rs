@@ -42,6 +42,8 @@ pub(super) struct Election {
     /// The wall time, while a campaign must take its term from it (R3).
     campaign_time_ms: Option<u64>,
     peer_jitter: Duration,
+    /// When this replica last suspected its leader as the successor, and so began to expect votes.
+    succession_started_at: Option<Duration>,
     /// The last frame from the leader of the vote, until [`Output::CutOff`].
     leader_heard_at: Option<Duration>,
     campaign_count: u32,
@@ -89,6 +91,7 @@ impl Election {
             vote_latency: Duration::ZERO,
             campaign_time_ms: None,
             peer_jitter: Duration::ZERO,
+            succession_started_at: None,
             leader_heard_at: None,
             campaign_count: 0,
             successor: None,
@@ -253,7 +256,9 @@ impl Raft {
         self.record_peer_entry(last);
         // Another campaign would replace the votes that are still being written.
         let election = &self.election;
+        let write_delay = AWAITED_WRITE_COUNT * election.vote_latency;
         let is_voting = election.unsent_vote.is_some()
+            || election.succession_started_at.is_some_and(|at| now < at + write_delay)
             || now < election.waiting_since + election.get_vote_delay(&self.config);
         if self.get_leader(now).is_none() && !is_voting && self.accepts_log(last) {
             self.send_control(from.slot, Message::GrantPreVote { vote: self.vote });
@@ -446,6 +451,8 @@ impl Raft {
 
     fn suspect_leader(&mut self, now: Duration) {
         self.election.restart_timer(now);
+        self.election.succession_started_at =
+            (self.election.successor == Some(self.id)).then_some(now);
         let interval = UNASKED_VOTE_TIMEOUT_COUNT * self.config.election_timeout;
         let may_vote =
             self.is_voter() && self.election.unasked_vote_at.is_none_or(|at| now >= at + interval);

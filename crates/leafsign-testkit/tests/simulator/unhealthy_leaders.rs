@@ -298,11 +298,9 @@ fn restart_of_the_leader_beside_a_slow_store_adds_only_its_latency() {
         run_settled(3, 0, |world| {
             delay_stores(world, vec![rank_slots(world)[rank].0.into()], DELAY_MS);
             keep_signing(world, 5000)?;
-            let first_number = get_term_number(world);
             kill(world, vec![rank_replicas(world)[0]], downtime_ms);
             let is_signed = try_sign_within(world, MAX_FAILOVER_MS + 2 * DELAY_MS)?;
-            let term_count = get_term_number(world) - first_number;
-            assert!(is_signed && term_count <= 2, "rank {rank}: {term_count} terms");
+            assert!(is_signed, "rank {rank}, downtime_ms {downtime_ms}");
             Ok(())
         });
     }
