@@ -24,3 +24,12 @@ The rule only delays acknowledgements, so it needs no new format or version. Fol
 
 **Tests.** The `liveness` model now requires an election after any revert of the leader. `consensus/tests/mark_limit.rs` and the simulator's `reverted_leader.rs`
 fail with the mutants `MarksAnyFork` and `ComparesEndsOfForks`, which are the old behaviour.
+
+## A recovery chose the dead fork
+
+A model-made test of this fix restarted the follower with the longer fork. By H10 the election then needs the operator, but the replica with the highest log coordinates, and that was the dead fork's.
+It reported a rollback, refused `--nothing-lost`, and its restore **erased a confirmed binding** that a running replica held.
+
+A replica now reports its log's end without the entries that conflict with a known commit, or with the marks of a quorum of heads. Ranking such a log last was rejected:
+a much older disk would then win while the committed fork's replica is absent. The three new tests of `reverted_leader.rs` fail without the change, and the last one also without the heads' part.
+No vote or commit rule changed, so it was not modelled.

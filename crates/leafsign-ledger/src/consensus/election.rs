@@ -14,6 +14,7 @@ use leafsign_protocol::{
 };
 
 use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
+use crate::reservations::Head;
 
 /// A follower votes unasked at most once in this many election timeouts, which bounds what one
 /// bad link or one stalling machine costs the others.
@@ -433,14 +434,29 @@ impl Raft {
 
     /// Notes whether `mark`, from a peer's log or head, is on another fork of this log's last ballot.
     pub fn record_peer_entry(&mut self, mark: Option<Mark>) {
-        let ballot = self.log.get_last_ballot();
-        if mark.is_some_and(|mark| {
-            mark.position.ballot() == ballot
-                && mark.position.index < self.log.get_next_index()
-                && self.log.contains(&mark) == Some(false)
-        }) {
-            self.election.forked_ballot = Some(ballot);
+        if mark.is_some_and(|mark| self.log.is_on_other_fork(&mark)) {
+            self.election.forked_ballot = Some(self.log.get_last_ballot());
         }
+    }
+
+    /// Returns the last entry that `commits` and the voters' `heads` do not show to be on a dead fork.
+    pub fn find_last_viable_entry(
+        &self,
+        commits: impl Iterator<Item = Mark>,
+        heads: impl Iterator<Item = Head>,
+    ) -> Option<Mark> {
+        let conflicts = |mark: &Mark| {
+            mark.position.index >= self.commit_count && self.log.is_on_other_fork(mark)
+        };
+        let mut marks =
+            Vec::from_iter(heads.filter_map(|head| Some((head.id, head.mark.filter(conflicts)?))));
+        // Fewer heads may be on the dead fork themselves.
+        if !self.log.get_members().has_quorum(|voter| marks.iter().any(|(id, _)| *id == voter)) {
+            marks.clear();
+        }
+        let marks = marks.into_iter().map(|(_, mark)| mark).chain(commits.filter(conflicts));
+        let end_index = marks.map(|mark| mark.position.index).min();
+        self.log.get_mark_before(end_index.unwrap_or(self.log.get_next_index()))
     }
 
     pub(super) fn clear_election(&mut self, now: Duration) {

@@ -72,6 +72,13 @@ impl Log {
             .then(|| count <= self.get_next_index() && self.get_mark_before(count) == Some(*mark))
     }
 
+    /// Returns whether `mark` has this log's last ballot, and the log has another entry at its index.
+    pub fn is_on_other_fork(&self, mark: &Mark) -> bool {
+        mark.position.ballot() == self.get_last_ballot()
+            && mark.position.index < self.get_next_index()
+            && self.contains(mark) == Some(false)
+    }
+
     /// Returns whether this log holds every entry up to `mark` that can have been committed: it
     /// contains `mark`, or ends in a higher ballot (H4).
     pub fn passes(&self, mark: Option<Mark>) -> bool {

@@ -238,6 +238,14 @@ impl Replica {
         let status = statuses.find(|status| status.disk.id.slot == absent_slot);
         let is_lost = match status.and_then(|status| status.head.0).map(|head| head.access) {
             Some(HeadAccess::Missing) => true,
+            Some(HeadAccess::Owned(Head { mark: Some(mark), .. }))
+                if status.is_some_and(|status| status.disk.last < Some(mark.position)) =>
+            {
+                return format!(
+                    "{absent_slot} runs, but has lost an entry that its head in {url} names. Unless a \
+                     missing replica has that entry, only `recover` ends the wait."
+                );
+            }
             Some(HeadAccess::Owned(head)) => {
                 !self.raft.get_log().get_members().is_promoted(head.id)
             }

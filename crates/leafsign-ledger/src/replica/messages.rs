@@ -247,11 +247,21 @@ pub enum HeadAccess {
     Owned(Head),
 }
 
+impl HeadAccess {
+    pub fn find_head(self) -> Option<Head> {
+        match self {
+            Self::Owned(head) | Self::Contested(head) => Some(head),
+            _ => None,
+        }
+    }
+}
+
 /// What a cold start needs to know of a replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
     pub id: ReplicaId,
     pub origin: Option<Epoch>,
+    /// The end of its log, without the entries that it knows to be on a dead fork.
     pub last: Option<LogPosition>,
     /// The last entry that it knows to be committed.
     pub kept: Option<Mark>,
@@ -303,10 +313,7 @@ impl PeerStatus {
 
     /// Returns the sender's head, even if another process writes it.
     pub fn find_head(&self) -> Option<Head> {
-        match self.head.0?.access {
-            HeadAccess::Owned(head) | HeadAccess::Contested(head) => Some(head),
-            _ => None,
-        }
+        self.head.0?.access.find_head()
     }
 
     /// Returns whether it can do all that a leader must do in the stores.

@@ -7,7 +7,7 @@ use leafsign_protocol::operator::{
     StoreStatus,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Appended, Slot};
+use leafsign_protocol::{Appended, Mark, Slot};
 
 use super::leader::ClusterView;
 use super::messages::{AnsweredMark, DiskReport, HeadReport, ObservedMarks, PeerStatus};
@@ -185,12 +185,21 @@ impl Replica {
         }
     }
 
+    /// A recovery starts from the highest log, so the end of a dead fork must not count (H12).
+    fn find_last_viable_entry(&self) -> Option<Mark> {
+        let list_statuses = || self.peers.list_known().map(|peer| peer.get_status());
+        let answered = self.merge_observed_marks().answered.map(|answered| answered.mark);
+        let commits = list_statuses().filter_map(|status| status.disk.kept).chain(answered);
+        let own_head = self.stores.get_head_access().find_head();
+        let heads = list_statuses().filter_map(PeerStatus::find_head).chain(own_head);
+        self.raft.find_last_viable_entry(commits, heads)
+    }
+
     pub(super) fn get_disk_report(&self) -> DiskReport {
-        let log = self.raft.get_log();
         DiskReport {
             id: self.raft.get_id(),
             origin: self.summary.header.origin,
-            last: log.get_last().map(|mark| mark.position),
+            last: self.find_last_viable_entry().map(|mark| mark.position),
             kept: self.raft.get_commit_mark(),
             is_provisional: self.summary.header.is_provisional()
                 && self.raft.get_commit_count() == self.summary.get_applied_count(),

@@ -1,7 +1,7 @@
 //! A leader that resumes from a memory snapshot forks its ballot, and the followers still elect (H12).
 
 use leafsign_protocol::mutants::Mutant;
-use leafsign_testkit::simulator::{Cut, Fault, MAIN_KEY, Property, Settings, World};
+use leafsign_testkit::simulator::{Cut, Fault, MAIN_KEY, NodeId, Property, Settings, World};
 
 use crate::script::*;
 
@@ -13,8 +13,9 @@ fn create_fork_settings(follower_commit: bool) -> Settings {
 }
 
 /// One follower commits an entry, and the leader's head gets another. The resumed leader sends a
-/// longer fork to the other follower, before its store answers.
-fn revert_leader(world: &mut World) -> Outcome {
+/// longer fork to the other follower, before its store answers. Returns the replicas in that order,
+/// with the leader first.
+fn fork_followers(world: &mut World) -> Outcome<Vec<NodeId>> {
     choose_home(world, 0)?;
     keep_signing(world, 1000)?;
     let nodes = rank_replicas(world);
@@ -33,6 +34,11 @@ fn revert_leader(world: &mut World) -> Outcome {
         send_refused_requests(world, 1);
         world.run_for(20)?;
     }
+    Ok(nodes)
+}
+
+fn revert_leader(world: &mut World) -> Outcome {
+    fork_followers(world)?;
     world.run_for(10_000)?;
     sign(world, MAIN_KEY)?;
     assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
@@ -45,4 +51,48 @@ fn resumes_without_an_operator_after_the_revert_of_the_leader() {
         let settings = create_fork_settings(follower_commit);
         assert_caught(Mutant::MarksAnyFork, Property::Stability, settings, revert_leader);
     }
+}
+
+/// The follower with the longer fork restarts, so H10 asks for a vote that the leader's head refuses.
+fn restart_forked_follower(world: &mut World) -> Outcome<Vec<NodeId>> {
+    let nodes = fork_followers(world)?;
+    kill(world, vec![nodes[2]], 100);
+    world.run_for(world.settings.timing.max_pause_ms + 20_000)?;
+    Ok(nodes)
+}
+
+#[test]
+fn needs_no_restore_if_the_follower_with_the_dead_fork_restarts() {
+    assert_passes(&create_fork_settings(true), |world| {
+        restart_forked_follower(world)?;
+        let advice = wait_for_seal(world)?;
+        assert!(advice.contains("only `recover` ends the wait"), "{advice}");
+        recover_nothing_lost(world)?;
+        sign(world, MAIN_KEY)?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn restore_starts_from_the_fork_with_the_commit() {
+    for follower_commit in [true, false] {
+        assert_passes(&create_fork_settings(follower_commit), |world| {
+            let nodes = restart_forked_follower(world)?;
+            assert_eq!(Some(recover_restored(world)?.chosen_slot), nodes[1].get_slot());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn restore_starts_from_the_fork_of_most_heads_if_no_node_knows_the_commit() {
+    assert_passes(&create_fork_settings(false), |world| {
+        let nodes = fork_followers(world)?;
+        kill(world, nodes.clone(), 100);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.run_for(20_000)?;
+        assert_eq!(Some(recover_restored(world)?.chosen_slot), nodes[1].get_slot());
+        Ok(())
+    });
 }
