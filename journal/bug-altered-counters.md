@@ -18,3 +18,11 @@ Such an entry has up to 11 more bytes, and the leader and each replica read thre
 ## Tests
 
 `reports_no_altered_counter` in the simulator, whose checker now exempts only a ledger before cluster version 4: release 0.3.0 could not apply the check.
+
+## The check of the counters dropped a refusal's outcome
+
+**Found by** a random simulator seed with frequent faults. An update was answered with 404, and a later copy of that call was applied.
+
+**Cause.** After any failed check, the rest of an entry recorded no outcome but that of an applied change. The leader's speculative state still had the outcome, and answered a second copy with it in the next entry.
+
+**Fix.** Only a change that fails its own check drops the later outcomes of its entry. `refusal_by_a_leader_with_altered_counters_is_final` fails without that. It costs nothing.

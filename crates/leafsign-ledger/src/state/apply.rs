@@ -219,15 +219,18 @@ impl LedgerState {
             }
             Decision::RecordOutcome { key, result } => {
                 ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                // A change that failed its check has no outcome yet.
-                let is_applied = self.header.last_refused_index != Some(clock.index)
+                // A change that failed its check has no outcome yet. Any other failure must keep the
+                // outcome, since the leader answers further copies with it.
+                let is_applied = effects.refused_change_index != Some(clock.index)
                     || self.recent_operations.front()
                         == Some(&(key.operation_id, key.credential_id));
                 if is_applied {
                     self.extension_4.operations.record_outcome(key, result, clock.wall_time_ms)?;
                 }
             }
-            Decision::Change(change) => self.apply_change(*change, records)?,
+            Decision::Change(change) => self
+                .apply_change(*change, records)
+                .inspect_err(|_| effects.refused_change_index = Some(clock.index))?,
             Decision::Upload { is_first, bytes } => {
                 if is_first {
                     self.upload.clear();

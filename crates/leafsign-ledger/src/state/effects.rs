@@ -15,6 +15,8 @@ pub struct Effects {
     pub needs_checkpoint: bool,
     /// With the slot of the leader that logged it.
     pub logged_digest: Option<(Slot, StateDigest)>,
+    /// The last entry in which a change has failed its check.
+    pub refused_change_index: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
