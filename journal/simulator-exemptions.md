@@ -23,7 +23,7 @@ After the faults, every replica must be ready and every signer must sign within 
 
 | remedy | allowed if |
 |---|---|
-| `recover --nothing-lost`, or a refill of emptied stores | No process has survived; the switch to heads is unfinished; or the status reports the wait for a confirmation, and a head is lost, is not promoted, or has a mark that was lost with its replica's disk. |
+| `recover --nothing-lost`, or a refill of emptied stores | No process has survived; the switch to heads is unfinished; or the status reports the wait for a confirmation, and a head is lost, is not promoted, or has a mark that no log passes, after its replica's disk was lost or damaged. |
 | `recover --restored` | A rolled-back disk has not been ready since; no log has the last commit; no majority has an intact disk and its head; a branch or a seal is not restored yet; a restore is unfinished; a false refill has claimed a head; a replica was copied, and no log passes most marks; or a store was rolled back, or more than one or the only one was damaged. |
 
 During the faults the operator answers any seal. If the stores stay intact, three of four answers are random. The operator also rescues a run as follows, and never erases a damaged disk for its damage:

@@ -225,7 +225,8 @@ impl World {
         let mut marks = self.checker.stores.list_last_marks().zip(truths);
         let has_lost_mark = marks.any(|(mark, truth)| {
             mark.is_some_and(|mark| {
-                truth.lost_data_at_ms >= Some(self.checker.history.get_entry(mark).logged_at_ms)
+                let logged_at_ms = self.checker.history.get_entry(mark).logged_at_ms;
+                (truth.is_corrupted || truth.lost_data_at_ms >= Some(logged_at_ms))
                     && !last.is_some_and(|last| passes_mark(last, mark))
             })
         });
