@@ -13,3 +13,13 @@ A TLS exporter was rejected, because the attempts of one call on two signers mus
 
 **Tests.** `signer_and_commands_generate_distinct_operation_ids`, on processes whose `getrandom` is constant; `resumed_snapshot_repeats_no_operation_id` and `resumed_snapshot_repeats_no_session_id`;
 `gives_a_resumed_copy_other_counters_although_its_entropy_repeats`.
+
+## A reverted signer repeated its sequence numbers
+
+**Found by** a random simulator seed with frequent faults. A retry that began after its token's revocation got the request's earlier signature. No leaf was spent or reused. It was not tried on real processes.
+
+**Cause.** A signer that resumed from a memory snapshot gave the retry's batch the sequence number of its lost first attempt, and took the delayed reply to that attempt for the answer.
+
+**Fix.** The low 20 bits of a batch's sequence number depend on the nanosecond at which each of its calls arrived. `reverted_signer_takes_no_old_reply_for_a_retry_with_a_revoked_token` fails without that.
+
+**Cost.** Each submission and each reply has 3 more bytes.

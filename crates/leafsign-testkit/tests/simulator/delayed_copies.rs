@@ -1,12 +1,13 @@
 //! A copy of an answered request arrives late, and must have no effect (I11).
 
-use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::{AdminRequest, KeyState, TeamSpec};
 use leafsign_protocol::mutants::Mutant;
 use leafsign_protocol::operation::CallIdentity;
+use leafsign_protocol::signer::SignRequest;
+use leafsign_protocol::{ErrorCode, TokenHash};
 use leafsign_testkit::simulator::{
-    Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, TEAM, Violation, World,
-    create_key_request, create_quota_update,
+    AlteredState, Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, TEAM,
+    Violation, World, create_key_request, create_quota_update,
 };
 
 use crate::script::*;
@@ -262,4 +263,59 @@ fn known_issue_unread_attempt_spends_a_leaf_after_its_retry_was_refused() {
         "known issue: an attempt that a proxy holds open spends a leaf"
     );
     assert_eq!(violation, None);
+}
+
+/// The replicas drop the first answer, since the leader's counters differ. The leader answers the
+/// second copy from its speculative state, before it has applied that entry.
+#[test]
+fn refusal_by_a_leader_with_altered_counters_is_final() {
+    assert_passes(&create_settings(), |world| {
+        keep_signing(world, 500)?;
+        let slots = rank_slots(world);
+        slots.iter().for_each(|slot| world.set_disk_delay(*slot, 50));
+        world.inject_fault(Fault::AlterState { slot: slots[0], state: AlteredState::Speculative });
+        let started_at_ms = world.list_statuses().next().unwrap().wall_time_ms;
+        let identity = CallIdentity { started_at_ms, nonce: "update".into() };
+        let attempt = Request::Attempt(create_quota_update("late", 1), identity);
+        world.send_request(0, Request::Admin(AdminRequest::GetKey { name: MAIN_KEY.into() }));
+        world.send_request(0, attempt.clone());
+        world.run_for(20)?;
+        assert_eq!(call_signer(world, 0, attempt.clone())?, Some(ErrorCode::NotFound));
+        let team = TeamSpec { name: "late".into(), ..TeamSpec::default() };
+        assert_eq!(call_signer(world, 0, Request::Admin(AdminRequest::CreateTeam(team)))?, None);
+        assert_eq!(call_signer(world, 0, attempt)?, Some(ErrorCode::NotFound));
+        Ok(())
+    });
+}
+
+#[test]
+fn reverted_signer_takes_no_old_reply_for_a_retry_with_a_revoked_token() {
+    let mut settings = create_two_signer_settings();
+    (settings.timing.max_pause_ms, settings.timing.max_clock_error_ms) = (10_000, 10_000);
+    assert_passes(&settings, |world| {
+        let token_hash = TokenHash::from_token("revoked");
+        let (team, expires_in_seconds) = (TEAM.into(), None);
+        apply_change(
+            world,
+            AdminRequest::CreateToken { team, token_hash, expires_in_seconds, role: None },
+        )?;
+        keep_signing(world, 500)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        let nodes = vec![NodeId::Signer(0)];
+        cut_links(world, list_replicas(world), nodes.clone(), Cut::Hold, 300);
+        let Request::Sign(request, message) = world.create_sign_request(MAIN_KEY) else {
+            panic!("create_sign_request returns a request to sign")
+        };
+        let request = Request::Sign(
+            SignRequest { token_hash, request_id: "retried".into(), ..request },
+            message,
+        );
+        world.send_request(0, request.clone());
+        world.run_for(100)?;
+        let id = token_hash.to_token_id();
+        apply_change(world, AdminRequest::RevokeToken { team: TEAM.into(), id })?;
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        assert!(call_signer(world, 0, request)?.is_some(), "the retry was signed");
+        Ok(())
+    });
 }

@@ -78,6 +78,8 @@ fn catches_a_closed_session_that_still_binds() {
 fn catches_replies_matched_by_sequence_number() {
     let mutant = Mutant::MatchesBySequenceNumber;
     assert_caught(mutant, Property::LeafUniqueness, create_settings(), |world| {
+        // Without a lease the first submissions are deferred, and the next have different numbers.
+        keep_signing(world, 500)?;
         world.inject_fault(Fault::CloneSigner { index: 0, shares_connection: true });
         for signer_index in 0..2 {
             let request = world.create_sign_request(MAIN_KEY);

@@ -18,6 +18,10 @@ use crate::core::replicas::Replicas;
 use crate::core::session::SessionCommand;
 use crate::core::{Call, CallId, Context, Core};
 
+/// The low bits of a batch's sequence number depend on when its calls arrived. So a process that
+/// resumes from a memory snapshot does not take an old reply for the answer to a new retry (P5).
+const ARRIVAL_BITS: u32 = 20;
+
 /// A build of this many leaves ends long before any timeout, so the nearest replica does it.
 const MAX_SHORT_BUILD_LEAF_COUNT: u64 = 1 << 10;
 
@@ -165,7 +169,8 @@ impl Submissions {
 
     pub(super) fn add_entry(&mut self, entry: InFlight) {
         let entry = InFlight { slots: BTreeSet::new(), sent_mark: None, ..entry };
-        self.in_flight.insert(self.next_sequence, entry);
+        let sequence = self.next_sequence << ARRIVAL_BITS | entry.payload.hash_arrival_times();
+        self.in_flight.insert(sequence, entry);
         self.next_sequence += 1;
         self.must_check_copies = true;
     }
@@ -292,6 +297,13 @@ impl Core {
 }
 
 impl Payload {
+    /// Returns the low bits of its sequence number. An admin call has its operation ID instead.
+    fn hash_arrival_times(&self) -> u64 {
+        let Self::Sign { requests, .. } = self else { return 0 };
+        let times_ns = requests.iter().map(|pending| u64::from(pending.expires_at.subsec_nanos()));
+        times_ns.sum::<u64>() % (1 << ARRIVAL_BITS)
+    }
+
     /// Whether a copy costs too much for a mere suspicion: each replica would build the key's trees.
     fn is_costly(&self) -> bool {
         matches!(self, Self::Admin { request, .. } if matches!(**request, AdminRequest::CreateKey(_)))
