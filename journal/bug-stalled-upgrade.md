@@ -14,4 +14,4 @@ Each test failed before its fix.
 A replica that returns to 0.3.0 ignores `head-stores.toml`, and the status warns of its configuration.
 
 **Open.** If all replicas stop after the second one has left 0.2.0, and before its head is a voter, neither release has a majority: `known_issue_resumes_after_a_crash_while_neither_release_has_a_majority`.
-Upgrading the last replica and `recover --nothing-lost` end that. Resuming without an operator needs 0.2.0's promises and claims in this release, which were not built.
+`recover --nothing-lost` ends that. Release 0.2.0 commits without a store write, so to every node this crash can equal a rollback of two disks by under a second, which loses bindings. This release asks instead of guessing.

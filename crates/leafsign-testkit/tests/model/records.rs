@@ -43,6 +43,17 @@ const FINISH_MOVE: &[Action] = &[
     Action::WriteRecord { write: 1, store: 2 },
     Action::FinishWrite { write: 1 },
 ];
+/// The third new store keeps its placeholder.
+const FILL_MAJORITY: &[Action] = &[
+    Action::WritePlaceholder { epoch: 0, store: 1 },
+    Action::WritePlaceholder { epoch: 0, store: 2 },
+    Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
+    Action::WriteRecord { write: 0, store: 0 },
+    Action::FinishWrite { write: 0 },
+    Action::WriteRecord { write: 1, store: 0 },
+    Action::WriteRecord { write: 1, store: 1 },
+    Action::FinishWrite { write: 1 },
+];
 const FILL_ONE_STORE: &[Action] = &[
     Action::WritePlaceholder { epoch: 0, store: 3 },
     Action::BeginWrite { epoch: 0, purpose: Purpose::Retire },
@@ -73,6 +84,7 @@ define_model_tests! {
         (create_config(TWO_ADDED, MOVE)),
         (create_config(TWO_REMOVED, MOVE)),
         (create_config(TWO_ADDED, MOVE_AND_LOSS); RESTORE_DURING_FILL),
+        (create_config(TWO_ADDED, MOVE_AND_LOSS); FILL_MAJORITY),
     ]
     deep: [
         (create_config(MOVED_BACK, Bounds { moves: 2, ..MOVE })),

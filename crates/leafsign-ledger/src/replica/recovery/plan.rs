@@ -350,6 +350,8 @@ fn choose_version(
     let do_all_answer = nodes.participants.len() == usize::from(nodes.replica_count);
     match unretired_urls {
         [] if can_raise && do_all_answer && recovery.is_restore() => Ok(raised_version),
+        // A new cluster has no history of release 0.3.0 that H13 must exclude first.
+        [] if can_raise && matches!(recovery, Recovery::Bootstrap { .. }) => Ok(raised_version),
         [] => Ok(version),
         _ if can_raise => Ok(raised_version),
         urls => Err(RecoveryError::RetirementNeedsUpgrade(urls.join(", "))),

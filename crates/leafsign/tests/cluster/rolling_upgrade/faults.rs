@@ -54,6 +54,11 @@ fn known_issue_resumes_after_a_crash_while_neither_release_has_a_majority() {
         matches!(status["state"].as_str(), Some("sealed" | "ready")).then_some(())
     });
     let error = fixture.find_error("leafsign cluster status --wait --timeout 10");
+    if error.as_ref().is_some_and(|error| error.contains("--nothing-lost")) {
+        fixture.run_shell("leafsign recover --nothing-lost");
+    }
+    fixture.cluster.get_ledger(2).restart();
+    fixture.cluster.wait_until_ready();
     assert!(error.is_none(), "known issue: a crash during the upgrade seals the ledger: {error:?}");
 }
 
