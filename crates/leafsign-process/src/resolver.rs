@@ -10,6 +10,8 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -17,6 +19,8 @@ use tokio::sync::watch;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(400);
 /// From the start of a lookup until callers get the name's last addresses instead.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(200);
+/// A request gets this long before it is repeated at the name's next address.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 static NAMES: Mutex<BTreeMap<String, watch::Sender<NameState>>> = Mutex::new(BTreeMap::new());
 
@@ -48,6 +52,34 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     let mut addresses = resolve_host(host).await?;
     addresses.iter_mut().for_each(|address| address.set_port(port));
     Ok(addresses)
+}
+
+/// Returns the result of `request(None)`, unless a later copy at one of the other addresses of `host`
+/// succeeds first. So a silent address fails no request. `request` must be idempotent.
+pub async fn hedge_request<T, E, F: Future<Output = Result<T, E>>>(
+    host: &str,
+    request: impl Fn(Option<SocketAddr>) -> F,
+) -> Result<T, E> {
+    let request = &request;
+    let send_copy = |(index, address)| async move {
+        tokio::time::sleep(HEDGE_DELAY * index).await;
+        request(Some(address)).await
+    };
+    let copies = async {
+        tokio::time::sleep(HEDGE_DELAY).await;
+        let addresses = resolve_host(host).await.unwrap_or_default();
+        let mut copies =
+            FuturesUnordered::from_iter((0..).zip(addresses.into_iter().skip(1)).map(send_copy));
+        loop {
+            if let Ok(value) = copies.next().await? {
+                return Some(value);
+            }
+        }
+    };
+    tokio::select! {
+        result = request(None) => result,
+        Some(value) = copies => Ok(value),
+    }
 }
 
 type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
@@ -117,6 +149,25 @@ mod tests {
             assert_eq!(attempt().await.unwrap().unwrap()[0].port(), 0);
         }
         assert_eq!(LOOKUP_COUNT.load(Ordering::Relaxed), 2);
+    }
+
+    #[tokio::test]
+    async fn hedged_request_passes_a_silent_and_a_refusing_address() {
+        let addresses = [1, 2, 3].map(|index| SocketAddr::from(([127, 0, 0, index], 0)));
+        let state = NameState {
+            result: Ok(addresses.into()),
+            started_at: Instant::now(),
+            finished_at: None,
+        };
+        NAMES.lock().insert("hedged".into(), watch::channel(state).0);
+        let request = |address| async move {
+            match address {
+                None => std::future::pending().await,
+                Some(address) => (address != addresses[1]).then_some(address).ok_or("refused"),
+            }
+        };
+        let result = timeout(Duration::from_secs(60), hedge_request("hedged", request)).await;
+        assert_eq!(result, Ok(Ok(addresses[2])));
     }
 
     #[tokio::test]

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
 use jsonwebtoken::jwk::Jwk;
-use leafsign_process::resolver::resolve_host;
+use leafsign_process::resolver::{hedge_request, resolve_host};
 use leafsign_protocol::login::parse_issuer_url;
 use leafsign_trust::{
     Verification, create_config_builder, load_certificates, load_system_certificates,
 };
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect::{Attempt, Policy};
+use rustls::ClientConfig;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
@@ -46,38 +47,39 @@ pub(super) async fn fetch_keys(
     struct KeySet {
         keys: Vec<Value>,
     }
-    let client = tokio::task::spawn_blocking(move || create_client(ca_file.as_deref()));
-    let client = client.await.map_err(|error| error.to_string())??;
+    let tls_config = tokio::task::spawn_blocking(move || create_tls_config(ca_file.as_deref()));
+    let tls_config = tls_config.await.map_err(|error| error.to_string())??;
     let url = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
-    let configuration: Configuration = fetch_json(&client, &url).await?;
+    let configuration: Configuration = fetch_json(&tls_config, &url).await?;
     if configuration.issuer != issuer {
         return Err(format!("{url} names the issuer {:.256}", configuration.issuer));
     }
-    let KeySet { keys } = fetch_json(&client, &configuration.jwks_uri).await?;
+    let KeySet { keys } = fetch_json(&tls_config, &configuration.jwks_uri).await?;
     // RFC 7517, section 5: a key that is not understood is ignored.
     Ok(keys.iter().filter_map(parse_key).collect())
 }
 
 /// Blocks while it reads the trusted certificates.
-fn create_client(ca_file: Option<&Path>) -> Result<reqwest::Client, String> {
+fn create_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig, String> {
     let mut certificates = load_system_certificates().unwrap_or_default();
     if let Some(path) = ca_file {
         let name_file = |error| format!("`oidc_ca_file` {}: {error}", path.display());
         certificates.extend(load_certificates(path).map_err(name_file)?);
     }
     let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let tls_config = create_config_builder(certificates, Verification::Full, provider);
+    Ok(create_config_builder(certificates, Verification::Full, provider).with_no_client_auth())
+}
+
+fn create_client_builder(tls_config: &ClientConfig) -> reqwest::ClientBuilder {
     let follow_https = |attempt: Attempt<'_>| match attempt.url().scheme() {
         "https" => Policy::default().redirect(attempt),
         _ => attempt.stop(),
     };
     reqwest::Client::builder()
-        .tls_backend_preconfigured(tls_config.with_no_client_auth())
+        .tls_backend_preconfigured(tls_config.clone())
         .redirect(Policy::custom(follow_https))
         .dns_resolver(Resolver)
         .user_agent("leafsign")
-        .build()
-        .map_err(format_causes)
 }
 
 /// Also reads the deviations from RFC 7518 that issuers publish: empty members, Base64 with padding
@@ -99,8 +101,20 @@ fn parse_key(key: &Value) -> Option<Jwk> {
     serde_json::from_value(members.into()).ok()
 }
 
-async fn fetch_json<T: DeserializeOwned>(client: &reqwest::Client, url: &str) -> Result<T, String> {
-    let mut response = client.get(parse_issuer_url(url)?).send().await.map_err(format_causes)?;
+async fn fetch_json<T: DeserializeOwned>(
+    tls_config: &ClientConfig,
+    url: &str,
+) -> Result<T, String> {
+    let parsed_url = &parse_issuer_url(url)?;
+    let host = parsed_url.host_str().unwrap_or_default();
+    let send_request = |address| async move {
+        let mut builder = create_client_builder(tls_config);
+        if let Some(address) = address {
+            builder = builder.resolve(host, address);
+        }
+        builder.build()?.get(parsed_url.clone()).send().await
+    };
+    let mut response = hedge_request(host, send_request).await.map_err(format_causes)?;
     if !response.status().is_success() {
         return Err(format!("{url} answered {}", response.status()));
     }

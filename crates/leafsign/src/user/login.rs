@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use leafsign_client::{Client, ClientConfig};
+use leafsign_process::resolver::hedge_request;
 use leafsign_protocol::http::NewToken;
 use leafsign_protocol::login::DEFAULT_AUDIENCE;
 use leafsign_trust::{Verification, create_config_builder, load_system_certificates};
@@ -53,18 +54,25 @@ async fn fetch_github_token(
     struct Reply {
         value: String,
     }
-    let url = Url::parse_with_params(url, [("audience", audience)])?;
+    let url = &Url::parse_with_params(url, [("audience", audience)])?;
     let certificates = load_system_certificates().unwrap_or_default();
     let provider = rustls::crypto::aws_lc_rs::default_provider();
     let tls_config = create_config_builder(certificates, Verification::Full, provider);
-    let client = reqwest::Client::builder()
-        .tls_backend_preconfigured(tls_config.with_no_client_auth())
-        .timeout(REQUEST_TIMEOUT)
-        .user_agent("leafsign")
-        .build()?;
+    let (tls_config, host) =
+        (&tls_config.with_no_client_auth(), url.host_str().unwrap_or_default());
+    let send_request = |address| async move {
+        let mut builder = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls_config.clone())
+            .timeout(REQUEST_TIMEOUT)
+            .user_agent("leafsign");
+        if let Some(address) = address {
+            builder = builder.resolve(host, address);
+        }
+        builder.build()?.get(url.clone()).bearer_auth(request_token).send().await
+    };
     let (started_at, mut backoff) = (Instant::now(), FIRST_RETRY_DELAY);
     loop {
-        let response = client.get(url.clone()).bearer_auth(request_token).send().await;
+        let response = hedge_request(host, send_request).await;
         let delay =
             response.as_ref().ok().and_then(get_retry_after).unwrap_or_default().max(backoff);
         let error = match async { response?.error_for_status()?.json::<Reply>().await }.await {
