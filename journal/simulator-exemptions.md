@@ -36,6 +36,7 @@ During the faults the operator answers any seal. If the stores stay intact, thre
 | Repeats a restore with `--stores-lost` | The refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, or were declared lost before. | `cold_start.stores_lost` |
 | Restarts all replicas with other `reservation_stores` | Before a restore or a refill, they do not name the set with the current record. | |
 | Declares the stores lost, and empties those with an earlier or a foreign record | No set has a current record in a majority, as between a move's retirement and its fill. | |
+| Upgrades the remaining replicas | A recovery on other stores is refused with that advice. | |
 | Refills a store | The leader reports it as empty. | `refills` |
 | Repeats a move | It is unfinished. | |
 | Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
