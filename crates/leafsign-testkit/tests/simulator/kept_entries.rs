@@ -79,6 +79,23 @@ fn repeats_the_protective_change_in_the_last_entry() {
 }
 
 #[test]
+fn confirms_no_change_of_which_it_repeats_only_a_part() {
+    assert_passes(&create_settings(), |world| {
+        let (revoke_keys, rate_limit) = (vec![MAIN_KEY.into()], Some(7));
+        let update = TeamUpdate { revoke_keys, rate_limit, ..TeamUpdate::default() };
+        let call = world.identify_change(AdminRequest::UpdateTeam { name: TEAM.into(), update });
+        assert!(matches!(world.call_signer(0, call.clone(), 5000)?, Some(Answer::Admin(..))));
+        restore_current_disks(world)?;
+        let answer = world.call_signer(0, call, 5000)?;
+        assert!(
+            matches!(&answer, Some(Answer::Refusal(it)) if it.detail.contains("outcome is unknown")),
+            "{answer:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn keeps_the_last_binding_if_the_heads_show_its_commit() {
     assert_passes(&create_settings(), |world| {
         keep_signing(world, 1500)?;

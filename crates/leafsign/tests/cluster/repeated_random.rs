@@ -11,6 +11,7 @@ use reqwest::Version;
 use serde_json::json;
 
 use crate::api_fixture::{Api, expect_json, expect_problem, expect_status, start_cluster};
+use crate::recovery_fixture::list_directory_stores;
 
 #[test]
 fn replicas_generate_distinct_keys() {
@@ -21,13 +22,35 @@ fn replicas_generate_distinct_keys() {
 
 #[test]
 fn upgrade_freezes_the_keys_that_share_a_seed() {
+    assert_freezes_twins(Cluster::upgrade_replicas);
+}
+
+#[test]
+fn refill_that_raises_the_version_freezes_the_keys_that_share_a_seed() {
+    assert_freezes_twins(|cluster, binary| {
+        cluster.set_binary(binary);
+        cluster.ledgers.iter().for_each(Node::kill);
+        let urls = list_directory_stores(&cluster.directory().join("new-stores"));
+        for url in &cluster.reservation_stores {
+            std::fs::remove_dir_all(url.strip_prefix("file://").unwrap()).unwrap();
+        }
+        for ledger in &cluster.ledgers {
+            ledger.edit_config([("reservation_stores", urls.clone().into())]);
+            ledger.start();
+        }
+        cluster.run_command(["cluster", "refill-stores", "--stores-lost"]);
+        cluster.wait_until_ready();
+    });
+}
+
+fn assert_freezes_twins(upgrade_cluster: fn(&mut Cluster, &Path)) {
     let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).start();
     let api = Api::connect(&cluster, Version::HTTP_2);
     create_key(&api, "intact");
     restart_with_repeated_bytes(&cluster, &cluster.ledgers);
     assert_eq!(create_key(&api, "first"), create_key(&api, "second"));
 
-    cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    upgrade_cluster(&mut cluster, Path::new(env!("CARGO_BIN_EXE_leafsign")));
     wait_until("the key is frozen", || {
         (expect_json(api.get("/v1/keys/first"), 200)["state"] == "frozen").then_some(())
     });
