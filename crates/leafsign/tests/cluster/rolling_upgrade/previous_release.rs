@@ -95,7 +95,8 @@ fn known_issue_partly_upgraded_cluster_signs_only_after_a_store_write() {
         let entries = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
         BTreeSet::from_iter(entries.map(|entry| std::fs::read(entry.unwrap().path()).ok()))
     };
-    for index in 0..ROUND_SIGNATURE_COUNT {
+    // Most signatures overlap a background write of the record, for which they do not wait.
+    for index in 0..1000 {
         let contents = read_stores();
         sign_request(&fixture, &fixture.client, &index.to_string());
         assert!(
