@@ -219,6 +219,21 @@ pub fn print_result<T: Serialize>(
     Ok(ExitCode::SUCCESS)
 }
 
+/// Like [`print_result`], but the command fails if there is an `error`, which the JSON document then has too.
+pub fn print_outcome<T: Serialize>(
+    options: &GlobalOptions,
+    value: &T,
+    error: Option<&str>,
+    format_text: impl FnOnce(&T) -> String,
+) -> anyhow::Result<ExitCode> {
+    let Some(error) = error else { return print_result(options, value, format_text) };
+    let mut document = serde_json::to_value(value)?;
+    (document["error"], document["code"]) = (error.into(), serde_json::Value::Null);
+    print_result(options, &document, |_| format_text(value))?;
+    eprintln!("error: {error}");
+    Ok(ExitCode::FAILURE)
+}
+
 /// Prints the start of a JSON document, up to the first item of its array `name`. If the command
 /// fails, [`print_error_document`] ends that document.
 pub fn start_array_document(name: &str) -> anyhow::Result<()> {

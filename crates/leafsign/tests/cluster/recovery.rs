@@ -113,6 +113,10 @@ fn stays_sealed_after_a_full_restart_until_nothing_lost() {
     cluster.list_nodes().for_each(Node::kill);
     recorded.assert_failure("leafsign cluster status", "no replica answers");
     assert!(recorded.run_shell("leafsign cluster status || true").starts_with("unavailable"));
+    let output = recorded.run_shell("leafsign --json cluster status || true");
+    let document: serde_json::Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(document["error"], "no replica answers");
+    assert!(document["state"] == "unavailable" && document.get("code").is_some(), "{document}");
     cluster.list_nodes().filter(|node| node.name != "ledger-2").for_each(Node::start);
     recorded.wait_until_sealed("--nothing-lost");
 

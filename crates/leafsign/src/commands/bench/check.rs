@@ -54,7 +54,7 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
     if let Some(path) = args.audit_export {
         add_export(&mut checker, &path).with_context(|| path.display().to_string())?;
     }
-    super::print_report(&checker.finish()?, args.series, options)
+    super::print_report(&checker.finish()?, args.series, None, options)
 }
 
 fn read_faults(path: &Path) -> anyhow::Result<Vec<Fault>> {

@@ -138,8 +138,8 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
     let has_all_traffic = args.workload.is_none();
     let check_options = CheckOptions { has_all_traffic, ..CheckOptions::default() };
     let report = Checker::read_histories(&[history_path], check_options)?.finish()?;
-    let exit_code = super::print_report(&report, args.series, options)?;
-    Ok(if report.failures.is_empty() { exit_code } else { ExitCode::FAILURE })
+    let load_error = (!report.failures.is_empty()).then_some("some requests failed");
+    super::print_report(&report, args.series, load_error, options)
 }
 
 impl Args {

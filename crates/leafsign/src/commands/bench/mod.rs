@@ -11,7 +11,7 @@ use leafsign_bench::report::Report;
 use leafsign_client::ClientConfig;
 
 use crate::GlobalOptions;
-use crate::output::print_result;
+use crate::output::print_outcome;
 use crate::user::load_client_config;
 
 #[derive(clap::Args)]
@@ -50,13 +50,14 @@ fn load_config(options: &GlobalOptions, region: Option<&str>) -> anyhow::Result<
     Ok(config)
 }
 
-/// Prints `report`, and fails if it has a violation.
+/// Prints `report`, and fails if it has a violation, or with a `load_error`.
 fn print_report(
     report: &Report,
     has_series: bool,
+    load_error: Option<&str>,
     options: &GlobalOptions,
 ) -> anyhow::Result<ExitCode> {
     let series = if has_series { report.format_seconds() + "\n" } else { String::new() };
-    print_result(options, report, |report| format!("{series}{report}"))?;
-    Ok(if report.violations.count() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let error = (report.violations.count() > 0).then_some("a promise was violated").or(load_error);
+    print_outcome(options, report, error, |report| format!("{series}{report}"))
 }

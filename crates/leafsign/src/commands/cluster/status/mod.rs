@@ -19,7 +19,7 @@ use self::advice::assess_cluster;
 use self::warnings::list_warnings;
 use crate::GlobalOptions;
 use crate::operator::{Operator, OperatorOptions};
-use crate::output::print_result;
+use crate::output::print_outcome;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -80,12 +80,9 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode
     if !is_expected(&status) {
         bail!("the cluster is not ready after {:?}\n{status}", operator.timeout);
     }
-    print_result(options, &status, |_| status.to_string())?;
-    if status.replicas.iter().all(|row| row.status.is_none()) {
-        eprintln!("error: no replica answers");
-        return Ok(ExitCode::FAILURE);
-    }
-    Ok(ExitCode::SUCCESS)
+    let error =
+        status.replicas.iter().all(|row| row.status.is_none()).then_some("no replica answers");
+    print_outcome(options, &status, error, ClusterStatus::to_string)
 }
 
 impl ReplicaRow {
