@@ -86,6 +86,17 @@ def is_stopped(node: Node) -> bool:
     return not stats.returncode and all(line.rsplit(")", 1)[1].split()[0] in "TZ" for line in stats.stdout.splitlines())
 
 
+def confirm_restarted_replicas(cluster: Cluster, absent: Node) -> bool:
+    """Returns whether the ledger was sealed. Then the status must name `absent`, and `--nothing-lost` must pass."""
+    wait_until("election or seal", lambda: cluster.get_state() in ("ready", "degraded", "sealed"))
+    status = cluster.run_operator_command(None, "cluster", "status").stdout
+    if is_sealed := status.startswith("sealed"):
+        if f"Start or reconnect {absent.name} on its own disk" not in status:
+            raise RuntimeError(f"the status does not ask for {absent.name}: {status}")
+        cluster.run_operator_command(0, "recover", "--nothing-lost")
+    return is_sealed
+
+
 class Faults:
     def __init__(self, cluster: Cluster, workload: Workload, generator: random.Random) -> None:
         self.cluster = cluster
@@ -205,26 +216,19 @@ class Faults:
         late = self.cluster.find_leader()
         self.kill_majority(self.cluster.ledgers)
         self.cluster.start_nodes(node for node in self.cluster.ledgers if node is not late)
-        self.confirm_restarted_replicas(late)
+        confirm_restarted_replicas(self.cluster, late)
         self.workload.wait_until_signing()
         self.restore_old_disk(late)
         self.cluster.start_nodes([late])
-
-    def confirm_restarted_replicas(self, absent: Node) -> bool:
-        """Returns whether the ledger was sealed. Then the status must name `absent`, and `--nothing-lost` must pass."""
-        wait_until("election or seal", lambda: self.cluster.get_state() in ("ready", "degraded", "sealed"))
-        status = self.cluster.run_operator_command(None, "cluster", "status").stdout
-        if is_sealed := status.startswith("sealed"):
-            if f"Start or reconnect {absent.name} on its own disk" not in status:
-                raise RuntimeError(f"the status does not ask for {absent.name}: {status}")
-            self.cluster.run_operator_command(0, "recover", "--nothing-lost")
-        return is_sealed
 
     def restart_with_empty_disk(self) -> None:
         leader = self.cluster.find_leader()
         self.kill_majority(self.cluster.ledgers)
         empty_directory(leader.data_dir)
         self.cluster.start_nodes(self.cluster.ledgers)
+        # The leader's head can name an entry that only its disk had.
+        if not self.cluster.is_ready(10):
+            confirm_restarted_replicas(self.cluster, leader)
 
     def restart_everything(self) -> None:
         self.cluster.kill_nodes(self.cluster.nodes)

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from cluster import Node
-from faults import Faults, expect_liveness
+from faults import Faults, confirm_restarted_replicas, expect_liveness
 from history import LivenessInterval
 from store_faults import FAULT_DURATION_S
 from stores import StoreFault
@@ -38,7 +38,7 @@ class LivenessFaults(Faults):
     def expect_signing_after_restart(self, absent: Node, name: str) -> None:
         """The limit on pauses applies from now, or from the operator's confirmation if the ledger asks for one."""
         start = time.monotonic()
-        if self.confirm_restarted_replicas(absent):
+        if confirm_restarted_replicas(self.cluster, absent):
             start = time.monotonic()
         time.sleep(FAULT_DURATION_S)
         self.cluster.history.liveness_intervals.append(LivenessInterval(name, start, time.monotonic()))

@@ -8,7 +8,7 @@ from dataclasses import replace
 from functools import partial
 
 from cluster import Cluster, empty_directory, wait_until
-from faults import expect_liveness, record_step, run_step
+from faults import confirm_restarted_replicas, expect_liveness, record_step, run_step
 from restores import expect_refusal, take_copy
 from store_moves import StoreMoves
 from stores import UNLIMITED, Store, StoreFault
@@ -145,6 +145,10 @@ class StalledMoves(StoreMoves, WrongAnswers):
     def crash_replicas(self, write_count: int) -> None:
         self.stall_move(write_count)
         self.restart_nodes(self.cluster.ledgers)
+        # A released head cannot vote, so the restarted replicas wait for it or for the operator.
+        if write_count:
+            has_waited = confirm_restarted_replicas(self.cluster, self.cluster.ledgers[self.slot])
+            self.history.expect_equal("the wait for a released head", has_waited, True)
         with expect_liveness(self.history, "all replicas restart during a move"):
             time.sleep(FAULT_DURATION_S)
         self.expect_finished_move(self.old_stores)

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from cluster import copy_directory, send_signal, wait_until
-from faults import Faults, expect_liveness, get_old_copy, pause_nodes, record_restriction
+from faults import Faults, confirm_restarted_replicas, expect_liveness, get_old_copy, pause_nodes, record_restriction
 from stores import Store, StoreFault
 
 # Longer than any timeout that a replica applies to a store.
@@ -141,7 +141,7 @@ class StoreFaults(Faults):
         with self.inject_faults(StoreFault.STALE_READS):
             time.sleep(3)
             self.restart_ledgers(len(self.cluster.ledgers))
-            self.confirm_restarted_replicas(leader)
+            confirm_restarted_replicas(self.cluster, leader)
             self.workload.wait_until_signing()
 
     def kill_leader_without_majority(self) -> None:

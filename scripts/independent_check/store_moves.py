@@ -141,6 +141,9 @@ class StoreMoves(Restores):
         for old_store, new_store in zip(old_stores, new_stores, strict=True):
             new_store.replace_objects(old_store.read_objects())
         self.configure_stores(new_stores)
+        self.history.expect_equal("success of a move to copies of the record", self.run_move(MOVE_TIMEOUT_S), False)
+        for store in new_stores:
+            store.replace_objects({name: content for name, content in store.read_objects().items() if "head-" in name})
         self.finish_move()
         leader = cluster.find_leader()
         lagging, emptied = (node for node in cluster.ledgers if node is not leader)
