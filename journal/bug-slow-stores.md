@@ -34,3 +34,13 @@ Voters also granted pre-votes while their own votes were being written, and a pr
 The simulated pause is 3.3 s. **Cost:** with slow stores, the failure of a candidate is noticed later.
 
 **Test.** `restart_of_the_leader_beside_a_slow_store_adds_only_its_latency`.
+
+## A shorter log's campaigns blocked the highest log
+
+**Found by** a random simulator seed with frequent faults, before any release had the cause. After all three replicas had restarted, and one write of a head had taken 5 s, no leader was elected for 45 s.
+
+**Cause.** A voter granted no pre-vote while the other votes might still be written, here for 16 s. A shorter log got a majority each time, but H10 needed the vote of the highest log, whose own pre-votes were refused.
+
+**Fix.** A voter still grants a pre-vote to a log that is ahead of its candidate's. `grants_a_pre_vote_during_a_vote_only_to_a_log_ahead_of_the_candidate_s` fails without that.
+
+**Cost.** Each higher log can interrupt a slow election once.

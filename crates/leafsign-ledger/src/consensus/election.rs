@@ -56,6 +56,8 @@ pub(super) struct Election {
     /// Who gets the vote once the head holds it.
     pub unsent_vote: Option<VoteRecipients>,
     unasked_vote_at: Option<Duration>,
+    /// The last campaign that this replica voted for, with the end of its candidate's log.
+    campaign: Option<(Ballot, Option<Mark>)>,
     pre_votes: BTreeSet<ReplicaId>,
     highest_pre_vote: Ballot,
     /// The latest vote of each slot for this replica.
@@ -100,6 +102,7 @@ impl Election {
             leader_commit: None,
             unsent_vote: None,
             unasked_vote_at: None,
+            campaign: None,
             pre_votes: BTreeSet::new(),
             highest_pre_vote: Ballot::default(),
             votes: BTreeMap::new(),
@@ -261,7 +264,11 @@ impl Raft {
         let is_voting = election.unsent_vote.is_some()
             || election.succession_started_at.is_some_and(|at| now < at + write_delay)
             || now < election.waiting_since + election.get_vote_delay(&self.config);
-        if self.get_leader(now).is_none() && !is_voting && self.accepts_log(last) {
+        // If H10 needs every vote, only the highest log can win, so a shorter one must not block it.
+        let is_higher = election
+            .campaign
+            .is_some_and(|(ballot, offered)| ballot == self.vote && is_ahead(last, offered));
+        if self.get_leader(now).is_none() && (is_higher || !is_voting) && self.accepts_log(last) {
             self.send_control(from.slot, Message::GrantPreVote { vote: self.vote });
         }
     }
@@ -280,6 +287,7 @@ impl Raft {
             let Term { epoch, number } = ballot.term;
             let age_ms = election.campaign_time_ms.unwrap_or(0).saturating_sub(epoch.number);
             ballot.term.number = number.max(age_ms);
+            election.campaign = Some((ballot, self.log.get_last()));
             self.cast_vote(now, ballot);
         }
     }
@@ -296,6 +304,7 @@ impl Raft {
             let is_handover = from == self.vote.leader && from != ballot.leader && self.is_intact();
             let is_campaign = from == ballot.leader && self.accepts_log(last);
             if is_handover || (is_campaign && !has_leader) {
+                self.election.campaign = is_campaign.then_some((ballot, last));
                 self.cast_vote(now, ballot);
             }
             return;

@@ -236,3 +236,28 @@ fn ignores_a_vote_below_the_ballot_that_earlier_votes_have_won() {
     group.deliver_frame(1, create_vote(ids[0], first, ahead));
     assert_eq!(group.get_raft(1).get_vote(), get_next_ballot(second, ids[1]));
 }
+
+/// If every vote is needed (H10), the shorter log cannot win, and must not block the one that can.
+#[test]
+fn grants_a_pre_vote_during_a_vote_only_to_a_log_ahead_of_the_candidate_s() {
+    for (is_ahead, expected_count) in [(false, 0), (true, 2)] {
+        let mut group = Group::new(5, true);
+        group.expire_timer(1);
+        group.deliver_frames(&[1, 2, 3]);
+        group.write_head(1);
+        group.deliver_frames(&[1, 2]);
+        assert!(group.write_head(2));
+        group.frames.clear();
+        let mut last = group.get_raft(1).get_log().get_last().unwrap();
+        last.position.index += u64::from(is_ahead);
+        for index in [1, 2] {
+            group.call_raft(index, |raft, _| {
+                raft.set_vote_latency(std::time::Duration::from_secs(5))
+            });
+            let message = Message::RequestPreVote { last: Some(last) };
+            let (from, to) = (group.heads[0].id, group.heads[index].id.slot);
+            group.deliver_frame(index, Frame { from, to, message });
+        }
+        assert_eq!(group.frames.len(), expected_count, "is_ahead {is_ahead}");
+    }
+}
