@@ -1,11 +1,12 @@
 //! Checks that the service recovers once the faults stop, by the cheapest way that is promised.
 
-use leafsign_ledger::state::HEADS_VERSION;
+use leafsign_ledger::state::{CLUSTER_VERSION, EXTENSION_4_VERSION, HEADS_VERSION};
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_protocol::{ErrorCode, Mark};
 
 use super::call::{Answer, Request};
+use super::fault_kinds::Stop;
 use super::report::{Property, Violation, ensure};
 use super::workload::{MAIN_KEY, create_key_request};
 use super::world::World;
@@ -47,6 +48,7 @@ impl World {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
             })?;
             self.run_for(POLL_INTERVAL_MS)?;
+            self.restart_excluded_builds();
             self.repair_stores()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();
@@ -114,6 +116,23 @@ impl World {
         let stores = self.stores.iter().enumerate().filter(|(_, store)| !store.objects.is_empty());
         let stores = stores.map(|(index, store)| format!("store {index} has {store}"));
         replicas.chain(signers).chain(stores).collect::<Vec<_>>().join("; ")
+    }
+
+    /// Restarts the processes of release 0.3.0 that a head excludes (H13), if no replica is ready.
+    fn restart_excluded_builds(&mut self) {
+        if self.count_ready_replicas() > 0 || !self.checker.stores.is_release_0_3_excluded() {
+            return;
+        }
+        for node in Vec::from_iter(self.replicas.keys().copied()) {
+            let replica = self.get_replica(node);
+            let config = replica.process.as_ref().map(|process| &process.memory.config);
+            if config.is_some_and(|config| config.max_cluster_version < EXTENSION_4_VERSION) {
+                let version = &mut replica.build.max_cluster_version;
+                *version = CLUSTER_VERSION.max(*version);
+                self.checker.count_event("restarted_old_builds");
+                self.stop_node(node, Stop::Kill, 0);
+            }
+        }
     }
 
     /// Checks that no replica stays ready with an altered state for two more checkpoints (D4).

@@ -114,8 +114,9 @@ impl World {
     }
 
     /// Returns the set of stores of which a majority holds a record that is neither retired nor replaced.
+    /// A forced move can leave two, of which the later generation counts.
     pub(super) fn find_live_store_set(&self) -> Option<usize> {
-        self.operator.store_sets.iter().copied().rfind(|store_set| {
+        let live_sets = self.operator.store_sets.iter().filter_map(|store_set| {
             let (indexes, ids) =
                 (STORE_SETS[*store_set], compute_store_ids(&list_store_urls(*store_set)));
             let records = indexes.iter().filter_map(|index| self.stores[*index].read_record());
@@ -125,8 +126,9 @@ impl World {
                     && record.successor_urls.is_none()
                     && Some(record.generation) == generation
             });
-            is_majority(live.count(), indexes.len())
-        })
+            is_majority(live.count(), indexes.len()).then_some((generation, *store_set))
+        });
+        live_sets.max_by_key(|(generation, _)| *generation).map(|(_, store_set)| store_set)
     }
 
     pub(super) fn is_live_set_configured(&self) -> bool {

@@ -152,3 +152,19 @@ fn refills_the_records_of_version_2_once_a_restored_replica_has_caught_up() {
         world.run_for(3000)
     });
 }
+
+/// Release 0.3.0 cannot decode the votes of the upgraded replicas (H13).
+#[test]
+fn restarts_the_replicas_that_a_snapshot_has_returned_to_release_0_3() {
+    let settings = Settings { first_version: 3, ..create_settings() };
+    assert_counted("restarted_old_builds", &settings, |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::InstallBuild { slot, build: Default::default() });
+            keep_signing(world, 1500)?;
+        }
+        let nodes = rank_replicas(world)[..2].to_vec();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        world.run_for(1000)
+    });
+}

@@ -77,6 +77,10 @@ impl StoreContents {
         self.marks.iter().map(|marks| marks.last().copied())
     }
 
+    pub fn is_release_0_3_excluded(&self) -> bool {
+        self.heads.values().any(|head| head.excludes_release_0_3)
+    }
+
     pub fn has_held_most_heads(&self, store_index: usize) -> bool {
         self.majority_store_indexes.contains(&store_index)
     }
