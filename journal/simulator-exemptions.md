@@ -33,7 +33,7 @@ During the faults the operator answers any seal. If the stores stay intact, thre
 | Puts a random backup on one replica | A restore is allowed, and no running replica has the first backup's entries. | |
 | Abandons every missing replica | In each restore | |
 | Accepts the loss of keys | A refusal names them. | `accepted_key_losses` |
-| Repeats a restore with `--stores-lost` | The refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, or were declared lost before. | `cold_start.stores_lost` |
+| Repeats a restore with `--stores-lost` | The refusal advises it, or asks for `--stores-intact` after one store's rollback; and stores were damaged as above, were declared lost before, or a forced move has not filled its destination. | `cold_start.stores_lost` |
 | Restarts all replicas with other `reservation_stores` | Before a restore or a refill, they do not name the set with the current record. | |
 | Declares the stores lost, and empties those with an earlier or a foreign record | No set has a current record in a majority, as between a move's retirement and its fill. | |
 | Upgrades the remaining replicas | A recovery on other stores is refused with that advice. | |
@@ -82,3 +82,5 @@ The ledger cannot tell this from a commit that a follower has lost together with
 Two more failures were the simulator's own. Its operator refused to refill the records of version 2 until a restored replica was ready, which needs that refill; it now waits only until the replica has applied a new entry.
 And a snapshot ran the queued tasks of a replica with altered memory, so that the counters' assertion ended the run instead of the process; such a replica now has no memory image.
 After a forced move had left two sets of stores with a current record, the operator could configure the earlier one, whose restore is refused. It now takes the later generation.
+It also refused the `--stores-lost` that [an unfilled forced move](../docs/safety.md#limits) needs. And a signer counted as a survivor by a session that it had only requested after a clock gap, which S7 forbids.
+Only a replay of its seed has checked each of these three corrections.

@@ -248,7 +248,9 @@ impl World {
             if let Err(OperatorError::Refused(cause)) = self.recover_restored(request.clone())?
                 && (cause.contains("--stores-lost")
                     || (causes.is_rollback_tolerated && cause.contains("--stores-intact")))
-                && (causes.has_asserted_store_loss || causes.has_damaged_majority)
+                && (causes.has_asserted_store_loss
+                    || causes.has_damaged_majority
+                    || self.is_forced_move_unfilled())
             {
                 self.recover_restored(RestoreRequest { stores: StoresAssertion::Lost, ..request })?
                     .ok();

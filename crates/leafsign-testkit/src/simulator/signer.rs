@@ -32,7 +32,9 @@ pub struct SignerProcess {
     pub core: Core,
     pub connection: ConnectionId,
     is_terminating: bool,
-    /// The session in which the latest signature was started.
+    /// The latest session that the ledger has confirmed.
+    opened_session_id: Option<SessionId>,
+    /// The same, when the latest signature was started.
     signing_session_id: Option<SessionId>,
     inbox: Vec<Input>,
     calls: BTreeMap<CallId, Call>,
@@ -59,6 +61,7 @@ impl SignerMachine {
             core: Core::new(config, self.saved, SessionId(rng.u128(..)), self.read_clocks(now_ms)),
             connection: ConnectionId(rng.u64(..)),
             is_terminating: false,
+            opened_session_id: None,
             signing_session_id: None,
             inbox: Vec::new(),
             calls: BTreeMap::new(),
@@ -132,7 +135,7 @@ impl SignerMachine {
                     Action::Warn(warning) => tracing::warn!("{warning}"),
                     job @ (Action::Run { .. } | Action::Sign(_)) => {
                         if matches!(job, Action::Sign(_)) {
-                            process.signing_session_id = Some(process.core.get_session_id());
+                            process.signing_session_id = process.opened_session_id;
                         }
                         process.jobs.push((now_ms + rng.u64(..=settings.max_job_delay_ms), job));
                     }
@@ -159,6 +162,9 @@ impl SignerProcess {
     fn record_reply(&mut self, input: &Input) -> Option<Mark> {
         let Input::Frame { frame, .. } = input else { return None };
         let ReplicaMessage::Applied { mark, outcome, .. } = &frame.message else { return None };
+        if let Outcome::SessionOpen { session_id, .. } = outcome {
+            self.opened_session_id = Some(*session_id);
+        }
         if let Outcome::Signed { results, .. } = outcome {
             for SignResult { request, result } in results {
                 let Ok(leaf) = result else { continue };

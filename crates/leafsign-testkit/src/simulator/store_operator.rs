@@ -131,6 +131,14 @@ impl World {
         live_sets.max_by_key(|(generation, _)| *generation).map(|(_, store_set)| store_set)
     }
 
+    /// Returns whether a forced move has retired a record under a generation that no store was filled with.
+    pub(super) fn is_forced_move_unfilled(&self) -> bool {
+        let records = self.stores.iter().filter_map(|store| store.read_record());
+        let latest = records.max_by_key(|it| (it.generation, it.successor_urls.is_none()));
+        latest.is_some_and(|record| record.successor_urls.is_some())
+            && self.get_counters().contains_key("fault.ForceMove")
+    }
+
     pub(super) fn is_live_set_configured(&self) -> bool {
         let store_set = self.find_live_store_set();
         store_set.is_some_and(|store_set| self.runs_with_store_set(store_set))
