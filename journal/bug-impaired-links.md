@@ -26,3 +26,11 @@ The last test also freezes the leader repeatedly, as a lack of CPU time does. Th
 
 **Cost.** For 30 s after two delays of any peer, a real failure is noticed later: the slowest simulated request then took 1.7 s instead of 0.4 s. Delays below 24 ms change nothing.
 The first two delays can still cause an election each. At 30% loss, a link sends about 2.7 times its payload.
+
+## A follower that the leader did not hear stayed ready
+
+**Found by** seed 255 of the simulator's random lasting faults. The follower still heard every commit, so its signers kept it as their home, and none of their requests reached the leader.
+
+**Fix.** A follower is not ready for signers unless the leader has echoed one of its status reports of the last 1.5 s. **Cost:** its signers also leave it if that round trip exceeds 1.5 s.
+
+**Test.** `signer_leaves_a_home_whose_frames_do_not_reach_the_leader`.

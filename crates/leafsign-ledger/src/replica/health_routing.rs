@@ -65,14 +65,17 @@ impl Replica {
         }
     }
 
-    /// Returns whether answers wait for stalled peers.
+    /// Returns whether answers wait for stalled peers, or for a leader that does not hear this replica.
     /// A follower needs its leader's decision, and a leader one peer's check of it (D2).
     pub(super) fn is_blocked_by_peers(&self) -> bool {
         let mut needed = self.peers.list_answering(self.now.monotonic).filter(|peer| {
             self.raft.is_leader() || peer.get_slot() == self.raft.get_vote().leader.slot
         });
         needed.clone().next().is_some()
-            && needed.all(|peer| peer.find_health().is_some_and(|it| it.is_blocking_peers))
+            && needed.all(|peer| {
+                peer.find_health().is_some_and(|it| it.is_blocking_peers)
+                    || !(self.raft.is_leader() || self.peers.is_heard_by(peer))
+            })
     }
 
     /// Returns how long the fastest quorum of the running replicas takes to store a vote. Without a

@@ -10,7 +10,7 @@ use leafsign_protocol::{Appended, LogPosition, Mark, ReplicaId, Slot};
 use super::io::Now;
 use super::jitter::JitterMeter;
 use super::messages::{Echo, HealthReport, IncarnationReport, PeerStatus, StatusReport};
-use crate::timing::NODE_TIMEOUT;
+use crate::timing::{NODE_TIMEOUT, STATUS_INTERVAL};
 
 /// The round trip is the minimum of this many samples, a minute's worth: an overloaded link must
 /// not look like a long one, or leadership moves when the ledger can least afford it.
@@ -124,6 +124,12 @@ impl Peers {
     /// Returns the counter of this replica's next report.
     pub fn get_next_counter(&self) -> u64 {
         self.counter + 1
+    }
+
+    /// Returns whether `peer` has received one of this replica's reports of the last [`NODE_TIMEOUT`].
+    pub fn is_heard_by(&self, peer: &Peer) -> bool {
+        let report_count = NODE_TIMEOUT.div_duration_f64(STATUS_INTERVAL) as u64;
+        peer.has_echoed(self.counter.saturating_sub(report_count))
     }
 
     /// Returns for how long `slot` has not been heard.

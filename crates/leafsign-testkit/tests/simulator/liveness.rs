@@ -191,3 +191,15 @@ fn waits_for_an_absent_region_after_a_clock_step_and_then_needs_no_operator() {
         Ok(())
     });
 }
+
+/// That follower still hears every commit. Seed 255 of the random faults found it.
+#[test]
+fn signer_leaves_a_home_whose_frames_do_not_reach_the_leader() {
+    assert_passes(&Settings { signer_count: 1, ..create_tolerant_settings(3) }, |world| {
+        choose_home(world, 1)?;
+        let nodes = rank_replicas(world);
+        cut_links(world, vec![nodes[1]], vec![nodes[0]], Cut::Drop, FAULT_DURATION_MS);
+        measure_max_latency(world, 6000).map(drop)
+    });
+    run_lasting_faults(255).unwrap();
+}
