@@ -341,6 +341,7 @@ impl Replica {
         self.raft.set_peer_jitter(self.peers.get_max_jitter(now));
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);
+        self.decline_stalled_refills(actions);
         self.record_promotion(actions);
         self.compare_digests(actions);
         self.poll_catch_up(actions);

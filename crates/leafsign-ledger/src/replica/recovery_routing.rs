@@ -76,6 +76,13 @@ impl Replica {
         self.is_sealed = self.find_seal_cause().is_some();
     }
 
+    /// Returns whether the log is from before the move to the configured stores.
+    pub(super) fn has_outdated_placement(&self) -> bool {
+        let Phase::Recovering(cold_start) = &self.phase else { return false };
+        let history = self.summary.header.origin.zip(self.summary.placement.as_ref());
+        history.is_some_and(|(origin, placement)| cold_start.has_later_stores(origin, placement))
+    }
+
     fn find_loss_in_later_stores(&self) -> Option<Loss> {
         let Phase::Recovering(cold_start) = &self.phase else { return None };
         let (origin, placement) =
@@ -481,7 +488,8 @@ impl Replica {
     fn set_group_lost(&mut self, is_lost: bool) {
         match &self.phase {
             Phase::Following if is_lost => {
-                let cold_start = ColdStart::new(self.now.monotonic, &self.config);
+                let follows_log = self.gate.has_continuous_uptime();
+                let cold_start = ColdStart::new(self.now.monotonic, &self.config, follows_log);
                 self.enter_phase(Phase::Recovering(Box::new(cold_start)));
             }
             Phase::Recovering(cold_start) if !is_lost && !cold_start.has_attempt() => {

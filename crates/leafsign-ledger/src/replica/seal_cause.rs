@@ -37,7 +37,9 @@ pub enum SealCause {
     #[error(
         "most reservation stores have lost their heads or their record. Do not restart any node. Check \
          `reservation_stores`. If the stores were emptied or rolled back, no disk was restored, and no other copy \
-         of this ledger has run since, run {REFILL}, which skips no leaf. Only if that is refused, run {STORES_LOST}."
+         of this ledger has run since, run {REFILL}, which skips no leaf. If it names a store that a move has \
+         replaced, restart only the replicas, with the current configuration, and run it again. Only if its \
+         refusal says so, run {STORES_LOST}."
     )]
     StoresEmpty,
     #[error(

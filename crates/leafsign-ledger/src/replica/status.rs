@@ -30,6 +30,8 @@ impl Replica {
         let heard = self.peers.list_known().filter(|peer| peer.is_heard(now) && !peer.is_delayed);
         let acknowledged =
             own.find_owned_head().and_then(|head| head.mark).filter(|_| self.raft.is_confirmed());
+        let mut head = self.stores.get_head_status();
+        head.has_other_configuration &= !self.has_outdated_placement();
         ReplicaStatus {
             id: own.disk.id,
             role: own.role,
@@ -62,7 +64,7 @@ impl Replica {
             last_refused_index: header.last_refused_index,
             suspect_keys: Vec::new(),
             version: own.version,
-            head: Appended(Some(self.stores.get_head_status())),
+            head: Appended(Some(head)),
             stall: Appended(self.stalls.find_stalled_stage()),
             acknowledged: Appended(Some(
                 acknowledged.map(|mark| mark.position).unwrap_or_default(),

@@ -137,6 +137,11 @@ async fn recover_restored(
         check_receipt_output(args)?;
     }
     let admin_token = args.replace_admin_tokens.then(generate_token);
+    // A dry run destroys no entry, and `wait_for_known_nodes` has named the missing replicas.
+    let abandoned_replicas = match args.dry_run {
+        true => (0..operator.addresses.len() as u8).map(|slot| Slot(slot).to_string()).collect(),
+        false => args.abandon_replica.clone(),
+    };
     let request = RestoreRequest {
         stores: match (args.stores_lost, args.stores_intact) {
             (true, _) => StoresAssertion::Lost,
@@ -150,7 +155,7 @@ async fn recover_restored(
         diverged_at_ms: Appended(args.diverged_at),
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
-        abandoned_replicas: Appended(args.abandon_replica.clone()),
+        abandoned_replicas: Appended(abandoned_replicas),
         ..RestoreRequest::default()
     };
     let stamp_request = || RestoreRequest {

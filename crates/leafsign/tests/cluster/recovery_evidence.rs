@@ -41,6 +41,21 @@ fn known_issue_signer_ignores_the_mark_of_another_cluster_of_release_0_3() {
 }
 
 #[test]
+fn status_reports_no_lost_store_majority_for_one_failed_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorded = RecordedCluster::start_with_directories(directory.path());
+    let ledgers = &recorded.fixture.cluster.ledgers;
+    ledgers[1..].iter().for_each(|node| node.kill());
+    recorded.run_shell(&format!("cd {:?}; mv 2 removed", directory.path()));
+    ledgers[1].start();
+    leafsign_testkit::cluster::wait_until("the status names the absent replica", || {
+        let advice = recorded.fixture.cluster.get_cluster_status()["advice"].to_string();
+        assert!(!advice.contains("a majority of the reservation stores"), "{advice}");
+        advice.contains("Start or reconnect ledger-2").then_some(())
+    });
+}
+
+#[test]
 fn restore_without_a_replica_needs_its_name() {
     let mut recorded = RecordedCluster::start();
     recorded.copy_all_data("old");
@@ -52,6 +67,8 @@ fn restore_without_a_replica_needs_its_name() {
     let ledgers = &recorded.fixture.cluster.ledgers;
     RecordedCluster::restore_nodes(&ledgers[1..], "old");
     recorded.wait_until_sealed("Missing replicas: ledger-0. Start or reconnect");
+    let plan = recorded.run_shell("leafsign recover --restored --dry-run 2>&1");
+    assert!(plan.contains("do not answer: ledger-0") && plan.contains("The latest log"), "{plan}");
     recorded.assert_failure("leafsign recover --restored --yes", "add --abandon-replica ledger-0");
     recorded.run_shell("leafsign recover --restored --yes --abandon-replica ledger-0");
     ledgers[0].start();

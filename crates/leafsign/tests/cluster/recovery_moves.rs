@@ -240,6 +240,48 @@ fn refill_works_between_a_move_and_its_rolling_restart() {
 }
 
 #[test]
+fn refill_follows_a_move_that_replaced_a_failed_store() {
+    check_refill_after_moves(
+        "mv 2 failed; until [ -f 2 ]; do rm -rf 2 || true; touch 2; done",
+        &[[0, 1, 3]],
+        "",
+    );
+}
+
+#[test]
+fn refill_follows_a_move_whose_old_store_was_emptied() {
+    check_refill_after_moves("", &[[0, 1, 3]], "rm 2/*");
+}
+
+#[test]
+fn refill_follows_two_moves() {
+    check_refill_after_moves("", &[[3, 4, 5], [6, 7, 8]], "");
+}
+
+/// Moves to each of `destinations` between the two scripts, which run in the stores' parent directory.
+/// Then empties two current stores, and refills them at once, without a restart.
+fn check_refill_after_moves(first_script: &str, destinations: &[[usize; 3]], last_script: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let parent = directory.path().display();
+    let mut recorded = RecordedCluster::start_with_directories(directory.path());
+    recorded.run_shell(&format!("cd '{parent}'\n{first_script}"));
+    for indexes in destinations {
+        set_spec_stores(&mut recorded, &indexes.map(|index| format!("file://{parent}/{index}")));
+        recorded.run_shell(MOVE);
+    }
+    let (cluster, [first, second, _]) = (&recorded.fixture.cluster, destinations.last().unwrap());
+    cluster.ledgers.iter().for_each(|node| node.pause());
+    recorded.run_shell(&format!("cd '{parent}'\nrm {first}/* {second}/*\n{last_script}"));
+    cluster.ledgers.iter().for_each(|node| node.resume());
+    // `--timeout` is below the 20 s after which a replica gives up an operator's proposal.
+    let output = recorded.run_shell("leafsign cluster refill-stores --stores-lost --timeout 19");
+    assert!(cluster.reservation_stores.iter().all(|url| output.contains(url)), "{output}");
+    let status = recorded.run_shell("leafsign cluster status");
+    assert!(!status.contains("not voting"), "{status}");
+    recorded.assert_nothing_lost();
+}
+
+#[test]
 fn refills_one_store_after_another_without_a_pause() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());
@@ -361,6 +403,7 @@ fn status_names_the_restore_of_data_from_before_a_store_replacement() {
         ));
     }
     cluster.ledgers.iter().for_each(Node::start);
-    recorded.wait_for_status("sealed", "--restored");
+    let status = recorded.wait_for_status("sealed", "--restored");
+    assert!(!status.contains("the configuration of ledger-0 names other stores"), "{status}");
     recorded.run_shell("leafsign recover --restored --yes");
 }

@@ -40,6 +40,12 @@ fn running_cluster_takes_the_files_of_a_restored_authority() {
     let cluster = create_builder().start();
     save_operator(&cluster, "earlier");
     run_shell(&cluster, &format!("mkdir restored && cp -Rp authority restored && {INIT} restored"));
+    let assert_advice = |directory: &str, expected: &str| {
+        let script = format!("leafsign cluster status --operator-config {directory}/operator.toml");
+        let status = run_shell(&cluster, &format!("{script} || true"));
+        assert!(status.starts_with(&format!("unavailable: {expected}")), "{status}");
+    };
+    assert_advice("restored", "replicas present revoked certificates");
     for names in ["certificate.pem private.key", "ca.pem"] {
         let reload_counts: Vec<_> = cluster.list_nodes().map(count_reloads).collect();
         let script = format!("for name in {names}; do cp --parents */$name ..; done");
@@ -49,6 +55,7 @@ fn running_cluster_takes_the_files_of_a_restored_authority() {
         }
     }
     wait_until_refused(&cluster, "earlier");
+    assert_advice("earlier", "the certificate of this command is revoked");
     cluster.wait_until_ready();
     cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
 }

@@ -20,8 +20,7 @@ use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{
-    Head, ObjectAddress, Objects, Record, SkippedRange, StoreLayout, StorePlacement,
-    compute_store_ids,
+    Head, ObjectAddress, Objects, SkippedRange, StoreLayout, StorePlacement,
 };
 use crate::state::{Decision, LedgerState};
 use crate::timing::{
@@ -36,7 +35,7 @@ pub struct ColdStart {
     lost_since: Duration,
     /// The replica's configuration, with the stores of the latest attempt.
     config: Arc<ReplicaConfig>,
-    /// Whether those are the log's stores, and not the configured ones.
+    /// Whether the log's stores are known to have replaced the configured ones, if they differ.
     follows_log: bool,
     stores: ClaimedStores,
     stored_mark: Option<StoredMark>,
@@ -132,12 +131,13 @@ impl From<RecoveryError> for AttemptError {
 }
 
 impl ColdStart {
-    pub fn new(now: Duration, config: &ReplicaConfig) -> Self {
+    /// `follows_log` is whether this process has served on the log's stores since it read `config`.
+    pub fn new(now: Duration, config: &ReplicaConfig, follows_log: bool) -> Self {
         let stores = ClaimedStores::new(&config.get_store_layout());
         Self {
             lost_since: now,
             config: Arc::new(config.clone()),
-            follows_log: false,
+            follows_log,
             stores,
             stored_mark: None,
             stores_report: StoresReport::default(),
@@ -185,6 +185,14 @@ impl ColdStart {
                 || records.iter().any(|record| record.resumed_epoch.is_some()))
     }
 
+    /// Returns whether most of the configured stores show that they have replaced those of `placement`.
+    pub fn has_later_stores(&self, origin: Epoch, placement: &StorePlacement) -> bool {
+        let records = self.stores_report.records.iter();
+        let later =
+            records.filter(|it| it.origin == origin && it.generation > placement.generation);
+        self.stores_report.is_majority(later.count())
+    }
+
     /// Returns what `log` lacks, if the configured stores have replaced those of its `placement`, and
     /// most of their heads would refuse it.
     pub fn find_loss_in_later_stores(
@@ -194,11 +202,8 @@ impl ColdStart {
         placement: &StorePlacement,
     ) -> Option<Loss> {
         let stores = &self.stores_report;
-        let records = stores.records.iter();
-        let later =
-            records.filter(|it| it.origin == origin && it.generation > placement.generation);
         let mut losses = stores.list_heads().filter_map(|head| find_loss(log, head));
-        let is_proven = stores.is_majority(later.count())
+        let is_proven = self.has_later_stores(origin, placement)
             && is_majority(losses.clone().count(), self.config.replica_count);
         losses.next().filter(|_| is_proven)
     }
@@ -220,10 +225,10 @@ impl ColdStart {
         let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill));
         let moved_config = placement.filter(|it| is_refill && self.has_moved_to(it));
         let moved_config = moved_config.and_then(|it| replace_stores(config, &it.layout));
-        let follows_log = moved_config.is_some();
+        let follows_log = self.follows_log || moved_config.is_some();
         let config = moved_config.unwrap_or_else(|| config.clone());
         if config.get_store_layout() != self.config.get_store_layout() {
-            *self = Self { lost_since: self.lost_since, follows_log, ..Self::new(now, &config) };
+            *self = Self { lost_since: self.lost_since, ..Self::new(now, &config, follows_log) };
         }
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
@@ -235,17 +240,14 @@ impl ColdStart {
         Ok(())
     }
 
-    /// Returns whether the stores in use are those of `placement`, or were retired in their favour. A
-    /// move changes no configuration, so a refill before the next restart must follow the log.
+    /// Returns whether `placement` is more recent than the configuration. A move changes no
+    /// configuration, so a refill before the next restart must follow the log.
     fn has_moved_to(&self, placement: &StorePlacement) -> bool {
-        let store_ids = compute_store_ids(&placement.layout.record_urls);
-        let is_retired = |record: &Arc<Record>| {
-            record.generation <= placement.generation
-                && record.successor_urls.as_deref().map(compute_store_ids).as_ref()
-                    == Some(&store_ids)
-        };
+        let StoresReport { records, moved_records, .. } = &self.stores_report;
+        let mut generations = records.iter().chain(moved_records).map(|record| record.generation);
         placement.pending_move.is_none()
-            && (self.follows_log || self.stores_report.moved_records.iter().any(is_retired))
+            && generations.all(|generation| generation <= placement.generation)
+            && (self.follows_log || moved_records.iter().any(|it| it.successor_urls.is_some()))
     }
 
     pub fn set_snapshot(&mut self, state: LedgerState) {

@@ -162,12 +162,20 @@ impl ProposalTracker {
 
     /// Removes the proposals whose deadline is before `time`. Each may still take effect.
     pub fn remove_expired(&mut self, time: Duration) -> Vec<Proposer> {
-        let expired = self.pending.extract_if(.., |_, pending| pending.deadline < time);
+        self.remove_matching(|pending| pending.deadline < time)
+    }
+
+    /// Removes the proposals that satisfy `is_match`. Each may still take effect.
+    pub fn remove_matching(
+        &mut self,
+        is_match: impl Fn(&PendingProposal) -> bool,
+    ) -> Vec<Proposer> {
+        let removed = self.pending.extract_if(.., |_, pending| is_match(pending));
         let take_proposer = |(_, pending): (u64, PendingProposal)| {
             self.pending_bytes -= pending.byte_count;
             pending.proposer
         };
-        expired.map(take_proposer).collect()
+        removed.map(take_proposer).collect()
     }
 
     pub fn handle_link_reset(&mut self, slot: Slot) {

@@ -105,9 +105,12 @@ async fn print_stores(
     let applied =
         first.replicas.iter().filter_map(|row| Some(row.status.as_ref()?.applied?.position)).max();
     let has_heads = |status: &ClusterStatus| {
-        let mut replicas = status.replicas.iter().filter_map(|row| row.status.as_ref());
-        replicas.all(|it| {
+        let replicas = status.replicas.iter().filter_map(|row| row.status.as_ref());
+        replicas.clone().all(|it| {
+            let mut observers =
+                replicas.clone().filter(|other| !other.missing_replicas.contains(&it.id.slot));
             it.is_voter
+                && observers.all(|other| other.voting_replicas.contains(&it.id.slot))
                 && it.acknowledged.0.is_none_or(|position| Some(position) >= applied)
                 && it.head.0.as_ref().is_none_or(|head| head.error.is_none())
         })

@@ -58,16 +58,49 @@ pub fn assess_cluster(
     }
     let has_history = statuses.iter().any(|status| status.last_log.is_some());
     let advice = match fault.filter(|_| has_history && 2 * statuses.len() > replicas.len()) {
-        Some(advice) => format!("signing needs a majority of the reservation stores; {advice}"),
+        Some(advice) if lacks_store_majority(statuses, stores, replicas.len()) => {
+            format!("signing needs a majority of the reservation stores; {advice}")
+        }
+        Some(advice) => format!(
+            "the replicas have no quorum yet; start any missing one, and check again. In addition, {advice}"
+        ),
         None if 2 * statuses.len() > replicas.len() => stall.unwrap_or_else(|| {
             "the replicas are starting, electing a leader, or cannot reach each other; check again.".into()
         }),
         None if replicas.iter().any(ReplicaRow::has_version_mismatch) => {
             "replicas have another wire version than this command; use the `leafsign` of their release.".into()
         }
-        None => "no majority of the replicas answers; start the missing ones, or repair the network.".into(),
+        None => describe_revocation(replicas)
+            .unwrap_or("no majority of the replicas answers; start the missing ones, or repair the network.")
+            .into(),
     };
     (State::Unavailable, Some(advice))
+}
+
+/// Returns whether most `stores` fail, or the heads of most of the `replica_count` replicas.
+fn lacks_store_majority(
+    statuses: &[&ReplicaStatus],
+    stores: &[StoreStatus],
+    replica_count: usize,
+) -> bool {
+    let failed_stores =
+        stores.iter().filter(|it| !matches!(it.state, StoreState::Current | StoreState::Stale));
+    let head_errors = statuses.iter().filter_map(|status| status.head.0.as_ref()?.error.as_ref());
+    2 * failed_stores.count() > stores.len() || 2 * head_errors.count() > replica_count
+}
+
+/// Returns advice if a TLS handshake with one of `replicas` has failed on a revoked certificate.
+fn describe_revocation(replicas: &[ReplicaRow]) -> Option<&'static str> {
+    replicas.iter().find_map(|row| match row.error.as_ref()? {
+        error if error.contains("alert: CertificateRevoked") => Some(
+            "the certificate of this command is revoked; use the operator's files from the latest `leafsign cluster init`.",
+        ),
+        error if error.contains("peer certificate: Revoked") => Some(
+            "replicas present revoked certificates; copy each node's directory from the latest `leafsign cluster init` \
+             to its machine. See \"Restoring the authority\" in docs/deployment.md.",
+        ),
+        _ => None,
+    })
 }
 
 /// Returns advice if a replica in contact with a majority, which can take itself for the coordinator

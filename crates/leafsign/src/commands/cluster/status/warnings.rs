@@ -72,7 +72,10 @@ pub fn list_warnings(
     let list_urls = |status: &&ReplicaStatus| {
         status.stores.iter().map(|store| store.url.clone()).collect::<BTreeSet<_>>()
     };
-    if statuses.iter().map(list_urls).collect::<BTreeSet<_>>().len() > 1 {
+    // A replica with a history reports its log's stores, and one without reports the configured ones.
+    let has_history = statuses.iter().any(|status| status.applied.is_some());
+    let comparable = statuses.iter().filter(|status| status.applied.is_some() == has_history);
+    if comparable.map(list_urls).collect::<BTreeSet<_>>().len() > 1 {
         warnings.push("the replicas differ in `reservation_stores`.".into());
     }
     warnings
