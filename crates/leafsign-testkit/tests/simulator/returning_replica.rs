@@ -187,6 +187,43 @@ fn known_issue_waits_for_the_absent_replica_after_a_rollback_to_release_0_3() {
     }
 }
 
+/// A move replaces the failed store 2 before the upgrade, so H13 never rewrites the head in it.
+#[test]
+#[should_panic(expected = "known issue: 0.3.0 commits a second history beside an abandoned head")]
+fn known_issue_release_0_3_forms_no_quorum_with_a_head_in_a_replaced_store() {
+    for report in run_on_seeds(&create_upgrade_settings(), |world| {
+        keep_signing(world, 500)?;
+        // Signer 1 survives (S7), and sees no later mark.
+        isolate(world, vec![NodeId::Signer(1)], 120_000);
+        world.run_for(200)?;
+        isolate(world, vec![NodeId::Store(2)], 120_000);
+        world.run_for(200)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        world.inject_fault(Fault::MoveStores(3));
+        assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not finish");
+        upgrade_replicas(world, &world.list_slots())?;
+        keep_signing(world, 500)?;
+        assert!(world.list_statuses().all(|status| status.cluster_version == 4));
+        drop_frames_in_flight(world)?;
+        let nodes = list_replicas(world);
+        kill(world, nodes.clone(), 60_000);
+        world.run_for(100)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.end_faults();
+        kill(world, nodes.clone(), 60_000);
+        world.configure_stores(0);
+        let nodes = nodes[1..].to_vec();
+        world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: true });
+        install_release_0_3(world, Slot(1));
+        assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
+        Ok(())
+    }) {
+        let Some(violation) = report.violation else { continue };
+        assert_eq!(violation.property, Property::Consensus, "{violation}");
+        panic!("known issue: 0.3.0 commits a second history beside an abandoned head: {violation}");
+    }
+}
+
 #[test]
 fn resumes_on_the_assertion_that_only_one_store_was_rolled_back() {
     assert_passes(&create_settings(), |world| {
