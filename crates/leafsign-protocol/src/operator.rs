@@ -88,6 +88,8 @@ pub struct OperatorCertificate {
     pub id: CertificateId,
     /// Whether it may only send the requests of [`OperatorRequest::is_for_backup`].
     pub is_backup_only: bool,
+    /// The wire version that the same handshake has negotiated, if it is known.
+    pub wire_version: Option<u32>,
 }
 
 /// A change to the tokens of the team `admin`, which the operator's certificate authorizes.

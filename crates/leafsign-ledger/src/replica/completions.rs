@@ -242,8 +242,9 @@ impl Replica {
             JobOutput::Exported { generation, caller, checkpoint }
                 if generation == current_generation =>
             {
+                let notice = self.create_version_notice(caller.address, &checkpoint);
                 let reply = self.exports.open_export(self.now.monotonic, checkpoint);
-                self.answer_caller(caller, Ok(reply), actions)
+                self.answer_caller(caller, Ok(notice.unwrap_or(reply)), actions)
             }
             JobOutput::Answer { generation, caller, result }
                 if generation == current_generation =>

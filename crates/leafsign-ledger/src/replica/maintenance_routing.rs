@@ -185,7 +185,8 @@ impl Replica {
                 let Some(checkpoint) = self.summary.mark else { return };
                 let end = self.summary.archive_len;
                 let request = OperatorRequest::ReadArchive { checkpoint, offset, end };
-                let message = PeerMessage::CopyRequest(OperatorFrame { sequence, request });
+                let frame = OperatorFrame { sequence, request };
+                let message = PeerMessage::CopyRequest { frame, wire_version: None };
                 return self.send_to_peer(peer, Priority::Log, message, actions);
             }
         };

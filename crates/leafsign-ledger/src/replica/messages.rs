@@ -54,7 +54,12 @@ pub enum PeerMessage {
         kept: Mark,
     },
     /// A catch-up reads a checkpoint as a backup does.
-    CopyRequest(OperatorFrame),
+    CopyRequest {
+        frame: OperatorFrame,
+        /// Of the sender's connection; the receiver sets it.
+        #[serde(skip)]
+        wire_version: Option<u32>,
+    },
     CopyReply(OperatorReplyFrame),
     /// Replaces `Consensus` for a vote that release 0.3.0 must not decode (H13).
     ConsensusSinceVersion4(consensus::Message),

@@ -7,9 +7,10 @@ use leafsign_protocol::operator::{
     OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
-use leafsign_protocol::{Address, Appended, Epoch, Priority, encode};
+use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
 
 use super::leader::{REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
+use super::maintenance::can_parse_anchored_records;
 use super::marks::Relation;
 use super::messages::{PeerMessage, Request};
 use super::recovery::Recovery;
@@ -52,8 +53,19 @@ impl Replica {
             let error = OperatorError::Refused(REVOKED_CERTIFICATE.into());
             return self.answer_caller(caller, Err(error), actions);
         }
-        let certificate = certificate.unwrap_or_default().id;
+        let OperatorCertificate { id: certificate, wire_version, .. } =
+            certificate.unwrap_or_default();
         let is_started = match frame.request {
+            OperatorRequest::GetCheckpoint { .. }
+                if self.summary.header.has_version_4()
+                    && !can_parse_anchored_records(wire_version) =>
+            {
+                let error = OperatorError::Refused(format!(
+                    "the ledger has cluster version {}, which this command cannot back up; upgrade it to release {RELEASE}",
+                    self.summary.header.cluster_version
+                ));
+                return self.answer_caller(caller, Err(error), actions);
+            }
             OperatorRequest::GetCheckpoint { base } if is_peer => {
                 self.is_replicating() && self.start_read(Read::Export { caller, base }, actions)
             }

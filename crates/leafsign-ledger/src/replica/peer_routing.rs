@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use leafsign_protocol::{Address, Priority, Slot};
 
+use super::maintenance::can_parse_anchored_records;
 use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
 use super::{Action, Replica};
 use crate::consensus::Message;
@@ -74,7 +75,8 @@ impl Replica {
             }
             PeerMessage::RequestPromise { .. } | PeerMessage::Promise { .. } => {}
             PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
-            PeerMessage::CopyRequest(frame) => {
+            PeerMessage::CopyRequest { frame, wire_version } => {
+                self.exports.set_outdated(from, !can_parse_anchored_records(wire_version));
                 self.handle_operator_frame(Address::Replica(from), None, frame, actions)
             }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),

@@ -57,7 +57,8 @@ impl LedgerState {
     ) -> Result<(), StorageError> {
         let position = entry.mark.position;
         let history_hash = entry.mark.hash.first_chunk().copied();
-        records.set_history_hash(history_hash.filter(|_| self.header.has_version_4()));
+        let is_anchored = self.header.has_version_4();
+        records.set_history_hash(history_hash.filter(|_| is_anchored));
         self.history.append_mark(entry.mark, records)?;
         self.header.clock.index = position.index;
         if let Some(members) = &entry.members {
@@ -75,6 +76,9 @@ impl LedgerState {
                 effects.logged_digest = Some((position.leader.slot, digest));
             }
             self.apply_decision(decision, records, effects)?;
+        }
+        if !is_anchored && self.header.has_version_4() {
+            self.extension_4.unanchored_archive_len = records.get_archive_len();
         }
         Ok(())
     }

@@ -143,6 +143,8 @@ pub struct Extension4 {
     pub revocations: LoggedRevocations,
     /// The one field that changes before this version too, for the leader. The raise clears it.
     pub team_rates: TeamRates,
+    /// The end of the archive's records that earlier releases can parse.
+    pub unanchored_archive_len: u64,
 }
 
 /// The part of the state that is small enough to copy after every entry.
@@ -210,6 +212,12 @@ impl LedgerState {
             }
             version => encode(&(0u8, version, self, &self.extension, &self.extension_4)),
         }
+    }
+
+    /// Returns the prefix of [`Self::encode`] at which a build below `cluster_version` fails with
+    /// [`ReplicaError::UnsupportedVersion`].
+    pub fn encode_version_prefix(cluster_version: u32) -> Bytes {
+        encode(&(0u8, cluster_version))
     }
 
     /// Reverses [`Self::encode`], for a build whose highest cluster version is `max_version`.

@@ -43,6 +43,13 @@ impl Records<'_> {
         }
     }
 
+    pub(super) fn get_archive_len(&self) -> u64 {
+        match self {
+            Self::Archive(archive) => archive.len(),
+            Self::Speculative => 0,
+        }
+    }
+
     pub(super) fn is_speculative(&self) -> bool {
         matches!(self, Self::Speculative)
     }

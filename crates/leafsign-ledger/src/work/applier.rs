@@ -162,6 +162,7 @@ impl Applier {
             sessions: self.state.sessions.clone(),
             placement: self.state.extension.placement.clone(),
             store_commands: self.state.extension_4.store_commands.clone(),
+            unanchored_archive_len: self.state.extension_4.unanchored_archive_len,
             timeline: self.state.extension_4.timeline.clone(),
             revocations: self.state.extension_4.revocations.clone(),
             rates: self.rates.clone(),

@@ -26,6 +26,7 @@ pub struct AppliedSummary {
     pub sessions: Arc<Sessions>,
     pub placement: Option<Arc<StorePlacement>>,
     pub store_commands: Arc<crate::reservations::StoreCommandState>,
+    pub unanchored_archive_len: u64,
     pub timeline: Timeline,
     pub revocations: crate::state::LoggedRevocations,
     pub rates: KeyRates,

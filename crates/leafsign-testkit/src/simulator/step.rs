@@ -124,9 +124,9 @@ impl World {
                         let get_certificate = || match from {
                             NodeId::Signer(index) => OperatorCertificate {
                                 id: self.signers[index].get_certificate(index),
-                                is_backup_only: false,
+                                ..OperatorCertificate::default()
                             },
-                            _ => unreachable!("only a signer's frame names its certificate"),
+                            _ => OperatorCertificate::default(),
                         };
                         let address = slot.map_or(Address::Signer(connection), Address::Replica);
                         let input = ReplicaInput::from_frame(address, get_certificate, &frame);

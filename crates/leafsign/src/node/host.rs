@@ -31,13 +31,16 @@ impl SystemHost {
         let recipients = Arc::new(OnceLock::<(Driver, Weak<Self>)>::new());
         let receiver = recipients.clone();
         let on_frame = move |from, peer: &CertificateInfo, frame: Bytes| {
+            let Some((replica, host)) = receiver.get() else { return };
             let get_certificate = || OperatorCertificate {
                 id: peer.get_id(),
                 is_backup_only: peer.role != Role::Operator,
+                wire_version: match from {
+                    Address::Signer(_) => None,
+                    _ => host.upgrade().and_then(|host| host.server.get_wire_version(from)),
+                },
             };
-            if let Some((replica, host)) = receiver.get()
-                && !host.upgrade().is_some_and(|host| host.answer_links_request(from, &frame))
-            {
+            if !host.upgrade().is_some_and(|host| host.answer_links_request(from, &frame)) {
                 replica.handle_frame(from, get_certificate, &frame);
             }
         };

@@ -55,6 +55,7 @@ impl Harness {
             timeline: Default::default(),
             revocations: Default::default(),
             store_commands: Default::default(),
+            unanchored_archive_len: 0,
         };
         let now = Now { wall_time_ms: applied.wall_time_ms, ..Now::default() };
         let leader =

@@ -53,6 +53,50 @@ fn return_to_0_3_just_after_the_version_rises_keeps_the_data() {
 }
 
 #[test]
+fn replica_of_0_3_that_needs_a_catch_up_exits_with_the_version_error() {
+    let mut fixture = upgrade_and_sign();
+    fixture.cluster.ledgers.iter().for_each(|node| restart_node(&fixture.cluster, node));
+    fixture.cluster.set_binary(&Release::V0_3.get_binary());
+    let node = fixture.cluster.get_ledger(2);
+    node.kill();
+    for replace_data in [Node::wipe_data, |node: &Node| node.restore_data("previous")] {
+        replace_data(node);
+        node.start();
+        assert_exits_with_version_error(node);
+    }
+
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    fixture.cluster.get_ledger(2).start();
+    fixture.cluster.wait_until_ready();
+    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
+}
+
+#[test]
+fn backup_by_0_3_fails_with_the_cluster_version() {
+    let mut cluster = upgrade_and_sign().cluster;
+    cluster.set_binary(&Release::V0_3.get_binary());
+    let mut command = cluster.create_command("cluster backup --output-directory old".split(' '));
+    let error = expect_failure(&mut command, 1);
+    assert!(error.contains("cluster version 4") && !error.contains("damaged"), "{error}");
+}
+
+/// Upgrades replicas of 0.3.0, whose disks it copies to `previous`, and saves a checkpoint with records of version 4.
+fn upgrade_and_sign() -> Fixture {
+    let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
+    sign_round(&fixture, &signatures, "copied");
+    fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("previous"));
+    fixture.cluster.wait_until_ready();
+    sign_round(&fixture, &signatures, "before");
+    fixture.cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    wait_until("the cluster version rises", || {
+        (list_cluster_versions(&fixture.cluster) == [CLUSTER_VERSION; 3]).then_some(())
+    });
+    sign_round(&fixture, &signatures, "after");
+    fixture.cluster.run_command("cluster backup --output-directory backup".split(' '));
+    fixture
+}
+
+#[test]
 fn release_0_3_can_return_until_the_version_rises() {
     let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
     let binaries = [env!("CARGO_BIN_EXE_leafsign").into(), Release::V0_3.get_binary()];
@@ -107,7 +151,6 @@ fn known_issue_partly_upgraded_cluster_signs_only_after_a_store_write() {
 }
 
 fn check_return_after_version_rises(release: Release) {
-    const SIGABRT: i32 = 6;
     // Only the log may name the new version, so no checkpoint is due during the test.
     let mut fixture = start_release(release, "timing.checkpoint_interval_ms = 600000");
     let signatures = Signatures::default();
@@ -117,16 +160,7 @@ fn check_return_after_version_rises(release: Release) {
     fixture.cluster.set_binary(&release.get_binary());
     fixture.cluster.ledgers.iter().for_each(Node::kill);
     fixture.cluster.ledgers.iter().for_each(Node::start);
-    for node in &fixture.cluster.ledgers {
-        let status = wait_until("the older build exits", || {
-            assert_no_damage(node);
-            node.get_exit_status()
-        });
-        assert_no_damage(node);
-        // Release 0.3.0 sometimes aborts while it exits, after it has printed the error.
-        assert!(status.code() == Some(1) || status.signal() == Some(SIGABRT), "{status}");
-        assert!(node.read_log().contains("but this build supports up to"));
-    }
+    fixture.cluster.ledgers.iter().for_each(assert_exits_with_version_error);
 
     fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
     fixture.cluster.ledgers.iter().for_each(Node::start);
@@ -218,6 +252,18 @@ fn assert_retries_unchanged(fixture: &Fixture, signatures: &Signatures) {
     }
     let status = fixture.get_status();
     assert_eq!((status.spent, status.skipped), (signatures.lock().len() as u64, 0));
+}
+
+fn assert_exits_with_version_error(node: &Node) {
+    const SIGABRT: i32 = 6;
+    let status = wait_until("the older build exits", || {
+        assert_no_damage(node);
+        node.get_exit_status()
+    });
+    assert_no_damage(node);
+    // Release 0.3.0 sometimes aborts while it exits, after it has printed the error.
+    assert!(status.code() == Some(1) || status.signal() == Some(SIGABRT), "{status}");
+    assert!(node.read_log().contains("but this build supports up to"));
 }
 
 fn assert_no_damage(node: &Node) {
