@@ -132,6 +132,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Each new leader refilled the teams' rate limits](bug-rate-limit-refilled.md).
 - [A record that no replica had stopped catch-ups and restores](bug-record-lost-everywhere.md).
 - [A refill, a restore or a move did not end](bug-recovery-does-not-end.md).
+- [The status and the runbooks misled the operator](bug-runbook-deviations.md).
+- [An older build reported healthy archives as damaged](bug-older-build-reports-damage.md).
 - [Faults stalled the upgrade from 0.2.0](bug-stalled-upgrade.md).
 - [A reverted signer confirmed changes that were not applied](bug-repeated-operation-id.md).
 - [A reverted VM repeated master seeds and token secrets](bug-repeated-seeds-and-secrets.md).

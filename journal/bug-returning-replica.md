@@ -46,4 +46,6 @@ Moves, joint membership, the operator's confirmation and the upgrade are not in 
 **Open.** A memory snapshot that resumes with its store within `max_pause_ms` is still confirmed, since no running node can tell it from a short pause: `known_issue_memory_and_store_of_a_region_go_back_without_a_clock_gap`.
 While another store has a head that no later release has written, no release can stop a return to 0.3.0. Let that head's replica and the rolled-back one both run 0.3.0, and let the third region be down.
 Every byte that they can read is as in a history in which the third region failed at the snapshot, and there 0.3.0 elects a leader: `known_issue_waits_for_the_absent_replica_after_a_rollback_to_release_0_3`.
+The same holds at version 4 for a head that a move left in a failed store (`known_issue_release_0_3_forms_no_quorum_with_a_head_in_a_replaced_store`). That store can stay unreachable until
+the rollback, so no later release ever writes to it. Delaying version 4 until it is retired would only turn this case into the previous one.
 A late write still recreates a head, which now counts as the rollback of that one store.
