@@ -244,7 +244,9 @@ impl ColdStart {
     /// configuration, so a refill before the next restart must follow the log.
     fn has_moved_to(&self, placement: &StorePlacement) -> bool {
         let StoresReport { records, moved_records, .. } = &self.stores_report;
-        let mut generations = records.iter().chain(moved_records).map(|record| record.generation);
+        // An interrupted refill can have written a later generation than the log has.
+        let records = records.iter().filter(|record| record.resumed_epoch.is_none());
+        let mut generations = records.chain(moved_records).map(|record| record.generation);
         placement.pending_move.is_none()
             && generations.all(|generation| generation <= placement.generation)
             && (self.follows_log || moved_records.iter().any(|it| it.successor_urls.is_some()))
@@ -608,4 +610,34 @@ fn choose_epoch(now: Now, report: &ClusterReport, recovery: &Recovery) -> Epoch 
     let highest =
         epochs.into_iter().flatten().fold(report.nodes.observed.highest_epoch, Epoch::max);
     Epoch { number: highest.number.max(now.wall_time_ms) + 1, nonce: now.entropy as u32 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::reservations::Record;
+    use crate::vault::KeyEncryptionKey;
+
+    #[test]
+    fn refill_follows_the_log_only_if_it_is_later_than_the_configuration() {
+        let mut config = ReplicaConfig::new(Slot(0), 3, KeyEncryptionKey::new(&[0; 32]));
+        config.reservation_stores = vec!["store".into()];
+        let has_moved = |follows_log, record: Record| {
+            let mut cold_start = ColdStart::new(Duration::ZERO, &config, follows_log);
+            match record.successor_urls {
+                Some(_) => cold_start.stores_report.moved_records.push(record.into()),
+                None => cold_start.stores_report.records.push(record.into()),
+            }
+            cold_start.has_moved_to(&StorePlacement { generation: 2, ..StorePlacement::default() })
+        };
+        let current = Record { generation: 2, ..Record::default() };
+        let retired = Record { successor_urls: Some(vec!["other".into()]), ..current.clone() };
+        let later = Record { generation: 3, ..Record::default() };
+        assert!(has_moved(true, current.clone()));
+        assert!(!has_moved(false, current));
+        assert!(has_moved(false, retired.clone()));
+        assert!(!has_moved(true, Record { generation: 3, ..retired }));
+        assert!(!has_moved(true, later.clone()));
+        assert!(has_moved(true, Record { resumed_epoch: Some(Epoch::default()), ..later }));
+    }
 }
