@@ -18,19 +18,25 @@ The mask makes every reader reject a misplaced record, the receiver of a copy in
 Older records cannot change, since the state names their offsets and backups hold their bytes. For them, a search compares each record with the term that led to it,
 and a repair replaces the valid records that the index contradicts, or that lie between damage and a record that equals the peer's.
 
+That left an aligned block of older records, and a whole segment of another history: every record in them is valid.
+So each replica keeps a checksum per MiB of what it appended, in a file that no rebuild of an index touches. The indexing, the scrub, a scanning search and the source of a copy compare it.
+A repair takes a peer's bytes that have that checksum. If both copies agree against it, the checksum is dropped.
+
 ## Rejected
 
+- **Verify the audit log's hash chain at the upgrade.** It locates nothing, and a mismatch in the only backup would make that useless.
 - **Checksums of blocks in the index.** A rebuild would lose them, and a copy could not check them.
 - **Let a peer's records always win.** The peer's block may be the misplaced one.
 
 ## Cost
 
 4 bytes per record. Release 0.3.0 cannot back up a ledger of cluster version 4. A read of leaf hashes also reads their slice's first record.
+Each checkpoint writes one more file, with about 14 bytes per MiB of the archive (computed). Indexing, the scrub and the source of a copy read each record twice.
 
 ## What is left
 
-- In records from before cluster version 4, a block that starts and ends exactly at record boundaries passes every scan, and a run that ends with such a record is validated as before.
-- A whole segment of another history is valid at its own offsets. If an index is built from it, that replica misses bindings until its peers refuse its decisions and it is replaced.
+The checksums of release 0.3.0's records are computed at their first indexing or scrub, within a week of the upgrade, and so are those of a lost file.
+Valid records that were misplaced before then pass. An index that is built from them misses bindings, until the replica's peers refuse its decisions and it is replaced.
 
 ## Tests
 

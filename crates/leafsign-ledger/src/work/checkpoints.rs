@@ -166,6 +166,13 @@ impl Applier {
                     Some(Ok((_, Record::Placeholder(_))))
                 )
             });
+            let mut records = records.unwrap_or_default();
+            if let Some(offset) =
+                archive.find_misplaced_span(start..start + records.len() as u64)?
+            {
+                records.truncate(offset.saturating_sub(start) as usize);
+            }
+            let records = Some(records).filter(|records| !records.is_empty());
             Ok(create_answer(generation, caller, records.map(OperatorReply::Archive)))
         }))
     }

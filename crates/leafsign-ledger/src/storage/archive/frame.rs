@@ -60,6 +60,11 @@ pub fn get_frame_len(bytes: &[u8]) -> Option<usize> {
     Some(HEADER_LEN + u32::from_le_bytes([low, middle, high, 0]) as usize)
 }
 
+/// Returns the unverified tag of the frame whose header starts `bytes`.
+pub fn get_frame_tag(bytes: &[u8]) -> Option<u8> {
+    Some(bytes.get(HEADER_LEN - 1)? & !ANCHORED_FLAG)
+}
+
 /// Returns the length of the complete frames at the start of `bytes`, without verifying them.
 pub fn get_whole_records_len(bytes: &[u8]) -> usize {
     let mut len = 0;

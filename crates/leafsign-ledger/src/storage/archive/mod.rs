@@ -4,10 +4,12 @@
 //! |---|---|
 //! | `frame`, `record` | the encoding of the stream |
 //! | `segments`, `writer`, `migration` | the files that hold the stream |
+//! | `checksums` | what reveals valid records that were not appended there |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders` | what stands in for records that no peer supplies |
 
+mod checksums;
 mod frame;
 mod index;
 mod migration;
@@ -23,6 +25,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use self::checksums::Checksums;
 use self::frame::Anchor;
 pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::{Catalog, RequestIndex};
@@ -61,8 +64,9 @@ impl Archive {
     ) -> Result<Self> {
         let segments = Arc::new(Segments::new(file_system, options.archive_segment_len));
         migration::migrate_single_file(&segments, len)?;
-        let writer = Writer::open(segments.clone(), options, len)?;
-        let catalog = Arc::new(Catalog::new(segments));
+        let checksums = Arc::new(Checksums::open(segments.clone())?);
+        let writer = Writer::open(segments.clone(), checksums.clone(), options, len)?;
+        let catalog = Arc::new(Catalog::new(segments, checksums));
         let index = Mutex::new(RequestIndex::open(catalog.clone(), options, &writer)?);
         Ok(Self {
             writer,
@@ -75,6 +79,7 @@ impl Archive {
 
     pub fn is_own_file(name: &str) -> bool {
         [migration::FILE_NAME, migration::INDEX_FILE_NAME, index::tail::FILE_NAME].contains(&name)
+            || name == checksums::FILE_NAME
             || segments::parse_file_name(name).is_some()
             || index::parse_file_name(name).is_some()
     }
@@ -210,12 +215,14 @@ impl Archive {
     pub fn create_sync_job(&mut self) -> Result<SyncJob> {
         self.reader.catalog.record_checkpoint_len(self.len())?;
         self.flush()?;
+        self.reader.catalog.checksums.record_checkpoint_len(self.len());
         let (job, catalog) = (self.writer.create_sync_job(), self.reader.catalog.clone());
         if let Some(tail) = self.index.get_mut().create_tail_index(&self.writer) {
             catalog.tail_writer.set_pending(tail);
         }
         Ok(SyncJob::new(move || {
             job.run()?;
+            catalog.checksums.write_file()?;
             catalog.tail_writer.write_pending(&*catalog.segments.file_system)
         }))
     }

@@ -73,9 +73,18 @@ impl ArchiveReader {
         Ok(bytes)
     }
 
+    /// Returns the start of the first span in `range` with valid records that were not appended there.
+    pub fn find_misplaced_span(&self, range: Range<u64>) -> Result<Option<u64>> {
+        self.catalog.checksums.find_mismatch(range)
+    }
+
     /// Returns `len` flushed bytes from `offset`, which need not be the start of a record.
+    /// It fails for valid records that were not appended there, which no receiver could detect.
     pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let segments = &self.catalog.segments;
+        if let Some(start) = self.find_misplaced_span(offset..offset + len as u64)? {
+            return Err(segments.report_misplaced(start));
+        }
         let result = segments.read_unverified(offset, len);
         result.inspect_err(|_| segments.add_suspect(offset + len as u64 - 1))
     }

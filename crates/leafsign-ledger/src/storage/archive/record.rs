@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, append_frame};
+use super::frame::{ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, append_frame, get_frame_tag};
 use crate::storage::{Result, StorageError};
 
 pub const MAX_BLOB_LEN: usize = 2 << 20;
@@ -103,6 +103,11 @@ pub fn verify_received_records(records: &[u8], offset: u64) -> Result<()> {
 /// Returns whether the valid start of `records`, which were read at `offset`, has a placeholder.
 pub fn has_placeholder(records: &[u8], offset: u64) -> bool {
     parse_records_at(records, offset).any(|item| matches!(item, Ok((_, Record::Placeholder(_)))))
+}
+
+/// Returns whether the valid record at the start of `records` is a placeholder.
+pub fn is_placeholder_frame(records: &[u8]) -> bool {
+    get_frame_tag(records) == Some(PLACEHOLDER_TAG)
 }
 
 pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {

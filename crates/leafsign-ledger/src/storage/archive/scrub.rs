@@ -88,14 +88,16 @@ impl ArchiveReader {
     /// Durably replaces the damaged records from `offset`, which [`Self::list_damage`] returned,
     /// with their copies in `records`. These must come from a replica with the same history.
     ///
-    /// If one is invalid, or differs from an intact record, it changes nothing and returns
-    /// `InvalidArgument`. A record without an anchor is valid at any offset. It does not count as
+    /// If one is invalid, or differs from an intact record, it returns `InvalidArgument`, and writes
+    /// only the spans that have their checksums.
+    /// A record without an anchor is valid at any offset. It does not count as
     /// intact if the index contradicts it, or if it lies between damage and an equal record.
     pub fn repair(&self, offset: u64, records: &[u8]) -> Result<()> {
         let segments = &self.catalog.segments;
         let (end, flushed_len) = (offset + records.len() as u64, self.get_flushed_len());
         ensure_argument!(end <= flushed_len, "the copy ends at {end}, beyond {flushed_len}");
         verify_received_records(records, offset)?;
+        self.catalog.checksums.repair_spans(offset, records)?;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
         let mut conflict_offset = None;
         let received = parse_records_at(records, offset).flatten();
@@ -141,6 +143,10 @@ impl ArchiveReader {
             }
         }
         if let Some(start) = conflict_offset {
+            let span_start = self.catalog.checksums.suspect_span(start)?;
+            if let Some(span_start) = span_start.filter(|span_start| *span_start > offset) {
+                return self.repair(offset, &records[..(span_start - offset) as usize]);
+            }
             let cause = format!("the received record at offset {start} differs from an intact one");
             return Err(StorageError::InvalidArgument(cause));
         }
@@ -176,10 +182,12 @@ impl ArchiveReader {
             cursor.run_position = Some(((0, 0), 0));
         }
         segments.close_files();
+        self.catalog.checksums.clear_cache();
+        self.find_misplaced_span(offset..cursor.offset)?;
         let (mut start, mut result) = (offset, Ok(()));
         while start < cursor.offset {
             let starts = self.catalog.find_scan_start(start)?..cursor.offset;
-            match segments.scan_records(starts, |range, record| {
+            match segments.scan_records(starts.clone(), |range, record| {
                 if let Record::Placeholder(_) = record {
                     segments.add_suspect(range.start);
                 }
@@ -189,7 +197,10 @@ impl ArchiveReader {
                     start = (start.max(offset) + 1).next_multiple_of(ZONE_LEN);
                     result = result.and(Err(error));
                 }
-                other => return other.and(result),
+                Ok(ControlFlow::Continue(end) | ControlFlow::Break(end)) => {
+                    return self.catalog.checksums.insert_range(starts.start..end).and(result);
+                }
+                Err(error) => return Err(error),
             }
         }
         result

@@ -46,7 +46,7 @@ pub struct Segments {
     /// Offsets at which a read of a record failed. They need not be the start of a record.
     /// The oldest is dropped first, so records that no peer has never hide further damage.
     suspects: Mutex<VecDeque<u64>>,
-    /// The suspects whose record is valid, but is not the one that the index lists.
+    /// The suspects whose record is valid, but contradicts the index or the checksum of its span.
     misplaced: Mutex<BTreeSet<u64>>,
     /// By offset, the placeholders that reads return in the place of the files' damaged bytes.
     overlays: RwLock<BTreeMap<u64, Vec<u8>>>,
@@ -122,6 +122,12 @@ impl Segments {
     pub fn insert_overlay(&self, offset: u64, placeholder: Vec<u8>) {
         self.remove_overlays(offset..offset + placeholder.len() as u64);
         self.overlays.write().insert(offset, placeholder);
+    }
+
+    pub fn has_overlay(&self, range: Range<u64>) -> bool {
+        let overlays = self.overlays.read();
+        let last = overlays.range(..range.end).next_back();
+        last.is_some_and(|(start, overlay)| start + overlay.len() as u64 > range.start)
     }
 
     /// Removes all overlays if the files' records under the one at `offset` are valid again.
@@ -314,12 +320,12 @@ impl Segments {
         self.misplaced.lock().contains(&offset)
     }
 
-    /// Call it if the valid record at `offset` is not the one that an index lists there.
+    /// Call it if the valid record at `offset` contradicts an index, or starts a span that has changed.
     pub fn report_misplaced(&self, offset: u64) -> StorageError {
         // Opening the segment again checks its header.
         self.close_files();
         self.misplaced.lock().insert(offset);
-        self.report_damage(offset, "is not the record that was indexed")
+        self.report_damage(offset, "is not the record that was appended")
     }
 
     pub fn report_damage(&self, offset: u64, detail: impl ToString) -> StorageError {

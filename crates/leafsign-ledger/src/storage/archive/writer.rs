@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
+use super::checksums::Checksums;
 use super::frame::get_frame_len;
 use super::segments::Segments;
 use crate::storage::{Result, StorageError, StorageOptions, SyncJob};
@@ -12,6 +13,7 @@ pub const WRITEBACK_LEN: u64 = 2 << 20;
 
 pub struct Writer {
     segments: Arc<Segments>,
+    checksums: Arc<Checksums>,
     /// Whole records after the flushed length.
     buffer: Vec<u8>,
     writeback: Option<(mpsc::SyncSender<()>, JoinHandle<()>)>,
@@ -19,10 +21,16 @@ pub struct Writer {
 
 impl Writer {
     /// Discards the bytes beyond `len`.
-    pub fn open(segments: Arc<Segments>, options: &StorageOptions, len: u64) -> Result<Self> {
+    pub fn open(
+        segments: Arc<Segments>,
+        checksums: Arc<Checksums>,
+        options: &StorageOptions,
+        len: u64,
+    ) -> Result<Self> {
+        checksums.truncate(len)?;
         segments.truncate(len)?;
         let writeback = (options.thread_count > 1).then(|| start_writeback(segments.clone()));
-        Ok(Self { segments, buffer: Vec::new(), writeback: writeback.transpose()? })
+        Ok(Self { segments, checksums, buffer: Vec::new(), writeback: writeback.transpose()? })
     }
 
     /// Returns the length in bytes, unflushed appends included.
@@ -38,8 +46,9 @@ impl Writer {
     pub fn flush(&mut self) -> Result<()> {
         let (start, end) = (self.segments.get_flushed_len(), self.len());
         self.segments.write_at(start, &self.buffer)?;
-        self.buffer.clear();
         self.segments.set_flushed_len(end);
+        self.checksums.insert_records(start, &self.buffer);
+        self.buffer.clear();
         let crosses_multiple = |len| start / len != end / len;
         match &self.writeback {
             Some((sender, _)) if crosses_multiple(WRITEBACK_LEN) => _ = sender.try_send(()),
@@ -59,6 +68,7 @@ impl Writer {
     /// Durably discards the bytes beyond `len`.
     pub fn truncate(&mut self, len: u64) -> Result<()> {
         self.flush()?;
+        self.checksums.truncate(len)?;
         self.segments.truncate(len)
     }
 

@@ -14,6 +14,7 @@ use super::filter::Filter;
 use super::run::Run;
 use super::tail::TailWriter;
 use super::terms::{Table, TermHasher, ZONE_LEN};
+use crate::storage::archive::checksums::Checksums;
 use crate::storage::archive::segments::Segments;
 use crate::storage::{Result, StorageError};
 
@@ -26,6 +27,7 @@ const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
 
 pub struct Catalog {
     pub segments: Arc<Segments>,
+    pub checksums: Arc<Checksums>,
     pub tail_writer: TailWriter,
     state: Mutex<State>,
     state_changed: Condvar,
@@ -81,9 +83,10 @@ enum Task {
 }
 
 impl Catalog {
-    pub fn new(segments: Arc<Segments>) -> Self {
+    pub fn new(segments: Arc<Segments>, checksums: Arc<Checksums>) -> Self {
         Self {
             segments,
+            checksums,
             tail_writer: TailWriter::default(),
             state: Mutex::default(),
             state_changed: Condvar::new(),
@@ -318,7 +321,12 @@ impl Catalog {
     }
 
     fn run_task(&self, task: Task, hasher: TermHasher) -> Result<()> {
-        let builder = Builder { segments: &self.segments, hasher, is_cancelled: &self.is_stopping };
+        let builder = Builder {
+            segments: &self.segments,
+            checksums: &self.checksums,
+            hasher,
+            is_cancelled: &self.is_stopping,
+        };
         match task {
             Task::Build { chunks, start } => self.install_run(builder.build_run(chunks, start)?),
             Task::Merge { runs, .. } => self.install_run(builder.merge_runs(&runs)?),

@@ -292,10 +292,16 @@ impl RequestIndex {
     }
 
     pub fn index_missing_records(&mut self, writer: &Writer) -> Result<()> {
+        let mut verified_end = 0;
         while self.open_memtable.range.end < writer.len() {
             let offset = self.open_memtable.range.end;
-            self.insert_records(&writer.read_records(offset, SCAN_READ_LEN)?, offset)?;
+            // Before the read, so that a concurrent repair cannot pass outdated bytes.
+            let range = verified_end.max(offset)..offset + SCAN_READ_LEN as u64;
+            verified_end = verified_end.max(self.catalog.checksums.verify_range(range)?);
+            let records = writer.read_records(offset, SCAN_READ_LEN)?;
+            self.insert_records(&records, offset)?;
             if self.open_memtable.range.end <= self.catalog.segments.get_flushed_len() {
+                self.catalog.checksums.insert_records(offset, &records);
                 self.publish_closed_chunks()?;
                 self.catalog.wait_for_builder();
             }

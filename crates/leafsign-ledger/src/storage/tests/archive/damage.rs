@@ -34,6 +34,17 @@ fn damage_file(disk: &MemoryFileSystem, name: &str, names: &[String], rng: &mut 
     }
 }
 
+/// Asks `peer` for each damaged record, until a whole scrub finds none.
+pub fn repair_all(archive: &Archive, peer: &ArchiveReader) {
+    let reader = archive.create_reader();
+    for _ in 0..BINDING_COUNT {
+        scrub_once(&reader);
+        let Some(offset) = reader.list_damage().unwrap().pop_first() else { return };
+        reader.repair(offset, &peer.read_raw(offset, archive.len(), 1000).unwrap()).unwrap();
+    }
+    panic!("the repairs do not end");
+}
+
 #[test]
 fn opens_without_reading_indexed_records_and_reports_their_damage_on_lookup() {
     let (disk, len) = create_filled_disk(BINDING_COUNT);

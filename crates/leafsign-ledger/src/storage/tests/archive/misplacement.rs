@@ -2,10 +2,11 @@
 
 use std::ops::{ControlFlow, Range};
 
-use super::damage::scrub_once;
+use super::damage::{repair_all, scrub_once};
 use super::*;
 use crate::storage::SearchFilter;
 
+const CHECKSUMS_FILE: &str = "archive-checksums";
 /// Their request IDs have equal lengths, and no blob lies between them.
 const NUMBERS: Range<u64> = 401..500;
 /// The indexes in `NUMBERS` of the records that a block of the first ones overwrites.
@@ -19,20 +20,36 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// The block starts `shift` bytes after the start of a record.
     fn new(history_hash: Option<[u8; 4]>, shift: u64) -> Self {
+        let fixture = Self::create_intact(history_hash);
+        fixture.misplace_block(shift);
+        fixture
+    }
+
+    fn create_intact(history_hash: Option<[u8; 4]>) -> Self {
         let disk = MemoryFileSystem::new();
         let mut archive = open_archive(&disk, 0).unwrap();
         archive.set_history_hash(history_hash);
         let len = fill_archive(&mut archive, NUMBERS);
         let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
-        let record_len = len / NUMBERS.count() as u64;
-        let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
+        Self { disk, peer, len }
+    }
+
+    /// The block starts `shift` bytes after the start of a record.
+    fn misplace_block(&self, shift: u64) {
+        let record_len = self.len / NUMBERS.count() as u64;
+        let file = self.disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
         let block_len = HIDDEN_INDEXES.count() * record_len as usize;
         let block = file.read_range(SEGMENT_HEADER_LEN + shift, block_len).unwrap();
         let position = SEGMENT_HEADER_LEN + shift + HIDDEN_INDEXES.start * record_len;
         file.write_at(position, &block).unwrap();
-        Self { disk, peer, len }
+    }
+
+    fn assert_rebuild_hides_nothing(&self) {
+        self.remove_indexes();
+        let archive = open_archive(&self.disk, self.len).unwrap();
+        assert!(list_hidden_numbers().all(|number| is_corrupt(find_number(&archive, number))));
+        self.assert_repairable(&archive);
     }
 
     fn remove_indexes(&self) {
@@ -69,7 +86,7 @@ pub fn count_matches(archive: &Archive, filter: &SearchFilter) -> Result<usize> 
 
 #[test]
 fn scrub_finds_a_misplaced_block_and_repairs_it() {
-    for (history_hash, shift) in [(Some([1; 4]), 0), (Some([1; 4]), 10), (None, 10)] {
+    for (history_hash, shift) in [(Some([1; 4]), 0), (Some([1; 4]), 10), (None, 0), (None, 10)] {
         let fixture = Fixture::new(history_hash, shift);
         let archive = open_archive(&fixture.disk, fixture.len).unwrap();
         scrub_once(&archive.create_reader());
@@ -107,25 +124,46 @@ fn scans_and_copies_report_a_misplaced_block() {
 }
 
 #[test]
-fn rebuilt_index_hides_no_binding_of_a_misplaced_block() {
-    let fixture = Fixture::new(Some([1; 4]), 0);
-    fixture.remove_indexes();
+fn scans_and_sources_of_copies_report_a_misplaced_block_without_anchors() {
+    let fixture = Fixture::new(None, 0);
     let archive = open_archive(&fixture.disk, fixture.len).unwrap();
-    assert!(list_hidden_numbers().all(|number| is_corrupt(find_number(&archive, number))));
-    fixture.assert_repairable(&archive);
+    assert!(is_corrupt(count_matches(&archive, &SearchFilter::default())));
+    assert!(is_corrupt(archive.create_reader().read_unverified(0, fixture.len as usize)));
+}
+
+#[test]
+fn rebuilt_index_hides_no_binding_of_a_misplaced_block() {
+    Fixture::new(Some([1; 4]), 0).assert_rebuild_hides_nothing();
+}
+
+#[test]
+fn rebuilt_index_hides_no_binding_of_release_0_3() {
+    Fixture::new(None, 0).assert_rebuild_hides_nothing();
+}
+
+#[test]
+fn scrub_adds_the_checksums_that_release_0_3_did_not_write() {
+    let fixture = Fixture::create_intact(None);
+    fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
+    let mut archive = open_archive(&fixture.disk, fixture.len).unwrap();
+    scrub_once(&archive.create_reader());
+    fill_archive(&mut archive, 0..0);
+    fixture.misplace_block(0);
+    fixture.assert_rebuild_hides_nothing();
 }
 
 #[test]
 #[should_panic(
-    expected = "known issue: an aligned block of records without anchors hides bindings"
+    expected = "known issue: a block that was misplaced before the upgrade hides bindings"
 )]
-fn known_issue_rebuilt_index_hides_no_binding_of_release_0_3() {
+fn known_issue_rebuilt_index_hides_no_binding_that_was_overwritten_before_the_upgrade() {
     let fixture = Fixture::new(None, 0);
     fixture.remove_indexes();
+    fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
     let archive = open_archive(&fixture.disk, fixture.len).unwrap();
     assert!(
         list_hidden_numbers().all(|number| !matches!(find_number(&archive, number), Ok(None))),
-        "known issue: an aligned block of records without anchors hides bindings"
+        "known issue: a block that was misplaced before the upgrade hides bindings"
     );
 }
 
@@ -142,14 +180,65 @@ fn create_two_histories() -> [(MemoryFileSystem, u64); 2] {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another history's segment hides bindings")]
-fn known_issue_segment_of_another_history_hides_no_binding() {
+fn segment_of_another_history_hides_no_binding() {
     let [(disk, len), (other_disk, _)] = create_two_histories();
     for name in list_files(&other_disk, "archive-0") {
         replace_file(&disk, &name, &read_file(&other_disk, &name));
     }
     let result = open_archive(&disk, len).and_then(|archive| find_number(&archive, 401));
-    assert!(!matches!(result, Ok(None)), "known issue: another history's segment hides bindings");
+    assert!(!matches!(result, Ok(None)), "another history's segment hides bindings");
+}
+
+#[test]
+fn repairs_a_segment_or_the_checksums_of_another_history() {
+    // With `first_number` 0 the records of both histories start at the same offsets.
+    for (name, first_number) in
+        [("archive-00000001", 0), ("archive-00000001", 7), (CHECKSUMS_FILE, 0)]
+    {
+        let [(disk, len), (other_disk, _)] =
+            [(0, [1; 4]), (first_number, [2; 4])].map(|(start, hash)| {
+                let disk = MemoryFileSystem::new();
+                let mut archive = open_archive(&disk, 0).unwrap();
+                archive.set_history_hash(Some(hash));
+                (disk, fill_archive(&mut archive, start..start + 90))
+            });
+        let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
+        replace_file(&disk, name, &read_file(&other_disk, name));
+        let fixture = Fixture { disk, peer, len };
+        fixture.remove_indexes();
+        let archive = open_archive(&fixture.disk, len).unwrap();
+        assert!((0..90).all(|number| is_corrupt(find_number(&archive, number))), "{name}");
+        repair_all(&archive, &fixture.peer);
+        assert!(read_stream(&archive.create_reader()) == read_stream(&fixture.peer));
+        check_bindings(&archive, 90, 1);
+    }
+}
+
+#[test]
+fn checksums_of_joined_spans_outlast_a_restart_at_an_earlier_checkpoint() {
+    let options = StorageOptions { archive_segment_len: 1 << 20, ..create_options() };
+    let [(disk, len), (other_disk, _)] = [[1; 4], [2; 4]].map(|hash| {
+        let disk = MemoryFileSystem::new();
+        let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
+        archive.set_history_hash(Some(hash));
+        let lens =
+            Vec::from_iter((0..30).map(|number| fill_archive(&mut archive, number..number + 1)));
+        (disk, lens[27])
+    });
+    let peer = Archive::open(share_disk(&disk.deep_copy()), &options, len).unwrap();
+    check_bindings(&peer, 28, 1);
+    replace_file(&disk, FIRST_SEGMENT, &read_file(&other_disk, FIRST_SEGMENT));
+    // The first repair then starts inside a span.
+    disk.flip_bit(FIRST_SEGMENT, 8 * 500);
+    let archive = Archive::open(share_disk(&disk), &options, len).unwrap();
+    let reader = archive.create_reader();
+    for _ in 0..2 {
+        assert!(is_corrupt(find_number(&archive, 0)));
+        let offset = reader.list_damage().unwrap().pop_first().unwrap();
+        _ = reader.repair(offset, &peer.create_reader().read_raw(offset, len, usize::MAX).unwrap());
+    }
+    check_bindings(&archive, 28, 1);
+    assert!(read_stream(&reader) == read_stream(&peer.create_reader()));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Records that no peer supplies cost only their own requests, also on a replica that copies the rest.
 
-use super::damage::scrub_once;
+use super::damage::{repair_all, scrub_once};
 use super::misplacement::count_matches;
 use super::*;
 use crate::storage::{SearchFilter, StorageError};
@@ -52,17 +52,6 @@ fn list_damaged_numbers(intact: &[u8], damaged: &[u8]) -> Vec<u64> {
         _ => None,
     });
     numbers.collect()
-}
-
-/// Asks `peer` for each damaged record, until a whole scrub finds none.
-fn repair_all(archive: &Archive, peer: &ArchiveReader) {
-    let reader = archive.create_reader();
-    for _ in 0..BINDING_COUNT {
-        scrub_once(&reader);
-        let Some(offset) = reader.list_damage().unwrap().pop_first() else { return };
-        reader.repair(offset, &peer.read_raw(offset, archive.len(), 1000).unwrap()).unwrap();
-    }
-    panic!("the repairs do not end");
 }
 
 proptest! {

@@ -1,0 +1,267 @@
+//! Checksums of *spans* of consecutive records, in a file of their own. They reveal records that are
+//! valid by themselves, but were not appended there: another history's, or misplaced ones without
+//! anchors.
+//!
+//! An append adds its records. Those that no span covers, as after an upgrade, are added when they
+//! are first indexed or scrubbed. No span covers a stored placeholder, since a repair replaces it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use crc32fast::Hasher;
+use leafsign_protocol::{decode, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::frame::get_frame_len;
+use super::record::{has_placeholder, is_placeholder_frame};
+use super::segments::Segments;
+use crate::storage::{Result, StorageError, read_document, write_document};
+
+pub const FILE_NAME: &str = "archive-checksums";
+const FORMAT_VERSION: u32 = 1;
+/// A span's records start within one window, so a peer's reply holds it with any last record.
+const MAX_WINDOW_LEN: u64 = 1 << 20;
+/// Spans end at the lengths of this many checkpoints, to one of which a restart truncates the archive.
+const CHECKPOINT_COUNT: usize = 8;
+/// Covers the concurrent reads of a few copies.
+const MAX_CACHED_COUNT: usize = 16;
+
+pub struct Checksums {
+    segments: Arc<Segments>,
+    state: Mutex<State>,
+    file_lock: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By their end.
+    spans: BTreeMap<u64, Span>,
+    checkpoint_lens: VecDeque<u64>,
+    /// The spans that [`Checksums::find_mismatch`] need not read again.
+    cached_spans: VecDeque<Span>,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq, Serialize, Deserialize)]
+struct Span {
+    start: u64,
+    len: u64,
+    checksum: u32,
+}
+
+impl Checksums {
+    /// A missing or damaged file has no spans.
+    pub fn open(segments: Arc<Segments>) -> Result<Self> {
+        let result = read_document(&*segments.file_system, FILE_NAME, FORMAT_VERSION);
+        let bytes = match result.map_err(StorageError::classify_read_error) {
+            Err(error) if error.is_corruption() => {
+                tracing::warn!(%error, "computing the archive's checksums again");
+                None
+            }
+            result => result?,
+        };
+        let spans: Vec<Span> = bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
+        let spans = spans.into_iter().map(|span| (span.get_end(), span)).collect();
+        let state = Mutex::new(State { spans, ..State::default() });
+        Ok(Self { segments, state, file_lock: Mutex::default() })
+    }
+
+    /// Adds those of the valid `records` at `offset` that no span covers.
+    pub fn insert_records(&self, offset: u64, records: &[u8]) {
+        let (mut state, mut start) = (self.state.lock(), offset);
+        while let Some(rest) = records.get((start - offset) as usize..)
+            && let Some(first_len) = get_frame_len(rest)
+        {
+            let next = state.spans.range(start + 1..).next().map(|(_, span)| *span);
+            if let Some(span) = next.filter(|span| span.start <= start) {
+                start = span.get_end();
+                continue;
+            }
+            let window_end = (start + 1).next_multiple_of(self.get_window_len());
+            let max_len = next.map_or(window_end, |span| span.start.min(window_end)) - start;
+            let mut len = 0;
+            while (len as u64) < max_len
+                && let Some(frame_len) = get_frame_len(&rest[len..])
+                && !is_placeholder_frame(&rest[len..])
+            {
+                len += frame_len;
+            }
+            let span = Span { start, len: len as u64, checksum: crc32fast::hash(&rest[..len]) };
+            if len > 0 && next.is_none_or(|next| span.get_end() <= next.start) {
+                state.spans.insert(span.get_end(), span);
+                state.merge_spans(start, self.get_window_len());
+            }
+            start += len.max(first_len) as u64;
+        }
+    }
+
+    /// Adds the flushed, valid records that fill `range`, unless spans cover them.
+    pub fn insert_range(&self, range: Range<u64>) -> Result<()> {
+        let spans = self.list_spans(range.clone());
+        let extend = |end, span: &Span| if span.start <= end { span.get_end() } else { end };
+        let start = spans.iter().fold(range.start, extend);
+        if start < range.end {
+            self.insert_records(start, &self.segments.read_records(start, range.end, usize::MAX)?);
+        }
+        Ok(())
+    }
+
+    /// Removes the spans that end beyond `len`.
+    pub fn truncate(&self, len: u64) -> Result<()> {
+        let _guard = self.file_lock.lock();
+        self.state.lock().spans.split_off(&(len + 1));
+        self.record_checkpoint_len(len);
+        if len == 0 {
+            self.segments.file_system.remove_file(FILE_NAME)?;
+        }
+        Ok(())
+    }
+
+    pub fn record_checkpoint_len(&self, len: u64) {
+        let mut state = self.state.lock();
+        if state.checkpoint_lens.back() != Some(&len) {
+            state.checkpoint_lens.push_back(len);
+        }
+        if state.checkpoint_lens.len() > CHECKPOINT_COUNT
+            && let Some(oldest_len) = state.checkpoint_lens.pop_front()
+        {
+            state.merge_spans(oldest_len, self.get_window_len());
+        }
+    }
+
+    /// Call it before a checkpoint is saved, as the file may have spans of truncated records.
+    pub fn write_file(&self) -> Result<()> {
+        let _guard = self.file_lock.lock();
+        let bytes = encode(&self.list_spans(0..u64::MAX));
+        write_document(&*self.segments.file_system, FILE_NAME, FORMAT_VERSION, &bytes)
+    }
+
+    /// Fails with `DamagedRecord` unless each span that overlaps `range` has its checksum, or has a
+    /// placeholder for each damaged record. Returns the end of `range` or of its last span.
+    pub fn verify_range(&self, range: Range<u64>) -> Result<u64> {
+        let spans = self.list_spans(range.clone());
+        for span in &spans {
+            if self.has_other_records(span)? {
+                return Err(self.segments.report_misplaced(span.start));
+            }
+        }
+        Ok(spans.last().map_or(0, Span::get_end).max(range.end))
+    }
+
+    /// Reports the spans in `range` that have only valid records, but not their checksum, and
+    /// returns the first one's start. Any reader finds other damage by itself.
+    pub fn find_mismatch(&self, range: Range<u64>) -> Result<Option<u64>> {
+        let mut first_start = None;
+        for span in self.list_spans(range) {
+            if self.state.lock().cached_spans.contains(&span) {
+                continue;
+            }
+            match self.has_other_records(&span) {
+                Ok(true) => {
+                    self.segments.report_misplaced(span.start);
+                    first_start.get_or_insert(span.start);
+                }
+                Ok(false) => {
+                    let cached_spans = &mut self.state.lock().cached_spans;
+                    cached_spans.push_front(span);
+                    cached_spans.truncate(MAX_CACHED_COUNT);
+                }
+                Err(error) if error.is_corruption() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(first_start)
+    }
+
+    pub fn clear_cache(&self) {
+        self.state.lock().cached_spans.clear();
+    }
+
+    /// Writes each differing span that a peer's `records` at `offset` hold with its checksum.
+    /// A checksum that both copies contradict with the same bytes is removed. Does not sync.
+    pub fn repair_spans(&self, offset: u64, records: &[u8]) -> Result<()> {
+        for span in self.list_spans(offset..offset + records.len() as u64) {
+            let Some(index) = span.start.checked_sub(offset) else { continue };
+            let Some(received) = records[index as usize..].get(..span.len as usize) else { break };
+            let is_equal = self.read_span(&span)?.is_some_and(|local| local == received);
+            match (crc32fast::hash(received) == span.checksum, is_equal) {
+                (true, false) => {
+                    self.segments.repair_at(span.start, received)?;
+                    self.segments.remove_suspects(span.start..span.get_end());
+                }
+                (false, true) if !has_placeholder(received, span.start) => {
+                    self.state.lock().spans.remove(&span.get_end());
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the next repair start at the span of the record at `offset`, if that span has changed.
+    /// Returns its start.
+    pub fn suspect_span(&self, offset: u64) -> Result<Option<u64>> {
+        for span in self.list_spans(offset..offset + 1) {
+            if self.read_span(&span)?.is_none_or(|bytes| crc32fast::hash(&bytes) != span.checksum) {
+                self.segments.report_misplaced(span.start);
+                return Ok(Some(span.start));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if `span` has a damaged record.
+    fn has_other_records(&self, span: &Span) -> Result<bool> {
+        let bytes = self.read_span(span)?;
+        if bytes.as_ref().is_some_and(|bytes| crc32fast::hash(bytes) == span.checksum)
+            || self.segments.has_overlay(span.start..span.get_end())
+        {
+            return Ok(false);
+        }
+        self.segments.verify_records(span.start..span.get_end())?;
+        Ok(bytes.is_none_or(|bytes| !has_placeholder(&bytes, span.start)))
+    }
+
+    /// Returns `None` if `span` is unreadable.
+    fn read_span(&self, span: &Span) -> Result<Option<Vec<u8>>> {
+        match self.segments.read_unverified(span.start, span.len as usize) {
+            Err(error) if error.is_corruption() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the spans that overlap `range`.
+    fn list_spans(&self, range: Range<u64>) -> Vec<Span> {
+        let state = self.state.lock();
+        let spans = state.spans.range(range.start + 1..).map(|(_, span)| *span);
+        spans.take_while(|span| span.start < range.end).collect()
+    }
+
+    fn get_window_len(&self) -> u64 {
+        self.segments.get_chunk_len().min(MAX_WINDOW_LEN)
+    }
+}
+
+impl State {
+    /// Joins the spans that meet at `offset`, if they start in one window of `window_len` bytes.
+    fn merge_spans(&mut self, offset: u64, window_len: u64) {
+        let mut spans = self.spans.range_mut(offset..).map(|(_, span)| span);
+        if let (Some(left), Some(right)) = (spans.next(), spans.next())
+            && (left.get_end(), right.start) == (offset, offset)
+            && left.start / window_len == offset / window_len
+            && !self.checkpoint_lens.contains(&offset)
+        {
+            let mut hasher = Hasher::new_with_initial(left.checksum);
+            hasher.combine(&Hasher::new_with_initial_len(right.checksum, right.len));
+            *right = Span { len: left.len + right.len, checksum: hasher.finalize(), ..*left };
+            self.spans.remove(&offset);
+        }
+    }
+}
+
+impl Span {
+    fn get_end(&self) -> u64 {
+        self.start + self.len
+    }
+}
