@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use leafsign_protocol::{LogPosition, Mark, decode, encode};
+use leafsign_protocol::{Appended, LogPosition, Mark, decode, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -31,6 +31,8 @@ pub struct Generation {
     pub(super) checkpoint_hash: Hash,
     /// They cover the archive, in order.
     pub(super) pieces: Vec<Piece>,
+    /// Where the archive lacks records that the ledger had lost. A later run asks for them again.
+    pub(super) placeholder_ranges: Appended<Vec<Range<u64>>>,
 }
 
 /// An object with a range of the archive's bytes, within one segment.

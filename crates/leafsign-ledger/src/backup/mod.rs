@@ -6,6 +6,7 @@
 mod checkpoint;
 mod keys;
 mod manifest;
+mod placeholders;
 mod reconstruction;
 mod restore;
 mod retention;
@@ -15,23 +16,23 @@ mod store;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use leafsign_protocol::Mark;
 use leafsign_protocol::operator::Checkpoint;
+use leafsign_protocol::{Appended, Mark};
 
 use self::checkpoint::{decode_checkpoint, encode_checkpoint};
 use self::manifest::{
     CHECKPOINT_PREFIX, MANIFEST_PREFIX, compute_hash, is_own_name, matches_name, parse_number,
 };
 pub use self::manifest::{Generation, Piece};
+use self::placeholders::add_placeholder_ranges;
 pub use self::restore::Verification;
 pub use self::scrub::{Damage, ScrubPass};
 pub use self::store::{BackupStore, DirectoryStore};
 use crate::ReplicaError;
-use crate::storage::{
-    FileSystem, StorageError, StorageOptions, has_placeholder, verify_received_records,
-};
+use crate::storage::{FileSystem, StorageError, StorageOptions, verify_received_records};
 
 /// The two files of a backup of format version 1. They are read, and never changed.
 const VERSION_1_ARCHIVE: &str = "archive";
@@ -55,6 +56,7 @@ pub struct Backup {
     /// The archive of the next generation: `pieces`, then `buffer`.
     pieces: Vec<Piece>,
     buffer: Vec<u8>,
+    placeholder_ranges: Vec<Range<u64>>,
     /// What the appends have found in the pieces that they read.
     damage: Damage,
 }
@@ -80,6 +82,7 @@ impl Backup {
             unreadable_manifest_name: None,
             pieces: Vec::new(),
             buffer: Vec::new(),
+            placeholder_ranges: Vec::new(),
             damage: Damage::default(),
         };
         if backup.names.contains(METADATA_FILE) {
@@ -100,6 +103,11 @@ impl Backup {
                 Err(error) => return Err(error.into()),
             }
         }
+        // A live backup removes its expired generations, possibly since the listing.
+        if backup.list_damaged_manifests().next().is_some() {
+            let current_names = BTreeSet::from_iter(backup.store.list_objects()?);
+            backup.names.retain(|name| current_names.contains(name));
+        }
         match backup.read_version_1_generation() {
             Err(error)
                 if !(error.is_corruption() || error.is_unreadable())
@@ -109,8 +117,10 @@ impl Backup {
             }
             result => backup.version_1_generation = result.ok().flatten(),
         }
-        let latest = backup.generations.values().next_back();
-        backup.pieces = latest.map(|generation| generation.pieces.clone()).unwrap_or_default();
+        if let Some(latest) = backup.generations.values().next_back() {
+            backup.pieces = latest.pieces.clone();
+            backup.placeholder_ranges = latest.placeholder_ranges.0.clone();
+        }
         Ok(backup)
     }
 
@@ -158,10 +168,8 @@ impl Backup {
     /// Verifies and appends whole records. If any is invalid, it returns `InvalidArgument`.
     pub fn append_archive(&mut self, records: &[u8]) -> Result<()> {
         verify_received_records(records, self.get_archive_len())?;
-        if has_placeholder(records, self.get_archive_len()) {
-            let cause = "the received bytes have a placeholder for a damaged record";
-            return Err(StorageError::InvalidArgument(cause.into()).into());
-        }
+        let offset = self.get_archive_len();
+        add_placeholder_ranges(&mut self.placeholder_ranges, records, offset);
         self.buffer.extend_from_slice(records);
         while let free_len = self.segment_len - self.get_pieces_len() % self.segment_len
             && self.buffer.len() as u64 >= free_len
@@ -186,8 +194,15 @@ impl Backup {
         let number = numbers.max().unwrap_or(0) + 1;
         let bytes = encode_checkpoint(checkpoint)?;
         let (checkpoint_hash, pieces) = (compute_hash(&bytes), self.pieces.clone());
-        let generation =
-            Generation { number, mark, wall_time_ms, archive_len, checkpoint_hash, pieces };
+        let generation = Generation {
+            number,
+            mark,
+            wall_time_ms,
+            archive_len,
+            checkpoint_hash,
+            pieces,
+            placeholder_ranges: Appended(self.list_placeholder_ranges()),
+        };
         self.write_object(generation.get_checkpoint_name(), bytes)?;
         // Last: the manifest commits the generation.
         let (name, bytes) = generation.encode_manifest();
@@ -276,6 +291,7 @@ impl Backup {
             archive_len,
             checkpoint_hash: Default::default(),
             pieces: Vec::new(),
+            placeholder_ranges: Default::default(),
         }))
     }
 

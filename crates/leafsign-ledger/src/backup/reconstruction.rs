@@ -20,7 +20,10 @@ impl Backup {
                 continue;
             }
             let Some(generation) = self.read_generation_header(&name, number)? else {
-                unusable_names.push(name);
+                // A live backup removes an expired checkpoint after its manifest.
+                if self.store.list_objects()?.contains(&name) {
+                    unusable_names.push(name);
+                }
                 continue;
             };
             match self.find_pieces(&generation) {
@@ -72,6 +75,7 @@ impl Backup {
             archive_len: checkpoint.archive_len,
             checkpoint_hash,
             pieces: Vec::new(),
+            placeholder_ranges: Default::default(),
         }))
     }
 

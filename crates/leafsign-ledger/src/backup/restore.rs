@@ -25,6 +25,8 @@ const VERSION_1_READ_LEN: u64 = 8 << 20;
 pub struct Verification {
     pub record_count: u64,
     pub binding_count: u64,
+    /// Each replaces records that the ledger had lost.
+    pub placeholder_count: u64,
     pub key_count: usize,
 }
 
@@ -133,14 +135,22 @@ impl Backup {
         }
         let offsets = keys.iter().flat_map(|key| &key.summary_offsets);
         let mut summaries = BTreeMap::from_iter(offsets.map(|&offset| (offset, Vec::new())));
-        let mut verification =
-            Verification { record_count: 0, binding_count: 0, key_count: keys.len() };
+        let mut verification = Verification {
+            record_count: 0,
+            binding_count: 0,
+            placeholder_count: 0,
+            key_count: keys.len(),
+        };
         self.read_records(generation, |records, offset| {
             for item in parse_records_at(records, offset) {
                 verification.record_count += 1;
                 match item? {
                     (_, Record::Binding(_)) => verification.binding_count += 1,
-                    (_, Record::Placeholder(_)) => {}
+                    (range, Record::Placeholder(_)) => {
+                        verification.placeholder_count += 1;
+                        let range = offset + range.start as u64..offset + range.end as u64;
+                        summaries.extract_if(range, |_, _| true).for_each(drop);
+                    }
                     (range, Record::Blob { bytes, .. }) => {
                         let summary = summaries.entry(offset + range.start as u64);
                         summary.and_modify(|summary| summary.extend_from_slice(bytes));
@@ -151,9 +161,9 @@ impl Backup {
         })?;
         let Some(key_encryption_key) = key_encryption_key else { return Ok(verification) };
         for key in &keys {
-            let parts = key.summary_offsets.iter().flat_map(|offset| &summaries[offset]);
-            if !key_encryption_key.matches_public_key(&key.wrapped, &Vec::from_iter(parts.copied()))
-            {
+            let parts = key.summary_offsets.iter().map(|offset| summaries.get(offset).cloned());
+            let top_nodes = parts.collect::<Option<Vec<_>>>().map(|parts| parts.concat());
+            if !key_encryption_key.matches_public_key(&key.wrapped, top_nodes.as_deref()) {
                 return Err(refuse(format!("key {} does not unwrap to its public key", key.name)));
             }
         }

@@ -17,9 +17,17 @@ pub struct ScrubPass {
     remaining_seconds: u64,
     /// Bytes that may still be read; negative after a large object.
     budget_len: i64,
+    /// The part of the next pass that earlier processes have read.
+    skipped_seconds: u64,
 }
 
 impl ScrubPass {
+    /// Starts where weekly passes since the Unix epoch would be at `unix_seconds`, so that frequent
+    /// restarts leave no object unread.
+    pub fn resume_at(unix_seconds: u64) -> Self {
+        Self { skipped_seconds: unix_seconds % PASS_SECONDS, ..Self::default() }
+    }
+
     pub fn is_finished(&self) -> bool {
         self.unread_names.is_empty()
     }
@@ -70,8 +78,11 @@ impl Backup {
             verify_object(name.clone())?;
         }
         if pass.is_finished() {
-            pass.unread_names = needed_names.clone();
-            (pass.object_count, pass.remaining_seconds) = (needed_names.len() as u64, PASS_SECONDS);
+            let skipped_seconds = std::mem::take(&mut pass.skipped_seconds);
+            pass.object_count = needed_names.len() as u64;
+            pass.remaining_seconds = PASS_SECONDS - skipped_seconds;
+            let skipped_count = pass.object_count * skipped_seconds / PASS_SECONDS;
+            pass.unread_names = needed_names.iter().skip(skipped_count as usize).cloned().collect();
         }
         pass.unread_names.retain(|name| needed_names.contains(name));
         pass.remaining_seconds = pass.remaining_seconds.saturating_sub(seconds);

@@ -387,3 +387,59 @@ fn keeps_a_generation_through_a_transient_read_error() {
         assert_eq!(damage.unreadable_names, name.into_iter().collect());
     }
 }
+
+#[test]
+fn scrub_reads_every_object_within_a_week_of_short_processes() {
+    let disk = create_backup_disk(3);
+    let backup = open_backup(&disk).unwrap();
+    let name = backup.generations.values().next_back().unwrap().get_checkpoint_name();
+    disk.flip_bit(&name, 0);
+    let is_found = |hour: u64| {
+        let mut damage = Damage::default();
+        backup.scrub_objects(&mut ScrubPass::resume_at(3600 * hour), 1, &mut damage).unwrap();
+        damage.other_names.contains(&name)
+    };
+    assert!(!is_found(0), "one process reads all objects");
+    assert!((0..7 * 24).any(is_found));
+}
+
+/// Removes `expired_names` after the first listing.
+struct ExpiringStore {
+    store: DirectoryStore,
+    expired_names: parking_lot::Mutex<Vec<String>>,
+}
+
+impl BackupStore for ExpiringStore {
+    fn list_objects(&self) -> Result<Vec<String>, StorageError> {
+        let names = self.store.list_objects()?;
+        self.expired_names.lock().drain(..).try_for_each(|name| self.remove_object(&name))?;
+        Ok(names)
+    }
+
+    fn read_object(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        self.store.read_object(name, range)
+    }
+
+    fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), StorageError> {
+        self.store.write_object(name, bytes)
+    }
+
+    fn remove_object(&self, name: &str) -> Result<(), StorageError> {
+        self.store.remove_object(name)
+    }
+}
+
+#[test]
+fn ignores_a_generation_that_expires_after_the_listing() {
+    let disk = create_backup_disk(3);
+    let (name, oldest) = open_backup(&disk).unwrap().generations.pop_first().unwrap();
+    let expired_names = vec![name, oldest.get_checkpoint_name()].into();
+    let store = ExpiringStore { store: DirectoryStore(Arc::new(disk)), expired_names };
+    let mut backup = Backup::open_store(Arc::new(store), ManifestCache::default()).unwrap();
+    assert_eq!(backup.reconstruct_generations().unwrap(), [""; 0]);
+    assert_eq!(backup.select_generation(None).unwrap().number, 3);
+}

@@ -36,6 +36,11 @@ impl SliceLayout {
         self.0.subtree_count() / self.get_slice_count()
     }
 
+    pub fn locate_subtrees(self, slice_index: u32) -> Range<u32> {
+        let subtree_count = self.get_subtrees_per_slice();
+        slice_index * subtree_count..(slice_index + 1) * subtree_count
+    }
+
     /// Returns the length of a builder's result for one slice.
     pub fn get_nodes_len(self) -> usize {
         match has_stored_leaves(self.0) {

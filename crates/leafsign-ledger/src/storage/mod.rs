@@ -15,7 +15,7 @@ mod tests;
 pub use archive::{
     Archive, ArchiveReader, Attribution, BindingRecord, EVENT_BLOB_KIND, HistoryHash,
     MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, get_whole_records_len,
-    has_placeholder, parse_records_at, verify_received_records,
+    has_placeholder, is_placeholder_frame, parse_records_at, skip_records, verify_received_records,
 };
 pub(crate) use document::{decode_document, encode_document, replace_file};
 pub use document::{get_final_name, is_document_damaged, read_document, write_document};

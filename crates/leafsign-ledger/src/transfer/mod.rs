@@ -25,13 +25,14 @@ pub trait Source: Sync {
         request: ChunkRequest,
     ) -> impl Future<Output = Result<Bytes, String>> + Send;
 
-    /// Sends `ReadArchive`, which makes the replica check the records and stop if they are damaged.
+    /// Sends `ReadArchive`, which makes the replica check the records. Returns the first ones,
+    /// unless they are damaged.
     fn verify_archive(
         &self,
         checkpoint: Mark,
         offset: u64,
         end: u64,
-    ) -> impl Future<Output = ()> + Send;
+    ) -> impl Future<Output = Option<Bytes>> + Send;
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -83,8 +84,32 @@ pub async fn copy_archive<F: Future<Output = Result<(), ReplicaError>>>(
     mut append_records: impl FnMut(Bytes) -> F,
 ) -> Result<(), TransferError> {
     let (mark, end) = (checkpoint.mark, checkpoint.archive_len);
+    loop {
+        offset = copy_chunks(source, mark, offset..end, &mut append_records).await?;
+        if offset == end {
+            return Ok(());
+        }
+        // A chunk starts inside a record, so its sender could not verify it. This read also returns
+        // the rest of a placeholder inside which the copy starts.
+        let Some(records) = source.verify_archive(mark, offset, end).await else {
+            let message = format!("the archive has a damaged record at or after offset {offset}");
+            return Err(TransferError::Source(message));
+        };
+        offset += records.len() as u64;
+        append_records(records).await.map_err(TransferError::Destination)?;
+    }
+}
+
+/// Copies `range` until an append refuses its records, and returns the end of the appended ones.
+async fn copy_chunks<F: Future<Output = Result<(), ReplicaError>>>(
+    source: &impl Source,
+    mark: Mark,
+    range: Range<u64>,
+    mut append_records: impl FnMut(Bytes) -> F,
+) -> Result<u64, TransferError> {
+    let mut offset = range.start;
     let (sender, receiver) = mpsc::channel::<Bytes>(MAX_BATCH_COUNT);
-    let download = download_range(source, mark, Part::Archive, offset..end, sender);
+    let download = download_range(source, mark, Part::Archive, range, sender);
     let append_chunks = async {
         // Dropping the receiver ends the download.
         let mut receiver = receiver;
@@ -105,12 +130,5 @@ pub async fn copy_archive<F: Future<Output = Result<(), ReplicaError>>>(
         Ok(())
     };
     let (appended, downloaded) = futures_util::join!(append_chunks, download);
-    appended.and(downloaded)?;
-    if offset != end {
-        // A chunk starts inside a record, so its sender could not verify it.
-        source.verify_archive(mark, offset, end).await;
-        let message = format!("the archive has a damaged record at or after offset {offset}");
-        return Err(TransferError::Source(message));
-    }
-    Ok(())
+    appended.and(downloaded).map(|()| offset)
 }

@@ -102,8 +102,9 @@ impl Source for Link {
         })
     }
 
-    async fn verify_archive(&self, _: Mark, offset: u64, _: u64) {
+    async fn verify_archive(&self, _: Mark, offset: u64, _: u64) -> Option<Bytes> {
         self.conditions.lock().verified_offset = Some(offset);
+        None
     }
 }
 

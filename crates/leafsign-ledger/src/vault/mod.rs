@@ -94,13 +94,20 @@ impl KeyEncryptionKey {
     }
 
     /// Returns whether `key` unwraps, `top_nodes` are the summary of its public key, and its seed
-    /// yields the first subtree of that summary.
-    pub(crate) fn matches_public_key(&self, key: &KeyIdentity, top_nodes: &[u8]) -> bool {
+    /// yields the first subtree of that summary. Without `top_nodes` it computes the whole tree.
+    pub(crate) fn matches_public_key(&self, key: &KeyIdentity, top_nodes: Option<&[u8]>) -> bool {
+        let Some(top_nodes) = top_nodes else { return self.compute_top_nodes(key).is_some() };
         let Ok(secret) = self.unwrap_top_secret(key) else { return false };
         parse_summary(&secret, top_nodes).is_ok_and(|summary| {
-            encode_hss_public_key(key.params.level_count(), &summary.public_key()) == key.public_key
+            has_public_key(key, &summary)
                 && top_nodes.starts_with(&secret.compute_subtree_roots(0..1))
         })
+    }
+
+    /// Computes the top tree's summary from the seed. Returns `None` unless it has the key's public key.
+    pub(crate) fn compute_top_nodes(&self, key: &KeyIdentity) -> Option<Vec<u8>> {
+        let summary = TreeSummary::build(&self.unwrap_top_secret(key).ok()?);
+        has_public_key(key, &summary).then(|| summary.nodes().to_vec())
     }
 
     fn unwrap_top_secret(&self, key: &KeyIdentity) -> Result<TreeSecret, ReplicaError> {
@@ -123,6 +130,10 @@ impl fmt::Debug for KeyEncryptionKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("KeyEncryptionKey").finish_non_exhaustive()
     }
+}
+
+fn has_public_key(key: &KeyIdentity, top_summary: &TreeSummary) -> bool {
+    encode_hss_public_key(key.params.level_count(), &top_summary.public_key()) == key.public_key
 }
 
 fn bind_public_values(params: KeyParams, public_key: &[u8]) -> Aad<Vec<u8>> {

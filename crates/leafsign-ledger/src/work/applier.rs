@@ -108,6 +108,7 @@ impl Applier {
             fill_random: Box::new(fill_random),
             archive: Mutex::new(archive.create_reader()),
             checkpoint_file: Mutex::new(CheckpointFile { generation, checkpoint }),
+            computed_summaries: Default::default(),
         });
         let (rates, archive_len, slot) = (KeyRates::new(&state), archive.len(), config.slot);
         let max_version = config.max_cluster_version;

@@ -16,7 +16,7 @@ use crate::disk::{
 };
 use crate::state::{LedgerState, StateDigest};
 use crate::storage::{
-    Record, StorageError, has_placeholder, parse_records_at, verify_received_records,
+    ArchiveReader, StorageError, has_placeholder, skip_records, verify_received_records,
 };
 
 const MAX_READ_BYTES: usize = 4 << 20;
@@ -68,7 +68,7 @@ impl Applier {
             }
         }
         self.free_disk_space()?;
-        match self.archive.append_raw(&records[held_len..]) {
+        match self.archive.append_raw(&skip_records(records, offset, offset + held_len as u64)) {
             Err(StorageError::InvalidArgument(_)) => Ok(None),
             result => Ok(result.map(|()| Some(offset + records.len() as u64))?),
         }
@@ -154,25 +154,8 @@ impl Applier {
             && !range.is_empty()
             && range.end <= archive_len;
         Ok(Job::new(JobQueueKind::Export, move |context| {
-            let (archive, Range { start, end }) = (context.get_archive(), range);
-            // A failed read makes the scrub examine that record. The records before it are of use.
-            let records = is_available.then(|| {
-                (archive.read_raw(start, end, MAX_READ_BYTES))
-                    .or_else(|_| archive.read_intact(start, end, MAX_READ_BYTES))
-            });
-            let records = records.map(keep_io_error).transpose()?.flatten().filter(|records| {
-                !matches!(
-                    parse_records_at(records, start).next(),
-                    Some(Ok((_, Record::Placeholder(_))))
-                )
-            });
-            let mut records = records.unwrap_or_default();
-            if let Some(offset) =
-                archive.find_misplaced_span(start..start + records.len() as u64)?
-            {
-                records.truncate(offset.saturating_sub(start) as usize);
-            }
-            let records = Some(records).filter(|records| !records.is_empty());
+            let records = is_available.then(|| read_first_records(&context.get_archive(), range));
+            let records = records.transpose()?.flatten();
             Ok(create_answer(generation, caller, records.map(OperatorReply::Archive)))
         }))
     }
@@ -200,6 +183,24 @@ impl Job {
             Ok(create_answer(generation, caller, chunk.map(OperatorReply::Chunk)))
         })
     }
+}
+
+/// Returns the first records of `range` that are intact or placeholders, if there are any.
+fn read_first_records(
+    archive: &ArchiveReader,
+    Range { start, end }: Range<u64>,
+) -> Result<Option<Bytes>, StorageError> {
+    if let Some(placeholder) = archive.read_placeholder_suffix(start) {
+        return Ok((start + placeholder.len() as u64 <= end).then(|| placeholder.into()));
+    }
+    // A failed read makes the scrub examine that record. The records before it are of use.
+    let result = (archive.read_raw(start, end, MAX_READ_BYTES))
+        .or_else(|_| archive.read_intact(start, end, MAX_READ_BYTES));
+    let mut records = keep_io_error(result)?.unwrap_or_default();
+    if let Some(offset) = archive.find_misplaced_span(start..start + records.len() as u64)? {
+        records.truncate(offset.saturating_sub(start) as usize);
+    }
+    Ok(Some(records).filter(|records| !records.is_empty()))
 }
 
 fn create_answer(generation: u64, caller: Caller, reply: Option<OperatorReply>) -> JobOutput {

@@ -12,6 +12,7 @@ use leafsign_protocol::signer::ReplicaMessage;
 use leafsign_protocol::{Address, ConnectionId, Mark, TreeId};
 use parking_lot::Mutex;
 
+use super::computed_summaries::ComputedSummaries;
 use crate::ReplicaError;
 use crate::state::StateDigest;
 use crate::storage::{ArchiveReader, FileSystem, ScrubCursor};
@@ -87,6 +88,7 @@ pub struct JobContext {
     pub(super) archive: Mutex<ArchiveReader>,
     /// Held while the file is written, so that an older state never replaces a newer one.
     pub(super) checkpoint_file: Mutex<CheckpointFile>,
+    pub(super) computed_summaries: ComputedSummaries,
 }
 
 /// What the checkpoint file holds. Exports use this copy, so damage to the file does not stop them.

@@ -11,6 +11,7 @@ mod applier;
 mod apply_queue;
 mod audit;
 mod checkpoints;
+mod computed_summaries;
 mod describe;
 mod jobs;
 mod log_writer;

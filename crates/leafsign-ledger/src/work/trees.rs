@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
+use leafsign_lms::{Checkpoints, Subtree, TreeSecret, TreeSummary, verify_lms};
 use leafsign_protocol::request_id::quote_request_id;
-use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
+use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial, has_stored_leaves};
 use leafsign_protocol::{ConnectionId, TreeId, TreeLeafIndex, is_mutant};
 
 use super::applier::Applier;
@@ -114,15 +114,7 @@ impl Applier {
         let trees: Vec<_> =
             tree_ids.into_iter().map(|tree_id| (tree_id, find_tree(tree_id))).collect();
         Job::new(JobQueueKind::Hash, move |context| {
-            let certify = |tree: StoredTree| {
-                let top_nodes = context.get_archive().read_blob(tree.key.top_summary_offset)?;
-                context.key_encryption_key.certify_tree(
-                    &tree.key,
-                    &top_nodes,
-                    tree.tree_index,
-                    &tree.read_summary(context)?,
-                )
-            };
+            let certify = |tree: StoredTree| tree.compute_certificate(context);
             let certificates = trees.into_iter().map(|(tree_id, tree)| match tree.map(certify) {
                 // The leader asks again, and the scrub repairs the record meanwhile.
                 Some(Err(error)) if error.is_damaged_record() => Ok((tree_id, None)),
@@ -177,10 +169,80 @@ impl Applier {
 }
 
 impl StoredTree {
-    fn read_summary(&self, context: &JobContext) -> Result<Vec<u8>, StorageError> {
-        let archive = context.get_archive();
-        let roots = self.tree.slice_offsets.iter().map(|offset| archive.read_blob(*offset));
+    /// Signs the committed root. Signing is deterministic, so every call returns the same bytes.
+    ///
+    /// It never uses roots from the seed: after a faulty build, the top leaf would sign a second root.
+    fn compute_certificate(&self, context: &JobContext) -> Result<Bytes, ReplicaError> {
+        let (key, vault) = (&self.key, &context.key_encryption_key);
+        let nodes =
+            self.read_summary(context, &vault.derive_signing_tree(key, self.tree_index)?)?;
+        let top_nodes = match context.get_archive().read_blob(key.top_summary_offset) {
+            Err(error @ StorageError::DamagedRecord { .. }) => (context.computed_summaries)
+                .get_or_compute((key.public_key.clone(), None), || vault.compute_top_nodes(key))
+                .ok_or(error)?,
+            result => result?,
+        };
+        vault.certify_tree(key, &top_nodes, self.tree_index, &nodes)
+    }
+
+    fn read_summary(
+        &self,
+        context: &JobContext,
+        secret: &TreeSecret,
+    ) -> Result<Vec<u8>, StorageError> {
+        let slice_indexes = 0..self.tree.slice_offsets.len() as u32;
+        let roots = slice_indexes.map(|index| self.read_roots(context, secret, index));
         Ok(roots.collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// Returns the committed roots of a slice: from their record, or else from its leaf hashes.
+    fn read_roots(
+        &self,
+        context: &JobContext,
+        secret: &TreeSecret,
+        slice_index: u32,
+    ) -> Result<Vec<u8>, StorageError> {
+        let layout = SliceLayout(secret.params());
+        match context.get_archive().read_blob(self.tree.slice_offsets[slice_index as usize]) {
+            Err(StorageError::DamagedRecord { .. }) if has_stored_leaves(layout.0) => {
+                let hashes = self.read_leaf_hashes(context, layout.locate_subtrees(slice_index))?;
+                Ok(layout
+                    .create_slice(secret.identifier(), slice_index, hashes.into())
+                    .subtree_roots
+                    .into())
+            }
+            result => result,
+        }
+    }
+
+    /// Computes the damaged slices from the seed. Returns `None` unless the summary's root is the one
+    /// that `certificate`, or a one-level key's public key, has.
+    fn compute_summary(
+        &self,
+        context: &JobContext,
+        secret: &TreeSecret,
+        certificate: Option<&[u8]>,
+    ) -> Option<Vec<u8>> {
+        let mut nodes = Vec::new();
+        for index in 0..self.tree.slice_offsets.len() as u32 {
+            let id = (self.key.public_key.clone(), Some((self.tree_index, index)));
+            let subtrees = SliceLayout(secret.params()).locate_subtrees(index);
+            let compute_roots = || Some(secret.compute_subtree_roots(subtrees));
+            let roots = self.read_roots(context, secret, index).ok();
+            nodes.extend(
+                roots.or_else(|| context.computed_summaries.get_or_compute(id, compute_roots))?,
+            );
+        }
+        let summary = TreeSummary::from_nodes(secret.params(), secret.identifier(), &nodes).ok()?;
+        // An HSS public key starts with its count of levels.
+        let top_public_key = &self.key.public_key[size_of::<u32>()..];
+        let is_valid = match certificate {
+            Some(certificate) => {
+                verify_lms(top_public_key, &summary.public_key(), certificate).is_ok()
+            }
+            None => summary.public_key() == top_public_key,
+        };
+        is_valid.then_some(nodes)
     }
 
     fn read_leaf_hashes(
@@ -209,15 +271,26 @@ impl StoredTree {
 
     fn read_material(&self, context: &JobContext) -> Result<TreeMaterial, ReplicaError> {
         let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
-        let certificate =
-            self.tree.certificate_offset.map(|offset| context.get_archive().read_blob(offset));
+        let certificate = self.tree.certificate_offset.map(|offset| {
+            match context.get_archive().read_blob(offset) {
+                Err(StorageError::DamagedRecord { .. }) => self.compute_certificate(context),
+                result => Ok(result?.into()),
+            }
+        });
+        let certificate = certificate.transpose()?;
+        let summary_nodes = match self.read_summary(context, &secret) {
+            Err(error @ StorageError::DamagedRecord { .. }) => {
+                self.compute_summary(context, &secret, certificate.as_deref()).ok_or(error)?
+            }
+            result => result?,
+        };
         Ok(TreeMaterial {
             tree_id: TreeId { key_id: self.key.id, tree_index: self.tree_index },
             key_params: self.key.params,
             public_key: self.key.public_key.clone(),
             seed: (&secret).into(),
-            summary_nodes: self.read_summary(context)?.into(),
-            certificate: certificate.transpose()?.map(Into::into),
+            summary_nodes: summary_nodes.into(),
+            certificate,
         })
     }
 

@@ -1,6 +1,6 @@
 //! Damage to chosen records, and the records that no replica has.
 
-use leafsign_ledger::state::BlobKind;
+use leafsign_ledger::state::{BlobKind, Tree};
 use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_records_at};
 use leafsign_protocol::Slot;
 
@@ -34,23 +34,36 @@ impl World {
         Ok(is_found)
     }
 
-    /// Flips a bit of each blob of `blob_kind` on every replica. All must be running and intact.
-    pub fn damage_blobs(&mut self, blob_kind: BlobKind) -> Result<(), StorageError> {
-        for replica in self.replicas.values_mut() {
-            let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
-            let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
-            for item in parse_records_at(&records, 0) {
-                if let (range, Record::Blob { kind, .. }) = item?
-                    && kind == blob_kind as u8
-                {
-                    let (offset, segment_len) = (range.start as u64, archive.get_segment_len());
-                    let name = Archive::format_segment_name(offset / segment_len);
-                    replica.disk.flip_bit(&name, 8 * (SEGMENT_HEADER_LEN + offset % segment_len));
-                }
+    /// Flips a bit of each blob of `blob_kinds` on every replica. All must be running and intact.
+    pub fn damage_blobs(&mut self, blob_kinds: &[BlobKind]) -> Result<(), StorageError> {
+        let process = self.replicas.values().next().and_then(|replica| replica.process.as_ref());
+        let archive = process.expect("it runs").workers.applier.get_archive();
+        let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
+        for item in parse_records_at(&records, 0) {
+            if let (range, Record::Blob { kind, .. }) = item?
+                && blob_kinds.iter().any(|blob_kind| kind == *blob_kind as u8)
+            {
+                self.damage_archive_byte(range.start as u64);
             }
-            replica.truth.is_corrupted = true;
         }
         Ok(())
+    }
+
+    /// Returns the archive's length on the running replica `slot`.
+    pub fn get_archive_len(&mut self, slot: Slot) -> u64 {
+        let process = self.get_replica(NodeId::Replica(slot)).process.as_ref();
+        process.expect("it runs").workers.applier.get_archive().len()
+    }
+
+    /// Flips a bit of the archive's byte at `offset` on every replica. All must be running.
+    pub fn damage_archive_byte(&mut self, offset: u64) {
+        for replica in self.replicas.values_mut() {
+            let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
+            let segment_len = archive.get_segment_len();
+            let name = Archive::format_segment_name(offset / segment_len);
+            assert!(replica.disk.flip_bit(&name, 8 * (SEGMENT_HEADER_LEN + offset % segment_len)));
+            replica.truth.is_corrupted = true;
+        }
     }
 
     /// Overwrites the last binding of `slot` with the one before, which must have the same length.
@@ -72,8 +85,8 @@ impl World {
         file.expect("the segment exists").write_at(position, &records[source.clone()])
     }
 
-    /// Returns whether every replica lacks one summary or certificate of the main key, which then
-    /// cannot sign (docs/storage.md).
+    /// Returns whether every replica lacks the certificate, and the roots and a leaf hash of one slice, of
+    /// a tree of the main key, which then cannot sign (docs/storage.md).
     pub(super) fn is_tree_record_lost(&self) -> bool {
         let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
         let appliers = Vec::from_iter(processes.map(|process| &process.workers.applier));
@@ -81,13 +94,25 @@ impl World {
         let Ok(key) = state.find_key(MAIN_KEY).map(|index| state.get_key(index)) else {
             return false;
         };
-        let trees = key.trees.values();
-        let offsets =
-            trees.flat_map(|tree| tree.slice_offsets.iter().chain(&tree.certificate_offset));
-        offsets.chain([&key.identity.top_summary_offset]).any(|offset| {
-            appliers.iter().all(|applier| {
-                applier.get_archive().read_blob(*offset).is_err_and(|error| error.is_corruption())
+        let readers = Vec::from_iter(appliers.iter().map(|it| it.get_archive().create_reader()));
+        let is_lost = |offset: u64| {
+            readers
+                .iter()
+                .all(|reader| reader.read_blob(offset).is_err_and(|error| error.is_corruption()))
+        };
+        let layout = key.get_layout();
+        let has_leaf_hashes = |tree: &Tree, slice_index| {
+            readers.iter().any(|reader| {
+                let subtrees = layout.locate_subtrees(slice_index);
+                layout
+                    .read_leaf_hashes(reader, &tree.slice_offsets, subtrees)
+                    .is_ok_and(|hashes| !hashes.is_empty())
             })
+        };
+        key.trees.values().any(|tree| {
+            let mut slices = tree.slice_offsets.iter().zip(0..);
+            tree.certificate_offset.is_none_or(is_lost)
+                && slices.any(|(offset, index)| is_lost(*offset) && !has_leaf_hashes(tree, index))
         })
     }
 }

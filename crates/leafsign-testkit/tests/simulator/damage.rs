@@ -162,23 +162,91 @@ fn restores_a_disk_with_a_damaged_record_and_repairs_it_from_a_discarded_history
 fn signs_with_leaf_hashes_that_no_replica_has() {
     assert_passes(&create_checkpointing_settings(), |world| {
         let [request] = sign_requests(world)?;
-        world.damage_blobs(BlobKind::Leaves).unwrap();
+        world.damage_blobs(&[BlobKind::Leaves]).unwrap();
         kill(world, vec![NodeId::Signer(0)], 100);
         world.run_for(2000)?;
         assert_signed(world, &request)
     });
 }
 
+/// Returns whether a new key with `params` signs after every replica has lost its blobs of `blob_kinds`.
+fn try_sign_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome<bool> {
+    create_key(world, "other", params)?;
+    world.run_for(2000)?;
+    world.damage_blobs(blob_kinds).unwrap();
+    kill(world, vec![NodeId::Signer(0)], 100);
+    world.run_for(2000)?;
+    try_sign(world, 0, "other", 10_000)
+}
+
 #[test]
-#[should_panic(expected = "known issue: a key whose summary no replica has cannot sign")]
-fn known_issue_signs_with_a_summary_that_no_replica_has() {
+fn signs_with_a_summary_or_a_certificate_that_no_replica_has() {
+    use BlobKind::{Certificate, Leaves, Summary};
+    for (params, blob_kinds) in [
+        ("h5w2", &[Summary][..]),
+        ("h5w2", &[Summary, Leaves]),
+        ("h5w2/h5w2", &[Summary, Leaves]),
+        ("h5w2/h5w2", &[Summary, Certificate]),
+        ("h5w2/h5w2", &[Leaves, Certificate]),
+    ] {
+        assert_passes(&create_checkpointing_settings(), |world| {
+            let [request] = sign_requests(world)?;
+            assert!(try_sign_without(world, params, blob_kinds)?, "{params} {blob_kinds:?}");
+            assert_signed(world, &request)
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key cannot sign if no replica has a record of its tree")]
+fn known_issue_signs_after_the_loss_of_all_records_of_a_tree() {
     assert_passes(&create_checkpointing_settings(), |world| {
-        create_key(world, "other", "h5w2")?;
-        world.run_for(2000)?;
-        world.damage_blobs(BlobKind::Summary).unwrap();
-        let is_signed = try_sign(world, 0, "other", 10_000)?;
-        assert!(is_signed, "known issue: a key whose summary no replica has cannot sign");
+        let blob_kinds = [BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate];
+        let is_signed = try_sign_without(world, "h5w2/h5w2", &blob_kinds)?;
+        assert!(is_signed, "known issue: a key cannot sign if no replica has a record of its tree");
         Ok(())
+    });
+}
+
+#[test]
+fn takes_and_restores_a_backup_while_no_replica_has_a_record() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        take_backup(world)?;
+        let [lost, intact] = sign_requests(world)?;
+        damage_all_copies(world, &lost);
+        let deadline_ms = world.now_ms + OBSERVATION_MS;
+        while !world.take_backup()? {
+            assert!(world.now_ms < deadline_ms, "no backup passes a record that no replica has");
+            world.run_for(1000)?;
+        }
+        restore_backup(world, 2)?;
+        sign(world, MAIN_KEY)?;
+        world.run_for(5000)?;
+        assert_lost(world, &lost)?;
+        assert_signed(world, &intact)
+    });
+}
+
+#[test]
+fn catches_up_from_an_offset_inside_a_placeholder() {
+    let settings = Settings { log_segment_len: 2 << 10, ..create_checkpointing_settings() };
+    assert_passes(&settings, |world| {
+        sign_requests::<2>(world)?;
+        let follower = rank_slots(world)[2];
+        let offset = world.get_archive_len(follower);
+        world.inject_fault(Fault::TakeSnapshot);
+        create_key(world, "other", "h5w2")?;
+        sign_requests::<30>(world)?;
+        // One placeholder replaces the snapshot's last record and the blob after it.
+        world.damage_archive_byte(offset - 1);
+        world.damage_archive_byte(offset);
+        world.run_for(OBSERVATION_MS)?;
+        let nodes = vec![NodeId::Replica(follower)];
+        world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+        world.run_for(2000)?;
+        let is_ready = world.run_until(OBSERVATION_MS, World::are_all_replicas_ready)?;
+        assert!(is_ready, "no copy starts inside a placeholder");
+        sign(world, MAIN_KEY)
     });
 }
 

@@ -180,9 +180,8 @@ fn survives_a_flipped_bit_and_a_replaced_disk() {
     recorded.assert_retries_match(5);
 }
 
-#[test]
-fn reports_a_record_that_no_replica_has_and_keeps_signing() {
-    let mut recorded = RecordedCluster::start();
+/// Damages the binding of `round-0-7` on every replica, and waits until each reports that.
+fn damage_all_copies(recorded: &RecordedCluster) {
     let ledgers = &recorded.fixture.cluster.ledgers;
     ledgers.iter().for_each(|node| _ = find_binding_offset(node, "round-0-7"));
     // The pause keeps each replica from repairing its copy before the next is damaged.
@@ -194,8 +193,39 @@ fn reports_a_record_that_no_replica_has_and_keeps_signing() {
             (read_gauge(&recorded.fixture, node, "archive_damaged") == 1).then_some(())
         });
     }
+}
+
+#[test]
+fn reports_a_record_that_no_replica_has_and_keeps_signing() {
+    let mut recorded = RecordedCluster::start();
+    damage_all_copies(&recorded);
     assert!(recorded.run_shell("leafsign cluster status 2>&1").contains("is damaged at offset"));
     recorded.sign_round();
+    let output = recorded.run_shell("! leafsign audit export --output audit.jsonl 2>&1");
+    assert!(output.contains("is damaged on every running replica"), "{output}");
+}
+
+#[test]
+fn backup_passes_a_record_that_no_replica_has_and_adds_it_after_its_repair() {
+    let mut recorded = RecordedCluster::start();
+    damage_all_copies(&recorded);
+    recorded.sign_round();
+    wait_until("a generation is saved", || {
+        let output = recorded.run_shell("! leafsign cluster backup --output partial 2>&1");
+        output.contains("is saved and can be restored, but lacks").then_some(())
+    });
+    let output = recorded.run_shell("! leafsign cluster verify-backup --backup partial 2>&1");
+    assert!(output.contains("can be restored, but has 1 placeholders"), "{output}");
+
+    let node = &recorded.fixture.cluster.ledgers[0];
+    // `flip_binding_bit` has changed the first letter.
+    flip_binding_bit(node, "sound-0-7");
+    wait_until("a generation has the record", || {
+        let output = recorded.run_shell("leafsign cluster backup --output partial 2>&1 || true");
+        output.contains("backed up to").then_some(())
+    });
+    let verification = recorded.fixture.run_json("cluster verify-backup --backup partial");
+    assert_eq!(verification["binding_count"], 100);
 }
 
 #[test]

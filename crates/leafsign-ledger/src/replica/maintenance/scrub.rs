@@ -10,7 +10,7 @@ use bytes::Bytes;
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
 
-use crate::storage::ScrubCursor;
+use crate::storage::{ScrubCursor, is_placeholder_frame};
 use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
@@ -52,7 +52,7 @@ pub enum ScrubEvent {
 enum Step {
     Waiting { until: Duration },
     Verifying,
-    Repairing,
+    Repairing { offset: u64 },
     Requesting { sequence: u64, generation: u64, offset: u64, deadline: Duration },
 }
 
@@ -79,8 +79,9 @@ impl Scrub {
 
     /// Returns whether each of `sources` has failed to supply the record at `offset`.
     pub fn is_record_lost(&self, offset: u64, sources: &[Slot]) -> bool {
+        let is_pending = matches!(self.step, Step::Requesting { offset: pending, .. } | Step::Repairing { offset: pending } if pending == offset);
         let request_count = self.request_counts.get(&offset);
-        request_count.is_some_and(|count| sources.is_empty() || *count > sources.len())
+        request_count.is_some_and(|count| *count >= sources.len() + usize::from(is_pending))
     }
 
     /// Returns the offsets for which [`Self::is_record_lost`] holds.
@@ -160,10 +161,11 @@ impl Scrub {
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
         let Step::Requesting { generation, offset, .. } = self.step else { return None };
-        let Ok(OperatorReply::Archive(records)) = frame.result else {
-            return self.request_records(now, generation, sources);
+        let records = match frame.result {
+            Ok(OperatorReply::Archive(records)) if !is_placeholder_frame(&records) => records,
+            _ => return self.request_records(now, generation, sources),
         };
-        self.step = Step::Repairing;
+        self.step = Step::Repairing { offset };
         Some(ScrubEvent::Repair { generation, cursor: self.cursor, offset, records })
     }
 
@@ -232,6 +234,18 @@ mod tests {
             event = scrub.handle_reply(START, frame, SOURCES);
         }
         assert_eq!(peers, SOURCES);
+    }
+
+    #[test]
+    fn finds_all_lost_records_in_one_step() {
+        let mut scrub = Scrub::new(START, 0, 0);
+        let mut event = report_damage(&mut scrub, 0..40);
+        while let Some(ScrubEvent::Request { sequence, offset, .. }) = event {
+            assert!(!scrub.is_record_lost(offset, SOURCES));
+            let result = Err(OperatorError::Unavailable(String::new()));
+            event = scrub.handle_reply(START, OperatorReplyFrame { sequence, result }, SOURCES);
+        }
+        assert_eq!(scrub.list_lost_offsets(SOURCES), Vec::from_iter(0..40));
     }
 
     #[test]

@@ -60,9 +60,19 @@ pub enum CatchUpEvent {
 
 #[derive(Clone, Debug)]
 enum Step {
-    Waiting { until: Duration },
-    Requesting { sequence: u64, deadline: Duration },
+    Waiting {
+        until: Duration,
+    },
+    Requesting {
+        sequence: u64,
+        deadline: Duration,
+    },
     Copying(Box<Attempt>),
+    /// Waits for verified records from the offset at which an attempt has failed.
+    Verifying {
+        sequence: u64,
+        deadline: Duration,
+    },
 }
 
 /// Copies the rest of the state, and then the rest of the archive.
@@ -127,7 +137,9 @@ impl CatchUp {
     /// Starts the next attempt, or gives the copy up. `ready_peers` is ordered by round trip.
     pub fn poll(&mut self, now: Duration, ready_peers: &[Slot]) {
         let deadline = match &self.step {
-            Step::Waiting { until: deadline } | Step::Requesting { deadline, .. } => *deadline,
+            Step::Waiting { until: deadline }
+            | Step::Requesting { deadline, .. }
+            | Step::Verifying { deadline, .. } => *deadline,
             Step::Copying(attempt) => attempt.deadline,
         };
         if now < deadline || self.is_appending {
@@ -167,6 +179,14 @@ impl CatchUp {
                     chunk.bytes = Some(bytes);
                 }
                 chunk.bytes.is_some()
+            }
+            Step::Verifying { sequence, .. } if *sequence == frame.sequence => {
+                self.step = Step::Waiting { until: now + STATUS_INTERVAL };
+                if let Ok(OperatorReply::Archive(records)) = frame.result {
+                    self.is_appending = true;
+                    self.events.push(CatchUpEvent::Append { offset: self.archive_len, records });
+                }
+                return;
             }
             _ => return,
         };
@@ -245,13 +265,16 @@ impl CatchUp {
         requests.into_iter().for_each(|request| self.send_request(request));
     }
 
-    /// A chunk starts inside a record, so its sender could not verify it. This read makes it do so.
+    /// A chunk starts inside a record, so its sender could not verify it. This read makes it do so,
+    /// and also returns the rest of a placeholder inside which the copy starts.
     fn report_damaged_source(&mut self, now: Duration) {
         let waiting = Step::Waiting { until: now + STATUS_INTERVAL };
         if let Step::Copying(attempt) = std::mem::replace(&mut self.step, waiting) {
             let Checkpoint { mark: checkpoint, archive_len: end, .. } = attempt.checkpoint;
             let offset = self.archive_len;
             tracing::warn!(source = %self.source, offset, "the source's archive has a damaged record");
+            self.step =
+                Step::Verifying { sequence: self.next_sequence, deadline: now + STEP_TIMEOUT };
             self.send_request(OperatorRequest::ReadArchive { checkpoint, offset, end });
         }
     }

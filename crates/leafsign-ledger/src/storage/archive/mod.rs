@@ -32,7 +32,7 @@ use self::index::{Catalog, RequestIndex};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
     Attribution, BindingRecord, EVENT_BLOB_KIND, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record,
-    has_placeholder, parse_records_at, verify_received_records,
+    has_placeholder, is_placeholder_frame, parse_records_at, skip_records, verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::scrub::ScrubCursor;

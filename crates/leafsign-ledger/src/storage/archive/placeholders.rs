@@ -5,13 +5,13 @@
 //! placeholder. Both keep asking their peers for the records.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use super::ArchiveReader;
 use super::frame::Frame;
 use super::index::terms::{Table, ZONE_LEN, mix_bits};
 use super::index::{Placeholder, Run, TailIndex};
-use super::record::{Record, RequestHash, encode_placeholder, parse_records_at};
+use super::record::{Record, RequestHash, encode_placeholder, parse_records_at, skip_records};
 use crate::storage::{Result, StorageError};
 
 const SECTOR_LEN: usize = 512;
@@ -45,6 +45,29 @@ impl ArchiveReader {
             self.catalog.record_repair();
             start = end;
         }
+    }
+
+    /// Returns whether a placeholder starts at `offset`.
+    pub fn is_placeholder(&self, offset: u64) -> bool {
+        matches!(self.catalog.segments.find_placeholder_end(offset), Ok(Some(_)))
+    }
+
+    /// Returns a placeholder for the rest of the one that has `offset` inside it. Another replica's
+    /// copy, or a backup, can end between the records that one placeholder replaces.
+    pub fn read_placeholder_suffix(&self, offset: u64) -> Option<Vec<u8>> {
+        let zone_starts =
+            (0..=offset / ZONE_LEN).rev().map(|zone| self.find_record_start(zone * ZONE_LEN));
+        let scan_start = zone_starts.map_while(Result::ok).find(|start| *start <= offset)?;
+        let flow =
+            self.catalog.segments.scan_records(scan_start..offset, |range, record| match record {
+                Record::Placeholder(_) if range.end > offset => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            });
+        let start = flow.ok()?.break_value()?;
+        let placeholder = self.read_intact(start, self.get_flushed_len(), 0).ok()?;
+        // A repair may have replaced it since the scan.
+        (start + placeholder.len() as u64 > offset)
+            .then(|| skip_records(&placeholder, start, offset).into_owned())
     }
 
     /// Replaces the placeholders of `range` with the records of this directory's segments that were

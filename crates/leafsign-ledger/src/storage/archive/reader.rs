@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::index::Catalog;
-use super::record::{Record, describe_damage, parse_records_at};
+use super::record::{BLOB_OVERHEAD_LENS, Record, describe_damage, parse_records_at};
 use super::segments::PLACEHOLDER_DETAIL;
 use crate::storage::{Result, StorageError};
 
@@ -51,26 +51,44 @@ impl ArchiveReader {
     }
 
     /// Returns the concatenated bytes of blobs `indices` of a run of `blob_len` bytes each, which
-    /// directly follows the blob of `first_len` bytes at `offset`.
+    /// directly follows the blob of `first_len` bytes at `offset`. That one may be damaged.
     pub fn read_blob_run(
         &self,
         (offset, first_len): (u64, usize),
         blob_len: usize,
         indices: Range<u32>,
     ) -> Result<Vec<u8>> {
+        let segments = &self.catalog.segments;
+        let read_blobs = |overhead_len: usize| {
+            let record_len = blob_len + overhead_len;
+            let start =
+                offset + (first_len + overhead_len + indices.start as usize * record_len) as u64;
+            let records = segments.read_unverified(start, indices.len() * record_len);
+            let records = records.map_err(|error| match error.is_corruption() {
+                true => describe_damage(start + (indices.len() * record_len) as u64 - 1, error),
+                false => error,
+            })?;
+            let records = records.chunks(record_len).zip((start..).step_by(record_len));
+            let blobs = records.map(|(record, offset)| extract_blob(record, offset));
+            Ok(blobs.collect::<Result<Vec<_>>>()?.concat())
+        };
         // The blobs of one entry have the same format, and so the same overhead.
-        let first_record = self.read_raw(offset, self.get_flushed_len(), 0)?;
-        let first_record_len = extract_blob(&first_record, offset).map(|_| first_record.len())?;
-        let record_len = (first_record_len + blob_len).saturating_sub(first_len);
-        let locate_blob =
-            |index| offset + first_record_len as u64 + u64::from(index) * record_len as u64;
-        let (start, end) = (locate_blob(indices.start), locate_blob(indices.end));
-        let records = self.read_raw(start, end, (end - start) as usize)?;
-        let mut bytes = Vec::with_capacity(indices.len() * blob_len);
-        for (index, record) in indices.zip(records.chunks(record_len)) {
-            bytes.extend(extract_blob(record, locate_blob(index))?);
+        match self
+            .read_raw(offset, self.get_flushed_len(), 0)
+            .and_then(|record| extract_blob(&record, offset).map(|_| record.len()))
+        {
+            Ok(record_len) => {
+                read_blobs(record_len.saturating_sub(first_len)).inspect_err(|error| {
+                    if let StorageError::DamagedRecord { offset, .. } = error {
+                        segments.add_suspect(*offset);
+                    }
+                })
+            }
+            Err(error) => {
+                let mut candidates = BLOB_OVERHEAD_LENS.into_iter().flat_map(read_blobs);
+                candidates.find(|bytes| bytes.len() == indices.len() * blob_len).ok_or(error)
+            }
         }
-        Ok(bytes)
     }
 
     /// Returns the start of the first span in `range` with valid records that were not appended there.

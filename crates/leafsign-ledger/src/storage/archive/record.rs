@@ -1,10 +1,14 @@
 //! The records of the archive.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, append_frame, get_frame_tag};
+use super::frame::{
+    ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, HEADER_LEN, append_frame, get_frame_tag,
+};
 use crate::storage::{Result, StorageError};
 
 pub const MAX_BLOB_LEN: usize = 2 << 20;
@@ -16,6 +20,8 @@ pub const MAX_ATTRIBUTION_LEN: usize = 4096;
 pub const EVENT_BLOB_KIND: u8 = 3;
 /// Payload bytes of a binding before its request ID.
 pub const BINDING_FIELDS_LEN: usize = 60;
+/// The bytes that a record adds to its blob, with and without an anchor.
+pub const BLOB_OVERHEAD_LENS: [usize; 2] = [ANCHORED_OVERHEAD_LEN + 1, HEADER_LEN + 1];
 
 const BINDING_TAG: u8 = 1;
 const BLOB_TAG: u8 = 2;
@@ -149,6 +155,20 @@ pub fn encode_placeholder(
     payload.resize(payload_len.filter(|len| *len >= payload.len())?, 0);
     append_frame(&mut output, PLACEHOLDER_TAG, Some(anchor), |output| output.put_slice(&payload));
     Some(output)
+}
+
+/// Returns the valid `records` at `offset` from `start` on, where a record of the archive starts.
+/// A placeholder around `start` is shortened, and loses its request: only its first record can be a binding.
+pub fn skip_records(records: &[u8], offset: u64, start: u64) -> Cow<'_, [u8]> {
+    let index = (start - offset) as usize;
+    let first = parse_records_at(records, offset).flatten().find(|(range, _)| range.end > index);
+    if let Some((range, Record::Placeholder(_))) = first
+        && range.start < index
+        && let Some(placeholder) = encode_placeholder(start..offset + range.end as u64, None)
+    {
+        return [&placeholder, &records[range.end..]].concat().into();
+    }
+    records[index..].into()
 }
 
 fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {

@@ -91,7 +91,10 @@ pub async fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         options,
         backup: Arc::default(),
         manifest_cache: ManifestCache::default(),
-        scrub_position: ScrubPass::default(),
+        scrub_position: match args.continuous {
+            true => ScrubPass::resume_at(SystemClock.get_wall_time_ms() / 1000),
+            false => ScrubPass::default(),
+        },
         known_damage: Damage::default(),
         failed_slot: None,
     };
@@ -188,15 +191,13 @@ impl BackupJob<'_> {
                 base.position
             )));
         }
-        self.repair_backup(source, checkpoint.mark, &damage).await?;
+        tokio::select! {
+            result = self.repair_backup(source, checkpoint.mark, &damage) => result?,
+            never = source.renew_export(checkpoint.mark) => never,
+        }
 
-        let append_records = |records: Bytes| {
-            let backup = self.backup.clone();
-            let append = spawn_blocking(move || {
-                backup.lock().as_mut().map_or(Ok(()), |backup| backup.append_archive(&records))
-            });
-            async { append.await.expect("the append does not panic") }
-        };
+        let append_records =
+            |records: Bytes| self.spawn_update(move |backup| backup.append_archive(&records));
         let result = tokio::select! {
             result = copy_archive(source, &checkpoint, start_offset, append_records) => result,
             never = source.renew_export(checkpoint.mark) => never,
@@ -223,6 +224,19 @@ impl BackupJob<'_> {
         self.access_backup(|backup| backup.select_generation(Some(number)).map(drop))?;
 
         source.record_backup(&checkpoint).await;
+        let lost_ranges = self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))?;
+        if let Some(first) = lost_ranges.first() {
+            let lost_len: u64 = lost_ranges.iter().map(|range| range.end - range.start).sum();
+            let error = anyhow!(
+                "generation {number} is saved and can be restored, but lacks {lost_len} bytes of \
+                 records that are damaged on every running replica, the first at archive offset {}",
+                first.start
+            );
+            if !self.args.continuous {
+                return Err(BackupError::Fatal(error));
+            }
+            eprintln!("warning: {error}");
+        }
         let copied_len = checkpoint.archive_len - start_offset;
         let document = serde_json::json!({
             "wall_time_ms": checkpoint.wall_time_ms,
@@ -261,12 +275,21 @@ impl BackupJob<'_> {
             let result = read_range(source, mark, Part::Archive, piece.get_range()).await;
             let bytes = result.map_err(|error| self.convert_transfer_error(source, error))?;
             let (name, slot) = (piece.get_name(), source.slot);
-            if !self.access_backup(|backup| backup.repair_piece(piece, bytes))? {
-                let error =
-                    anyhow!("{name} is damaged in the backup, and so is its copy on {slot}");
+            if !self.update_backup(move |backup| backup.repair_piece(piece, bytes)).await? {
+                let error = anyhow!(
+                    "{name} is damaged in the backup, and so is its copy on {slot}; if no replica \
+                     has it, use a new --output-directory"
+                );
                 return Err(BackupError::Transient(error));
             }
             eprintln!("warning: {name} was damaged or missing; repaired it from {slot}");
+        }
+        for range in self.access_backup(|backup| Ok(backup.list_placeholder_ranges()))? {
+            // The source may still lack these records.
+            if let Ok(bytes) = read_range(source, mark, Part::Archive, range.clone()).await {
+                self.update_backup(move |backup| backup.replace_placeholders(range, &bytes))
+                    .await?;
+            }
         }
         for name in &damage.unreadable_names {
             eprintln!("warning: {name} is unreadable; its generation is kept");
@@ -302,6 +325,24 @@ impl BackupJob<'_> {
     ) -> Result<T, BackupError> {
         block_in_place(|| access(self.backup.lock().as_mut().expect("the backup is open")))
             .map_err(|error| self.convert_error(error))
+    }
+
+    /// Like [`Self::access_backup`], but on another thread, so this task can renew the export meanwhile.
+    async fn update_backup<T: Default + Send + 'static>(
+        &self,
+        update: impl FnOnce(&mut Backup) -> Result<T, ReplicaError> + Send + 'static,
+    ) -> Result<T, BackupError> {
+        self.spawn_update(update).await.map_err(|error| self.convert_error(error))
+    }
+
+    /// Does nothing if an interruption has closed the backup.
+    async fn spawn_update<T: Default + Send + 'static>(
+        &self,
+        update: impl FnOnce(&mut Backup) -> Result<T, ReplicaError> + Send + 'static,
+    ) -> Result<T, ReplicaError> {
+        let backup = self.backup.clone();
+        let task = spawn_blocking(move || backup.lock().as_mut().map_or(Ok(T::default()), update));
+        task.await.expect("the update does not panic")
     }
 
     fn convert_error(&self, error: ReplicaError) -> BackupError {
@@ -396,9 +437,10 @@ impl Source for ReplicaSource<'_> {
         expect_reply!(reply, Chunk).map_err(|error| error.to_string())
     }
 
-    async fn verify_archive(&self, checkpoint: Mark, offset: u64, end: u64) {
+    async fn verify_archive(&self, checkpoint: Mark, offset: u64, end: u64) -> Option<Bytes> {
         let request = OperatorRequest::ReadArchive { checkpoint, offset, end };
-        let _ = self.operator.call_replica(self.slot, request).await;
+        let reply = self.operator.call_replica(self.slot, request).await.ok()?;
+        expect_reply!(reply, Archive).ok()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use leafsign_ledger::backup::Verification;
 
 use super::backup_location::{SourceOptions, suggest_generation};
@@ -25,7 +25,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let key = args.key_encryption_key_file.as_deref().map(read_key_encryption_key).transpose()?;
     let (location, backup, generation) = args.source.open_backup()?;
     let number = generation.number;
-    let Verification { record_count, binding_count, key_count } = (backup
+    let Verification { record_count, binding_count, placeholder_count, key_count } = (backup
         .verify_generation(&generation, key.as_ref()))
     .map_err(|error| suggest_generation(&backup, error))
     .with_context(|| format!("generation {number} of {location} fails verification"))?;
@@ -37,6 +37,11 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
             errors.len()
         );
     }
+    ensure!(
+        placeholder_count == 0,
+        "generation {number} of {location} can be restored, but has {placeholder_count} placeholders \
+         for records that the ledger had lost"
+    );
 
     let generations = Vec::from_iter(
         backup
