@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leafsign_lms::{Checkpoints, Subtree, TreeSecret, TreeSummary, verify_lms};
 use leafsign_protocol::request_id::quote_request_id;
 use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial, has_stored_leaves};

@@ -7,13 +7,15 @@ use leafsign_client::BatchRequest;
 use leafsign_protocol::Attributes;
 use leafsign_testkit::cluster::{WAIT_TIMEOUT, wait_until};
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
-use leafsign_testkit::s3::{FaultProxy, S3Server, StoreFault};
+use leafsign_testkit::s3::{BUCKET, FaultProxy, S3Server, StoreFault};
 
 use crate::signing_fixture::{Fixture, create_builder};
 
+/// Longer than a replica keeps an export that is not read.
+const UPLOAD_DELAY: Duration = Duration::from_secs(25);
+
 #[test]
 fn finishes_although_an_upload_outlasts_the_timeout_of_an_export() {
-    const UPLOAD_DELAY: Duration = Duration::from_secs(25);
     // The download pauses one segment of 32 MiB ahead of the upload.
     let (fixture, server) = (start_with_archive(70), S3Server::start());
     let proxy = FaultProxy::start(&server);
@@ -36,6 +38,37 @@ fn finishes_although_an_upload_outlasts_the_timeout_of_an_export() {
     proxy.set_fault(StoreFault::None);
     assert!(backup.wait_for_exit().success());
     assert!(!backup.read_log().contains("cannot read Archive"), "the backup started again");
+}
+
+#[test]
+fn finishes_although_a_repair_outlasts_the_timeout_of_an_export() {
+    let (fixture, server) = (start_with_archive(1), S3Server::start());
+    let proxy = FaultProxy::start(&server);
+    let (url, bucket_url) =
+        (proxy.get_store_url("backup"), format!("http://{}/{BUCKET}", proxy.address));
+    fixture.run_shell(&format!(
+        "leafsign cluster backup --output '{url}'
+         name=$(curl -sf '{bucket_url}?list-type=2' | grep -o 'backup/archive-[^<]*')
+         curl -sf -X DELETE {bucket_url}/$name"
+    ));
+    grow_archive(&fixture, 1);
+    let first_count = proxy.get_counters().request_count;
+    let wait_for_request = |count| {
+        wait_until("a request arrives", || {
+            (proxy.get_counters().request_count >= first_count + count).then_some(())
+        })
+    };
+    proxy.set_fault(StoreFault::Slow(Duration::from_secs(1)));
+    let backup = fixture.cluster.spawn_command(["cluster", "backup", "--output", &url]);
+    // The repair's upload follows a list, a read of the manifest, and the scrub of three objects.
+    wait_for_request(5);
+    proxy.set_fault(StoreFault::Slow(UPLOAD_DELAY));
+    wait_for_request(6);
+    std::thread::sleep(UPLOAD_DELAY);
+    proxy.set_fault(StoreFault::None);
+    assert!(backup.wait_for_exit().success());
+    let log = backup.read_log();
+    assert!(log.contains("repaired it") && !log.contains("cannot read Archive"), "{log}");
 }
 
 #[test]
