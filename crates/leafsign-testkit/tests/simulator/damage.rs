@@ -179,22 +179,25 @@ fn try_sign_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) ->
     try_sign(world, 0, "other", 10_000)
 }
 
+fn assert_signs_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome {
+    let [request] = sign_requests(world)?;
+    assert!(try_sign_without(world, params, blob_kinds)?, "{params} needs {blob_kinds:?}");
+    assert_signed(world, &request)
+}
+
 #[test]
 fn signs_with_a_summary_or_a_certificate_that_no_replica_has() {
     use BlobKind::{Certificate, Leaves, Summary};
-    for (params, blob_kinds) in [
-        ("h5w2", &[Summary][..]),
-        ("h5w2", &[Summary, Leaves]),
-        ("h5w2/h5w2", &[Summary, Leaves]),
-        ("h5w2/h5w2", &[Summary, Certificate]),
-        ("h5w2/h5w2", &[Leaves, Certificate]),
-    ] {
-        assert_passes(&create_checkpointing_settings(), |world| {
-            let [request] = sign_requests(world)?;
-            assert!(try_sign_without(world, params, blob_kinds)?, "{params} {blob_kinds:?}");
-            assert_signed(world, &request)
-        });
-    }
+    let settings = &create_checkpointing_settings();
+    assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary]));
+    assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary, Leaves]));
+    assert_passes(settings, |world| assert_signs_without(world, "h5w2/h5w2", &[Summary, Leaves]));
+    assert_passes(settings, |world| {
+        assert_signs_without(world, "h5w2/h5w2", &[Summary, Certificate])
+    });
+    assert_passes(settings, |world| {
+        assert_signs_without(world, "h5w2/h5w2", &[Leaves, Certificate])
+    });
 }
 
 #[test]
