@@ -169,9 +169,11 @@ fn signs_with_leaf_hashes_that_no_replica_has() {
     });
 }
 
-/// Returns whether a new key with `params` signs after every replica has lost its blobs of `blob_kinds`.
+/// Returns whether a key with `params` still signs after every replica has lost its blobs of `blob_kinds`.
 fn try_sign_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome<bool> {
     create_key(world, "other", params)?;
+    // The first request certifies a tree.
+    sign(world, "other")?;
     world.run_for(2000)?;
     world.damage_blobs(blob_kinds).unwrap();
     kill(world, vec![NodeId::Signer(0)], 100);
@@ -186,10 +188,21 @@ fn assert_signs_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]
 }
 
 #[test]
-fn signs_with_a_summary_or_a_certificate_that_no_replica_has() {
+fn signs_with_a_summary_that_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        create_key(world, "other", "h5w2")?;
+        create_key(world, "uncertified", "h5w2/h5w2")?;
+        world.run_for(2000)?;
+        world.damage_blobs(&[BlobKind::Summary]).unwrap();
+        sign(world, "other")?;
+        sign(world, "uncertified")
+    });
+}
+
+#[test]
+fn signs_after_the_loss_of_any_two_kinds_of_records_of_a_tree() {
     use BlobKind::{Certificate, Leaves, Summary};
     let settings = &create_checkpointing_settings();
-    assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary]));
     assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary, Leaves]));
     assert_passes(settings, |world| assert_signs_without(world, "h5w2/h5w2", &[Summary, Leaves]));
     assert_passes(settings, |world| {
