@@ -17,6 +17,12 @@ A model-made test of these fixes found two more cases:
   They now compare the mark in the checkpoint, and a rebuilt generation prefers records that no earlier epoch lists (`does_not_select_the_earlier_history_if_the_later_manifest_is_damaged_or_missing`).
 - A run that read a damaged object, to merge it with new records, left it to the weekly scrub. It now retries, and repairs it first (`reports_the_damaged_piece_that_an_append_has_read`).
 
+Later model-made tests and reviews found three more:
+
+- Readers reported a live backup as damaged if a generation expired between their listing and their read. They now list again (`ignores_a_generation_that_expires_after_the_listing`).
+- Each process began a new pass of the scrub, so frequent restarts left objects unread. The clock now sets where its first pass starts (`scrub_reads_every_object_within_a_week_of_short_processes`).
+- A slow repair let the replica close the export (`finishes_although_a_repair_outlasts_the_timeout_of_an_export`).
+
 Failing on a checkpoint without a manifest was rejected: an interrupted run or a live copy leaves the same files, and both must restore.
 
 A stalled upload was retried only after 10 s plus its length at 60 kB/s. The body now reports each 16 KiB that the socket takes, and 10 s without progress end the attempt.

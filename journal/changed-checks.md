@@ -44,4 +44,4 @@ between release 0.3.0 (00a21e5) and commit 74ac50d, including the known issues t
 
 The backup's scrub test, the slow upload, the history checker's audit search, the upgrade tests, the records model, MinIO's power loss, `tolerates_one_region_*`, `divergence.rs`,
 the wait for a leader in `finishes_a_catch_up_*`, the mutant `KeepsUncommittedEntries`, the status's higher log, the simulator's workload, versions and repeated random bytes, and the other former known issues.
-The simulator's operator no longer erases a damaged last copy. So at commit 449d324, seed 2127 showed a catch-up that never ends: after a restore, its only source had a damaged record.
+The simulator's operator no longer erases a damaged last copy. So at commit 449d324, seed 2127 showed a catch-up that never ends: after a restore, its copy [started inside a placeholder](bug-record-lost-everywhere.md).

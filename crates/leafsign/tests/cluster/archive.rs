@@ -210,21 +210,25 @@ fn backup_passes_a_record_that_no_replica_has_and_adds_it_after_its_repair() {
     let mut recorded = RecordedCluster::start();
     damage_all_copies(&recorded);
     recorded.sign_round();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().display();
     wait_until("a generation is saved", || {
-        let output = recorded.run_shell("! leafsign cluster backup --output partial 2>&1");
+        let output = recorded.run_shell(&format!("! leafsign cluster backup --output {path} 2>&1"));
         output.contains("is saved and can be restored, but lacks").then_some(())
     });
-    let output = recorded.run_shell("! leafsign cluster verify-backup --backup partial 2>&1");
+    let output =
+        recorded.run_shell(&format!("! leafsign cluster verify-backup --backup {path} 2>&1"));
     assert!(output.contains("can be restored, but has 1 placeholders"), "{output}");
 
     let node = &recorded.fixture.cluster.ledgers[0];
     // `flip_binding_bit` has changed the first letter.
     flip_binding_bit(node, "sound-0-7");
     wait_until("a generation has the record", || {
-        let output = recorded.run_shell("leafsign cluster backup --output partial 2>&1 || true");
+        let output =
+            recorded.run_shell(&format!("leafsign cluster backup --output {path} 2>&1 || true"));
         output.contains("backed up to").then_some(())
     });
-    let verification = recorded.fixture.run_json("cluster verify-backup --backup partial");
+    let verification = recorded.fixture.run_json(&format!("cluster verify-backup --backup {path}"));
     assert_eq!(verification["binding_count"], 100);
 }
 
