@@ -225,6 +225,27 @@ fn known_issue_signs_after_the_loss_of_all_records_of_a_tree() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: nothing signs if no replica has a record or its index")]
+fn known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let [lost, _] = sign_requests(world)?;
+        // The lost record is older than this key, so it is not one of its bindings.
+        create_key(world, "other", "h5w2")?;
+        world.run_for(2000)?;
+        damage_all_copies(world, &lost);
+        for slot in world.list_slots() {
+            assert!(world.damage_text(slot, "archive-tail", "leafsign").unwrap());
+            world.damage_text(slot, "archive-index", "leafsign").unwrap();
+        }
+        kill(world, list_replicas(world), 100);
+        world.run_for(OBSERVATION_MS)?;
+        let is_signed = try_sign(world, 0, "other", 10_000)?;
+        assert!(is_signed, "known issue: nothing signs if no replica has a record or its index");
+        Ok(())
+    });
+}
+
+#[test]
 fn takes_and_restores_a_backup_while_no_replica_has_a_record() {
     assert_passes(&create_checkpointing_settings(), |world| {
         take_backup(world)?;
