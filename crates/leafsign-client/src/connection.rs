@@ -12,15 +12,17 @@ use http::{HeaderMap, HeaderValue, Method, Response, Uri, header};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use leafsign_protocol::limits::ATTEMPT_TIMEOUT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio_util::io::{InspectReader, InspectWriter};
 
 use crate::Message;
 use crate::dialer::{Dialer, HTTP2_PROTOCOL};
 use crate::error::TransportError;
-use crate::message::{CHUNK_LEN, RequestBody};
+use crate::message::{FRAME_LEN, RequestBody};
+use crate::ping_timer::PingTimer;
 use crate::progress::Progress;
 use crate::reply_kind::ReplyKind;
 
@@ -30,8 +32,6 @@ const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
 /// Above the largest reply: 1,000 Base64 signatures of `h25w1/h25w1`.
 const MAX_REPLY_LEN: usize = 32 << 20;
-/// A reply that trickles in smaller parts makes no progress.
-const MIN_PROGRESS_LEN: usize = 16 << 10;
 /// An endpoint can stand for several signers, so one invalid certificate does not rule it out.
 const MAX_INVALID_CERTIFICATE_COUNT: usize = 8;
 const MAX_HTTP1_CONNECTION_COUNT: usize = 128;
@@ -254,13 +254,16 @@ async fn connect(
             permits,
         })));
     }
+    let progress = Progress::default();
+    let stream = InspectReader::new(stream, progress.create_recorder());
+    let stream = InspectWriter::new(stream, progress.create_recorder());
     let (sender, connection) = http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
+        .timer(PingTimer(progress))
         // A whole reply, such as an audit page, then arrives without waiting for window updates.
         .initial_stream_window_size(MAX_REPLY_LEN as u32)
         .initial_connection_window_size(MAX_REPLY_LEN as u32)
         // What is buffered leaves without any visible progress.
-        .max_send_buf_size(CHUNK_LEN as usize)
+        .max_send_buf_size(2 * FRAME_LEN)
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
         .handshake(TokioIo::new(stream))
@@ -275,13 +278,9 @@ async fn read_response(
     progress: &Progress,
 ) -> Result<Response<Bytes>, TransportError> {
     let (parts, body) = response.map_err(|error| create_lost_error(&error))?.into_parts();
-    let mut unrecorded_len = 0;
+    let mut record_bytes = progress.create_recorder();
     let body = body.map_frame(|frame| {
-        unrecorded_len += frame.data_ref().map_or(0, Bytes::len);
-        if unrecorded_len >= MIN_PROGRESS_LEN {
-            unrecorded_len = 0;
-            progress.record_now();
-        }
+        frame.data_ref().inspect(|bytes| record_bytes(bytes));
         frame
     });
     let body = Limited::new(body, MAX_REPLY_LEN).collect().await;

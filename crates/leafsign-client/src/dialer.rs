@@ -1,20 +1,18 @@
 //! TLS streams to endpoints: direct, or through the proxy that the environment names.
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::vec::IntoIter;
 
 use http::Uri;
 use http::uri::{Authority, Scheme};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::dns::{GaiAddrs, GaiResolver, Name};
+use hyper_util::client::legacy::connect::dns::{GaiAddrs, GaiResolver};
 use hyper_util::client::legacy::connect::proxy::{SocksV4, SocksV5, Tunnel};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tower::{BoxError, Service, ServiceExt};
@@ -29,6 +27,9 @@ const HTTP1_PROTOCOL: &[u8] = b"http/1.1";
 const DEFAULT_PROXY_PORT: u16 = 1080;
 /// rustls alone reads 4 KiB per system call, which is about one signature.
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// By default a socket accepts megabytes, which then leave without any visible progress.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_LEN: u32 = 32 << 10;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -115,12 +116,14 @@ impl Dialer {
 /// family in turn.
 fn create_tcp_connector(
     address_offset: usize,
-) -> HttpConnector<
-    impl Service<Name, Response = IntoIter<SocketAddr>, Error = io::Error, Future: Send>
-    + Clone
-    + Send
-    + Sync,
-> {
+) -> impl Service<
+    Uri,
+    Response = TokioIo<TcpStream>,
+    Error: std::error::Error + Send + Sync,
+    Future: Send,
+> + Clone
++ Send
++ Sync {
     let rotate = move |addresses: GaiAddrs| {
         let mut addresses = Vec::from_iter(addresses);
         let first_index = address_offset % addresses.len().max(1);
@@ -130,7 +133,12 @@ fn create_tcp_connector(
     let mut connector = HttpConnector::new_with_resolver(GaiResolver::new().map_response(rotate));
     connector.enforce_http(false);
     connector.set_nodelay(true);
-    connector
+    connector.map_response(|stream: TokioIo<TcpStream>| {
+        // A kernel without this option still transfers the data.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(stream.inner()).set_tcp_notsent_lowat(MAX_UNSENT_LEN);
+        stream
+    })
 }
 
 /// Reads the variables that curl reads, in its order of precedence. Errors quote no value, which

@@ -29,6 +29,7 @@ mod error;
 mod key_exchange;
 mod login;
 mod message;
+mod ping_timer;
 pub mod policy;
 mod progress;
 mod reply_kind;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::Frame;
@@ -17,7 +17,9 @@ use leafsign_lms::{HssVerifier, VerifyError};
 use crate::Error;
 use crate::progress::Progress;
 
-pub(crate) const CHUNK_LEN: u64 = 256 * 1024;
+const CHUNK_LEN: u64 = 256 * 1024;
+/// An upload makes progress whenever its connection accepts this many bytes.
+pub(crate) const FRAME_LEN: usize = 32 << 10;
 /// A longer file is read on a second thread, since reading takes a third as long as hashing.
 const MIN_READ_AHEAD_LEN: u64 = 16 << 20;
 const READ_AHEAD_CHUNK_COUNT: usize = 8;
@@ -202,7 +204,6 @@ impl Message {
         let (message, progress) = (self.clone(), progress.clone());
         let offsets = futures_util::stream::iter((0..self.get_len()).step_by(CHUNK_LEN as usize));
         let frames = offsets.then(move |offset| {
-            progress.record_now();
             let (message, is_cancelled) = (message.clone(), attempt.strong_count() == 0);
             async move {
                 let chunk = match message {
@@ -214,9 +215,11 @@ impl Message {
                         .await
                         .map_err(std::io::Error::other)?,
                 };
-                Ok(Frame::data(chunk))
+                let frames = chunk.chunks(FRAME_LEN).map(|part| Frame::data(chunk.slice_ref(part)));
+                Ok(futures_util::stream::iter(Vec::from_iter(frames.map(Ok))))
             }
         });
+        let frames = frames.try_flatten().inspect(move |_| progress.record_now());
         Either::Right(StreamBody::new(frames).boxed_unsync())
     }
 }

@@ -12,23 +12,24 @@ use tokio::sync::Mutex;
 
 use crate::signing_fixture::{Fixture, create_builder};
 
-/// Copies at most 400 kB/s, which all users of `link` share.
+/// Copies at most `bytes_per_ms`, which all users of `link` share.
 async fn copy_slowly(
     mut reader: OwnedReadHalf,
     mut writer: OwnedWriteHalf,
     link: &Mutex<()>,
+    bytes_per_ms: u32,
 ) -> std::io::Result<()> {
     let mut buffer = vec![0; 8000];
     while let len @ 1.. = reader.read(&mut buffer).await? {
         let _guard = link.lock().await;
-        tokio::time::sleep(Duration::from_millis(len as u64) / 400).await;
+        tokio::time::sleep(Duration::from_millis(len as u64) / bytes_per_ms).await;
         writer.write_all(&buffer[..len]).await?;
     }
     Ok(())
 }
 
 /// Starts a proxy to the first signer with a slow link, and writes its client file `slow.toml`.
-fn start_slow_link(fixture: &Fixture) -> MockServer {
+fn start_slow_link(fixture: &Fixture, bytes_per_ms: u32) -> MockServer {
     let address = fixture.cluster.get_signer(0).address;
     let links = Arc::<[Mutex<()>; 2]>::default();
     let proxy = MockServer::serve_tcp(ANY_LOOPBACK_PORT, move |client| {
@@ -37,8 +38,8 @@ fn start_slow_link(fixture: &Fixture) -> MockServer {
             let (client_reader, client_writer) = client.into_split();
             let (signer_reader, signer_writer) = TcpStream::connect(address).await?.into_split();
             tokio::try_join!(
-                copy_slowly(client_reader, signer_writer, &links[0]),
-                copy_slowly(signer_reader, client_writer, &links[1])
+                copy_slowly(client_reader, signer_writer, &links[0], bytes_per_ms),
+                copy_slowly(signer_reader, client_writer, &links[1], bytes_per_ms)
             )
         }
     });
@@ -60,16 +61,25 @@ fn write_small_files(fixture: &Fixture, file_count: usize) {
 #[test]
 fn sign_uploads_many_files_over_a_slow_uplink() {
     let fixture = Fixture::start_with(create_builder().signer_count(1), "h10w4");
-    let _proxy = start_slow_link(&fixture);
+    let _proxy = start_slow_link(&fixture, 400);
     // One file takes 1.5 s.
     (0..16).for_each(|index| fixture.write_file(&format!("dist/{index}"), vec![index; 600_000]));
     fixture.run_shell("leafsign --config slow.toml sign --key key dist/*");
 }
 
 #[test]
+fn sign_uploads_a_file_for_longer_than_the_ping_timeout() {
+    let fixture = Fixture::start_with(create_builder().signer_count(1), "h5w4");
+    let _proxy = start_slow_link(&fixture, 80);
+    // It fits into the socket's send buffer, and takes 26 s.
+    fixture.write_file("image", vec![1; 2 << 20]);
+    fixture.run_shell("leafsign --config slow.toml sign --key key image");
+}
+
+#[test]
 fn sign_receives_a_long_reply_over_a_slow_downlink() {
     let fixture = Fixture::start_with(create_builder().signer_count(1), "h5w1/h5w1");
-    let _proxy = start_slow_link(&fixture);
+    let _proxy = start_slow_link(&fixture, 400);
     // The reply has 4.7 MB, and takes 12 s.
     write_small_files(&fixture, 200);
     fixture.run_shell("leafsign --config slow.toml sign --key key dist/*");
