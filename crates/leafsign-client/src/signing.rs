@@ -11,7 +11,8 @@ use leafsign_protocol::http::{
     ANNOTATIONS_HEADER, ANY_HSS_KEY, INCLUDE_PUBLIC_KEY_HEADER, PUBLIC_KEY_HEADER, SignBatchBody,
     SignBatchItem, SignBatchReply, SignBatchResult, SignatureBody, format_public_key_header,
 };
-use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_COUNT, check_request_id};
+use leafsign_protocol::limits::{BATCH_TIME_PER_REQUEST, MAX_BATCH_COUNT};
+use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, KeyLeafIndex, Refusal};
 
 use crate::connection::Request;
@@ -241,7 +242,7 @@ fn create_sign_request(
     let mut request = Request::new(Method::POST, format_path("key", key, "/sign")?);
     request.reply_kind = ReplyKind::Binary;
     if let Some(request_id) = request_id {
-        check_request_id(request_id)?;
+        check_id_text(request_id)?;
         let mut value = HeaderValue::from_str(request_id).expect("the request ID is visible ASCII");
         // Keeps a value that is used once out of the HPACK tables of both sides.
         value.set_sensitive(true);

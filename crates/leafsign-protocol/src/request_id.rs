@@ -1,6 +1,9 @@
 //! Request IDs in double quotes, as the `Idempotency-Key` header specifies them: a String of
 //! RFC 9651, section 3.3.3.
 
+use crate::Refusal;
+use crate::limits::check_request_id;
+
 /// Returns `request_id` in double quotes, with `"` and `\` escaped.
 pub fn quote_request_id(request_id: &str) -> String {
     format!("\"{}\"", request_id.replace('\\', r"\\").replace('"', r#"\""#))
@@ -18,6 +21,11 @@ pub fn unquote_request_id(text: &str) -> Option<String> {
         });
     }
     (!request_id.is_empty()).then_some(request_id)
+}
+
+/// Checks a request ID as it was sent, with or without quotes.
+pub fn check_id_text(text: &str) -> Result<(), Refusal> {
+    check_request_id(unquote_request_id(text).as_deref().unwrap_or(text))
 }
 
 #[cfg(test)]

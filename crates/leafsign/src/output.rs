@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Context;
 use leafsign_protocol::ErrorCode;
 use rustix::fs::Access;
-use rustix::io::Errno;
 use serde::Serialize;
 use tempfile::{NamedTempFile, PersistError};
 
@@ -52,10 +51,8 @@ impl OutputFile {
     pub fn commit(mut self) -> anyhow::Result<()> {
         let rename = |(file, target): (_, PathBuf)| {
             persist_file(file, &target, |file| match file.persist(&target) {
-                Err(error) if error.error.kind() == ErrorKind::ResourceBusy => {
-                    overwrite_file(&error.file, &target)
-                        .map_err(|cause| PersistError { error: cause, ..error })
-                }
+                Err(error) if is_mount_point(&target) => overwrite_file(&error.file, &target)
+                    .map_err(|cause| PersistError { error: cause, ..error }),
                 result => result,
             })
         };
@@ -84,6 +81,19 @@ fn overwrite_file(source: &NamedTempFile, target: &Path) -> std::io::Result<File
     file.sync_all().map(|()| file)
 }
 
+/// Returns whether a file is mounted at `path`. An output there is overwritten, and not replaced.
+#[cfg(target_os = "linux")]
+pub fn is_mount_point(path: &Path) -> bool {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn is_mount_point(_path: &Path) -> bool {
+    false
+}
+
 pub fn is_standard_output(path: &Path) -> bool {
     ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"].iter().any(|name| path == Path::new(name))
 }
@@ -102,9 +112,8 @@ pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::R
         Destination::Stream => Ok(rustix::fs::access(path, Access::WRITE_OK)?),
         Destination::File(target) => {
             let directory = get_parent_directory(&target);
-            // The file can be a read-only mount in a writable directory.
-            if let Err(error @ Errno::ROFS) = rustix::fs::access(&target, Access::WRITE_OK) {
-                return Err(error.into());
+            if is_mount_point(&target) {
+                File::options().write(true).open(&target)?;
             }
             if checked_directories.insert(directory.to_owned()) {
                 // A full disk still accepts an empty file.

@@ -7,10 +7,9 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use leafsign_protocol::http::{ANNOTATIONS_HEADER, OPERATION_HEADER, PUBLIC_KEY_HEADER};
-use leafsign_protocol::limits::check_request_id;
 use leafsign_protocol::operation::CallIdentity;
-use leafsign_protocol::request_id::unquote_request_id;
-use leafsign_protocol::{Attributes, ExpectedKey, MessageDigest, Refusal};
+use leafsign_protocol::request_id::check_id_text;
+use leafsign_protocol::{Attributes, ExpectedKey, MessageDigest};
 
 use super::problem::{ApiError, ApiResult, create_invalid_request_error};
 
@@ -73,11 +72,6 @@ pub(super) fn prefers_json(headers: &HeaderMap) -> bool {
         }
     }
     json.is_some_and(|(weight, _)| weight > 0.0) && json > raw.or(any)
-}
-
-/// Checks a request ID as it was sent, with or without quotes.
-pub(super) fn check_id_text(text: &str) -> Result<(), Refusal> {
-    check_request_id(unquote_request_id(text).as_deref().unwrap_or(text))
 }
 
 pub(super) fn find_request_id(headers: &HeaderMap) -> ApiResult<Option<&str>> {

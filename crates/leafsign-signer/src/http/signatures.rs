@@ -16,7 +16,7 @@ use leafsign_protocol::http::{
     SignBatchResult, SignatureBody,
 };
 use leafsign_protocol::limits::{MAX_BATCH_COUNT, check_name};
-use leafsign_protocol::request_id::unquote_request_id;
+use leafsign_protocol::request_id::{check_id_text, unquote_request_id};
 use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{ErrorCode, MessageDigest};
 use serde::Deserialize;
@@ -28,8 +28,7 @@ use super::api::Api;
 use super::body::{check_len, parse_json, receive_bytes, receive_message, reserve_memory};
 use super::extract::{Caller, Path, Query};
 use super::headers::{
-    check_id_text, find_annotations, find_content_digest, find_expected_key, find_request_id,
-    prefers_json,
+    find_annotations, find_content_digest, find_expected_key, find_request_id, prefers_json,
 };
 use super::keys::fetch_key;
 use super::openapi::Binary;

@@ -1,7 +1,8 @@
 //! `leafsign sign`: sign files, verify the signatures and write them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::IsTerminal;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -10,12 +11,15 @@ use indicatif::HumanCount;
 use leafsign_client::Client;
 use leafsign_lms::HssPublicKey;
 use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
-use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, MAX_ANNOTATION_VALUE_LEN, check_request_id};
+use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, MAX_ANNOTATION_VALUE_LEN};
+use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
 use crate::input::is_standard_input;
-use crate::output::{check_outputs, is_standard_output, print_result, reserve_standard_output};
+use crate::output::{
+    check_outputs, is_mount_point, is_standard_output, print_result, reserve_standard_output,
+};
 use crate::user::formats::{
     Prehash, SignatureFormat, is_stream, list_signed_files, read_public_key,
 };
@@ -42,7 +46,7 @@ pub struct Args {
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
     /// The request ID of a single file; by default it derives from the message
-    #[arg(long, value_name = "ID", value_parser = |id: &str| check_request_id(id).map(|()| id.to_owned()))]
+    #[arg(long, value_name = "ID", value_parser = |id: &str| check_id_text(id).map(|()| id.to_owned()))]
     request_id: Option<String>,
     /// Sign each file's digest instead of its bytes [default: none, or that of the key's profile]
     #[arg(long, value_name = "HASH", ignore_case = true)]
@@ -147,10 +151,20 @@ fn create_annotations(file: Option<&Path>, args: &Args) -> Result<Attributes, Us
     Ok(annotations)
 }
 
-/// Through a symbolic link, an output can be an input, or the output of another input.
+/// Through a symbolic link or a mount, an output can be an input, or the output of another input.
 fn check_outputs_are_distinct(jobs: &[FileJob], args: &Args) -> Result<(), UsageError> {
+    let get_inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let mounted_outputs = jobs.iter().map(|job| &job.output).filter(|path| is_mount_point(path));
+    let overwritten_inodes: HashSet<_> =
+        mounted_outputs.filter_map(|path| get_inode(path)).collect();
+    // An overwrite changes an inode under all of its names, and a rename only one directory entry.
     let resolve_file = |path: &Path| {
-        path.canonicalize().ok().filter(|_| !is_stream(path) && !is_standard_output(path))
+        let path =
+            path.canonicalize().ok().filter(|_| !is_stream(path) && !is_standard_output(path))?;
+        match get_inode(&path).filter(|inode| overwritten_inodes.contains(inode)) {
+            Some(inode) => Some((inode, None)),
+            None => Some((get_inode(path.parent()?)?, Some(path.file_name()?.to_owned()))),
+        }
     };
     let paths = jobs.iter().map(|job| &job.input).chain(&args.public_key);
     let inputs: HashMap<_, _> =
@@ -169,7 +183,7 @@ fn check_outputs_are_distinct(jobs: &[FileJob], args: &Args) -> Result<(), Usage
         let first = *writers.entry(target).or_insert(job);
         if resolve_file(&first.input) != resolve_file(&job.input) {
             return Err(UsageError(format!(
-                "{output} and {} are one file, but their inputs are not: remove the link",
+                "{output} and {} are one file, but their inputs are not: remove the link or mount",
                 first.output.display()
             )));
         }

@@ -225,6 +225,45 @@ fn sign_overwrites_a_mounted_output_and_spends_no_leaf_on_a_read_only_one() {
 }
 
 #[test]
+fn sign_refuses_a_mounted_output_that_is_an_input_or_shared_or_unwritable() {
+    let fixture = Fixture::start("h5w4");
+    fixture.run_shell("echo a > a; echo b > b; touch a.sig b.sig volume locked; chmod 444 locked");
+    fixture.run_shell("mkdir alias");
+    for (mounts, arguments, expected_status, expected_error) in [
+        ("mount --bind a a.sig", "a", 2, "a.sig would overwrite the input a"),
+        ("mount --bind . alias", "a -o alias/a", 2, "alias/a would overwrite the input a"),
+        ("mount --bind volume a.sig; mount --bind volume b.sig", "a b", 2, "are one file"),
+        ("mount --bind a.sig b.sig", "a b", 2, "are one file"),
+        ("mount --bind locked a.sig", "a", 1, "cannot write a.sig: Permission denied"),
+    ] {
+        // The inner user namespace drops root's capabilities.
+        let script = format!(
+            "unshare --map-root-user --mount bash -ec \
+            '{mounts}; unshare --user leafsign sign --key key {arguments}'"
+        );
+        fixture.assert_failure(&script, expected_status, expected_error);
+    }
+    assert_eq!(fixture.get_status().spent, 0);
+    // A rename leaves the other hard links of an output intact.
+    fixture.run_shell(
+        "ln -f a b.sig; leafsign sign --key key b
+        leafsign key public key | leafsign verify --public-key - b",
+    );
+    assert_eq!(fixture.read_file("a"), b"a\n");
+}
+
+#[test]
+fn sign_accepts_a_quoted_request_id_of_the_maximum_length() {
+    let fixture = Fixture::start("h5w4");
+    fixture.write_file("a", "image");
+    let id = "x".repeat(leafsign_protocol::limits::MAX_REQUEST_ID_LEN);
+    let command = "leafsign sign --key key a --request-id";
+    fixture.run_shell(&format!(r#"{command} '"{id}"'; {command} {id}"#));
+    fixture.assert_failure(&format!(r#"{command} '"{id}x"'"#), 2, "request ID of 256 bytes");
+    assert_eq!(fixture.get_status().spent, 1);
+}
+
+#[test]
 fn every_failure_prints_one_json_document() {
     let fixture = Fixture::start("h5w4");
     fixture.run_shell("echo image > a; leafsign key public key -o key.pub");
