@@ -6,6 +6,7 @@ Found by model-made tests of the clients, the signers and the operator's tools, 
 |---|---|---|---|
 | With a `caliptra` key, `sign` got 413 for a small file. | It first signs as if the key had no profile, and only 412 made it ask. | So does 413. | `caliptra_key_signs_a_file_above_max_message_len` |
 | `sign` spent a leaf, and then failed on a bind-mounted output. | A mount point cannot be renamed over. | It is overwritten, which is not atomic. A read-only one is refused before signing. | `sign_overwrites_a_mounted_output_and_spends_no_leaf_on_a_read_only_one` |
+| With that fix, `sign` overwrote an input or another signature through a mount, and spent a leaf on another user's mounted file. | The checks compared paths, and assumed a rename. | A mounted output must open for writing, and is compared by inode; other files by their directory's inode and their name. Only a mount point that `statx` reports is overwritten. | `sign_refuses_a_mounted_output_that_is_an_input_or_shared_or_unwritable` |
 | A request that waited for a tree got its 503 after up to 66 s, not 30 s. | Each probe renewed its expiry. | An expired request is no probe. | `refuses_a_held_request_in_time_if_each_probe_is_slow` |
 | A 403 of GitHub's token service failed the job. | It counted as final. | It is retried, so a lasting one takes `timeout_ms` to report. | the login tests' token service |
 | `--json` printed no document for a usage error, no `code` for `verify`, and invalid JSON if a later page of `audit search` failed. | These paths bypassed the error document. | They print it. A search adds `error` and `code` after its records. | `every_failure_prints_one_json_document`, `audit_search_ends_its_json_document_after_a_failed_page` |

@@ -8,4 +8,6 @@
 
 **Cost.** A search for a quoted ID cannot use the index of request IDs. A request that was wrongly answered with the other ID's binding gets its own leaf when it is retried.
 
-**Tests.** `tests/cluster/api_identifiers.rs`.
+**The client counted the quotes** toward an ID's length, as a later model-made test found. It now shares the signer's check.
+
+**Tests.** `tests/cluster/api_identifiers.rs`, `sign_accepts_a_quoted_request_id_of_the_maximum_length`.
