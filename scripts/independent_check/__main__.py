@@ -7,6 +7,7 @@ SEED fixes the traffic and the faults, not the operating system's scheduling.
 """
 
 import argparse
+import os
 import pickle
 import shutil
 import signal
@@ -80,7 +81,7 @@ def main() -> int:
     if "first-release" in names and not arguments.first_binary:
         parser.error("the scenario `first-release` needs --first-binary")
     output_directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
-    with ProcessPoolExecutor(len(names)) as pool:
+    with ProcessPoolExecutor(min(len(names), len(os.sched_getaffinity(0)))) as pool:
         runs = [pool.submit(check_scenario, name, arguments, output_directory / name) for name in names]
     finding_count = sum(run.result() for run in runs)
     if finding_count:
