@@ -200,6 +200,19 @@ It keeps both earlier conditions, since each detects a rollback that the other m
 
 The simulated operator changed too. It takes a store with an earlier generation for lost, and after the faults it empties a destination that an abandoned restore has used, as the refusal advises.
 
+## Searches before release 0.4.0
+These ran from f01302f to 6adeaa4, at about 4.5 seeds a second per core. *Focused* seeds used an uncommitted patch that always chooses the most frequent faults and the most kinds;
+2,000 of them always lost stores, and 2,000 damaged files more often. 3 of 34,000 ordinary seeds failed, and 29 of 92,000 focused ones. None reused a leaf outside an exemption.
+The last 14,000 focused seeds, on 6adeaa4, had no failure.
+
+| failures | cause | state |
+|---|---|---|
+| 2 | [A reverted signer repeated its sequence numbers](bug-repeated-operation-id.md#a-reverted-signer-repeated-its-sequence-numbers). | Fixed |
+| 1 | [A refused update was applied later](bug-altered-counters.md#the-check-of-the-counters-dropped-a-refusals-outcome). | Fixed |
+| 2 | [No leader was elected](bug-slow-stores.md#a-shorter-logs-campaigns-blocked-the-highest-log). | Fixed |
+| 10 | [The checker or the simulated operator was wrong](simulator-exemptions.md#changes-since-030). | Corrected |
+| 17 | The only copy of a record was damaged. | Four occurred with the [fixes for lost records](bug-record-lost-everywhere.md). If applying waits for that record, nothing signs, and no status names a remedy. |
+
 ## The first simulator
 This section describes the simulator of release 0.1.0, which ran the Raft library on paused tokio runtimes.
 
