@@ -229,6 +229,14 @@ class Faults:
         # The leader's head can name an entry that only its disk had.
         if not self.cluster.is_ready(10):
             confirm_restarted_replicas(self.cluster, leader)
+        self.cluster.wait_until_ready()
+        # Once the others have committed without a replica, their logs pass its mark, and no operator is needed.
+        leader = self.cluster.find_leader()
+        self.cluster.kill_nodes([leader])
+        self.workload.wait_until_signing()
+        self.cluster.kill_nodes([node for node in self.cluster.ledgers if node is not leader])
+        empty_directory(leader.data_dir)
+        self.cluster.start_nodes(self.cluster.ledgers)
 
     def restart_everything(self) -> None:
         self.cluster.kill_nodes(self.cluster.nodes)

@@ -142,6 +142,8 @@ class StoreMoves(Restores):
             new_store.replace_objects(old_store.read_objects())
         self.configure_stores(new_stores)
         self.history.expect_equal("success of a move to copies of the record", self.run_move(MOVE_TIMEOUT_S), False)
+        log = (cluster.directory / "commands.log").read_text()
+        self.history.expect_equal("the refusal of copies of the record", "the record of another URL" in log, True)
         for store in new_stores:
             store.replace_objects({name: content for name, content in store.read_objects().items() if "head-" in name})
         self.finish_move()

@@ -119,12 +119,17 @@ impl World {
     }
 
     /// Restarts the processes of release 0.3.0 that a head excludes (H13), if no replica is ready.
+    /// Only a revert past an upgrade, or a cold start that raises the version, may leave such a process.
     fn restart_excluded_builds(&mut self) {
         if self.count_ready_replicas() > 0 || !self.checker.stores.is_release_0_3_excluded() {
             return;
         }
+        let is_version_raised = self.checker.history.has_reached_version(EXTENSION_4_VERSION);
         for node in Vec::from_iter(self.replicas.keys().copied()) {
             let replica = self.get_replica(node);
+            if !is_version_raised && replica.build.max_cluster_version < EXTENSION_4_VERSION {
+                continue;
+            }
             let config = replica.process.as_ref().map(|process| &process.memory.config);
             if config.is_some_and(|config| config.max_cluster_version < EXTENSION_4_VERSION) {
                 let version = &mut replica.build.max_cluster_version;

@@ -179,8 +179,9 @@ impl ReplicaMachine {
     ///
     /// With a failing or damaged disk, or with altered memory, a task may not finish, so there is no image.
     pub fn take_image(&mut self, now_ms: u64) -> Option<MemoryImage> {
-        let Process { memory, workers, .. } = self.process.as_mut().filter(|_| {
-            !(self.truth.is_disk_failing || self.truth.is_corrupted || self.truth.is_altered)
+        let Process { memory, workers, .. } = self.process.as_mut().filter(|process| {
+            let may_panic = self.truth.is_altered && process.workers.has_apply_tasks();
+            !(self.truth.is_disk_failing || self.truth.is_corrupted || may_panic)
         })?;
         let mut completions = Vec::new();
         let image = workers.take_image(now_ms, &mut completions);

@@ -128,6 +128,10 @@ impl Workers {
         })
     }
 
+    pub fn has_apply_tasks(&self) -> bool {
+        !self.apply_end_times_ms.is_empty()
+    }
+
     pub fn add_task(&mut self, now_ms: u64, task: Task) {
         match task {
             Task::Log(task) => self.log_tasks.push(task),

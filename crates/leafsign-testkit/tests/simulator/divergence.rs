@@ -359,14 +359,21 @@ fn seals_on_a_lost_mark_whose_position_the_stores_repeated() {
     }
 }
 
+fn revert_memory(world: &mut World, lag_duration_ms: u64) -> Outcome {
+    drop_frames_in_flight(world)?;
+    let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
+    world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms });
+    Ok(())
+}
+
+#[test]
+fn seals_on_a_lost_mark_after_a_revert_with_a_clock_gap() {
+    assert!(is_sealed_after_two_histories(|world| revert_memory(world, 0)));
+}
+
 #[test]
 #[should_panic(expected = "known issue: a restore covers a lost mark of a repeated ballot")]
 fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
-    let is_sealed = is_sealed_after_two_histories(|world| {
-        drop_frames_in_flight(world)?;
-        let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
-        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 60_000 });
-        Ok(())
-    });
+    let is_sealed = is_sealed_after_two_histories(|world| revert_memory(world, 60_000));
     assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }

@@ -298,9 +298,15 @@ fn restart_of_the_leader_beside_a_slow_store_adds_only_its_latency() {
         run_settled(3, 0, |world| {
             delay_stores(world, vec![rank_slots(world)[rank].0.into()], DELAY_MS);
             keep_signing(world, 5000)?;
+            let first_count = world.get_counters()["terms"];
             kill(world, vec![rank_replicas(world)[0]], downtime_ms);
             let is_signed = try_sign_within(world, MAX_FAILOVER_MS + 2 * DELAY_MS)?;
             assert!(is_signed, "rank {rank}, downtime_ms {downtime_ms}");
+            let term_count = world.get_counters()["terms"] - first_count;
+            assert!(
+                (1..=2).contains(&term_count),
+                "rank {rank}, downtime_ms {downtime_ms}: {term_count} terms"
+            );
             Ok(())
         });
     }

@@ -165,3 +165,20 @@ fn restarted_replica_rejoins_through_a_slow_store() {
     cluster.get_ledger(2).restart();
     cluster.wait_for_replicas();
 }
+
+#[test]
+fn restore_finishes_if_the_coordinator_starts_without_its_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let recorded = RecordedCluster::start_with_directories(directory.path());
+    let cluster = &recorded.fixture.cluster;
+    recorded.run_shell("leafsign cluster backup --output-directory backup");
+    cluster.ledgers.iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::wipe_data);
+    let store = directory.path().join("0");
+    std::fs::rename(&store, directory.path().join("offline")).unwrap();
+    std::fs::write(store, "").unwrap();
+    recorded.run_shell("env -u LEAFSIGN_OPERATOR_CONFIG leafsign cluster restore --backup backup --data-dir data/ledger-0");
+    cluster.ledgers.iter().for_each(Node::start);
+    recorded.wait_for_status("sealed", "");
+    recorded.run_shell("leafsign recover --restored --stores-intact --yes --timeout 10");
+}

@@ -8,7 +8,7 @@ use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{
     CeilingId, Content, Head, HeadRedirect, Lineage, ObjectName, Record, RecordedMark,
 };
-use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot};
+use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot, Term};
 
 use super::Checker;
 use crate::simulator::report::{Property, Violation, ensure};
@@ -34,6 +34,8 @@ pub struct StoreContents {
     failure_ends_ms: BTreeMap<(usize, Slot), u64>,
     /// The IDs of which a rollback may have revived a head, a release or a reservation.
     rolled_back_ids: BTreeSet<ReplicaId>,
+    /// The terms for which a head has held a vote.
+    terms: BTreeSet<Term>,
     /// The stores that have held the heads of a majority at one time.
     majority_store_indexes: BTreeSet<usize>,
     /// By slot, every mark that a head of it has held.
@@ -157,6 +159,9 @@ impl Checker {
             self.stores.heads.keys().filter(|(index, _)| *index == store_index).count();
         if is_majority(head_count, self.stores.marks.len()) {
             self.stores.majority_store_indexes.insert(store_index);
+        }
+        if self.stores.terms.insert(head.vote.term) {
+            self.count_event("terms");
         }
         let slot = head.id.slot;
         let transfer_indexes = self.stores.released_slots.remove(&slot).into_iter().flatten();
