@@ -2,6 +2,7 @@
 
 A model made this review, and wrote none of the changes. It covers the tests, checkers, exemptions, timeouts and workloads that were changed or deleted
 between release 0.3.0 (00a21e5) and commit 74ac50d, including the known issues that became regular tests. New tests were not reviewed. Most verdicts rest on reading.
+[A second review](#the-changes-after-74ac50d) covers the later changes, and [the checks that earlier releases loosened](#checks-that-earlier-releases-loosened).
 
 ## Loosened, and restored
 
@@ -45,3 +46,48 @@ between release 0.3.0 (00a21e5) and commit 74ac50d, including the known issues t
 The backup's scrub test, the slow upload, the history checker's audit search, the upgrade tests, the records model, MinIO's power loss, `tolerates_one_region_*`, `divergence.rs`,
 the wait for a leader in `finishes_a_catch_up_*`, the mutant `KeepsUncommittedEntries`, the status's higher log, the simulator's workload, versions and repeated random bytes, and the other former known issues.
 The simulator's operator no longer erases a damaged last copy. So at commit 449d324, seed 2127 showed a catch-up that never ends: after a restore, its copy [started inside a placeholder](bug-record-lost-everywhere.md).
+
+## The changes after 74ac50d
+
+Another model made this review, up to commit aa5c36d, and wrote none of the changes. Each restored check passes; the other verdicts rest on reading unless they name a run.
+
+| loosened check | what it could hide | now |
+|---|---|---|
+| `restore_finishes_with_any_two_stores_of_three` | Its slow link needs the 140 s. But nothing limited the plain case, and the store failed only after the replica's start. | The original, with 10 s, is `restore_finishes_if_the_coordinator_starts_without_its_store`. |
+| `restart_of_the_leader_beside_a_slow_store_*` | Repeated elections: it no longer counted terms, whose numbers can now jump. | At most two distinct terms in the heads. |
+| Mutant `RecreatesLostKey` | Version 4 refuses the call earlier, so the scenario no longer needed the older guards. | The scenario and the mutant also run at version 3. |
+| Step "one disk is empty" | It accepts the wait of H10, which a lost mark can cause, and so also a needless one. | It repeats the fault after the others have passed the mark, without an operator. |
+| Step "the destination is a copy" | Any failure counted as the refusal of copied records. The copied heads are tested as before. | It requires the refusal's cause. |
+| `seals_on_a_lost_mark_*` | A trace confirms that the expected failure was wrong: it lost no entry. Its replacements omitted its fault, a revert with a clock gap. | `seals_on_a_lost_mark_after_a_revert_with_a_clock_gap`. |
+| Simulator: the restart of 0.3.0's processes | A head that excludes 0.3.0 too early in an upgrade. | It needs a revert past the upgrade, or an entry of version 4. |
+| Simulator: no image of altered memory | Every revert to altered memory. | Only while an entry waits to be applied. |
+
+| changed check | why it stays |
+|---|---|
+| Step "all replicas crash" during a move | H10: a released head cannot vote. The step requires the wait and its advice then, and allows none before the release. |
+| `restore_without_store` | It needs `--stores-intact`, and first requires the refusal without it. It no longer stops the coordinator. |
+| `record_write.rs`, the records model, `stall_fill`, `move_continues_after_a_crash_*` | A fill now ends at a majority, and creates no lost record. `FillsLostRecord` replaces two mutants of the deleted mechanism, from the same prefix and with the same property. The deep searches were not repeated here. |
+| Simulator: the wait for a lost mark (ce32d71, abb9fde) | H4 and H10. It needs a mark that the highest log lacks, a lost or damaged disk of that slot, and the reported wait. |
+| Simulator: the operator's other corrections, and the calls' times | They follow the manual and the client; [the list](simulator-exemptions.md) has each. The upgrade before a recovery trusts the refusal's advice. |
+| The frozen signer | It skips the wait only for a freeze that it discards. One freeze must still hold 50,000 leaves, and others must spend some. |
+| `known_issue_partly_upgraded_cluster_signs_only_after_a_store_write` | The same assertion must hold for 1,000 requests instead of 50. |
+| `cold_start_of_older_data_*`, `waits_for_the_absent_replica_after_a_rollback_*` | The first needs the new build, and tests the refusal beside an old one. In the second H13 keeps version 3, and the mutant is still caught. |
+| `catches_replies_matched_by_sequence_number` | It first obtains a lease, so that the numbers still collide. |
+
+The simulator's other exemptions, the other former known issues, `upgrade.py` and the alert's test are as strict, or stricter. Only the unreleased version's golden log changed.
+
+## Checks that earlier releases loosened
+
+| check | verdict |
+|---|---|
+| `moves-stalled`, `moves-take-over` | Restored: a restore must succeed at once. Both passed with seed 1. |
+| Step "one region" | Stricter for safety than its first form: the reverted majority must not sign. It accepts `--nothing-lost` only if the status advises it, as [the manual](../docs/recovery.md#a-replica-restarted-while-another-is-down) states. It passed with seed 1. |
+| `COMMIT_LAG_S` | It stays at 0.25 s. A follower can answer before the leader logs that commit. The heads do not close this gap for a copy under load: their marks have moved beyond its log, and prove nothing (H6). Three histories with 37 restores also passed with 0 s, but no rule guarantees that. It exempts no reused leaf, and no backup. |
+| Voided bindings (2 s, and "The exemption, narrowed"), and the skip after a crash during an upgrade | Only release 0.2.0 has these exemptions now. |
+| The three steps that changed with heads | They stay: a replica votes only with its store. |
+| The other six replacements for reservation stores | Each follows the manual. The skip after a crash has been forbidden again since heads, and the control must still find reuse. |
+| The flood test | Restored: both teams share a connection. |
+| The client's balancing and silence | Restored: they also send small calls, whose imbalance is bounded by one run. The exact counts for long calls remain. |
+| The metric of a store's certificate | It exists only with TLS, and `store_certificates.rs` requires it there. |
+| An exhausted key's filter | One loaded filter is the precondition. Every replica must have none afterwards. |
+| The overload model's 250 ms | It equals the signer's `REFUSAL_DELAY`, for which the HTTP layer holds that refusal. |

@@ -40,7 +40,7 @@ During the faults the operator answers any seal. If the stores stay intact, thre
 | Refills a store | The leader reports it as empty. | `refills` |
 | Repeats a move | It is unfinished. | |
 | Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
-| Restarts a process of 0.3.0 with the current build | The faults have ended, no replica is ready, and a head excludes that release (H13), as after the revert to an older memory snapshot. | `restarted_old_builds` |
+| Restarts a process of 0.3.0 with the current build | The faults have ended, no replica is ready, and a head excludes that release (H13), after a revert past that replica's upgrade or once an entry has version 4. | `restarted_old_builds` |
 | Restarts a replica | It has exited, or its disk still fails when the faults end. One that exits for its version gets the current build. | `replica_stopped_by_*` |
 
 No random fault loses a disk or a store while a command with a true assertion runs. When the faults end, copies and clones stop, and all clocks are corrected.
@@ -80,7 +80,7 @@ The ledger waited for `--nothing-lost`, as [the manual](../docs/recovery.md#a-re
 The ledger cannot tell this from a commit that a follower has lost together with its store. `stalls.rs` requires that wait.
 
 Two more failures were the simulator's own. Its operator refused to refill the records of version 2 until a restored replica was ready, which needs that refill; it now waits only until the replica has applied a new entry.
-And a snapshot ran the queued tasks of a replica with altered memory, so that the counters' assertion ended the run instead of the process; such a replica now has no memory image.
+And a snapshot ran the queued tasks of a replica with altered memory, so that the counters' assertion ended the run instead of the process; such a replica now has no memory image while an entry waits to be applied.
 After a forced move had left two sets of stores with a current record, the operator could configure the earlier one, whose restore is refused. It now takes the later generation.
 It also refused the `--stores-lost` that [an unfilled forced move](../docs/safety.md#limits) needs. And a signer counted as a survivor by a session that it had only requested after a clock gap, which S7 forbids.
 Only a replay of its seed has checked each of these three corrections.
