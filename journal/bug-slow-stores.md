@@ -44,3 +44,9 @@ The simulated pause is 3.3 s. **Cost:** with slow stores, the failure of a candi
 **Fix.** A voter still grants a pre-vote to a log that is ahead of its candidate's. `grants_a_pre_vote_during_a_vote_only_to_a_log_ahead_of_the_candidate_s` fails without that.
 
 **Cost.** Each higher log can interrupt a slow election once.
+
+## Voters waited for a dead candidate
+
+A model-made test of these fixes killed the leader and its successor, of five replicas, after one store had been slow. Signing paused for 3.9 s, against 0.4 s in release 0.3.0:
+the survivors had voted for the successor, and waited three of that store's slowest writes for it. They now wait only while the candidate reports.
+`past_store_latency_does_not_delay_the_election_without_a_successor` fails without that.

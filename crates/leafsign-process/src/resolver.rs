@@ -8,9 +8,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -54,8 +56,8 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     Ok(addresses)
 }
 
-/// Returns the result of `request(None)`, unless a later copy at one of the other addresses of `host`
-/// succeeds first. So a silent address fails no request. `request` must be idempotent.
+/// Returns the first success of `request(None)` and its later copies at the other addresses of `host`,
+/// or else its own error. So one faulty address fails no request. `request` must be idempotent.
 pub async fn hedge_request<T, E, F: Future<Output = Result<T, E>>>(
     host: &str,
     request: impl Fn(Option<SocketAddr>) -> F,
@@ -76,9 +78,10 @@ pub async fn hedge_request<T, E, F: Future<Output = Result<T, E>>>(
             }
         }
     };
-    tokio::select! {
-        result = request(None) => result,
-        Some(value) = copies => Ok(value),
+    match select(pin!(request(None)), pin!(copies)).await {
+        Either::Left((Ok(value), _)) | Either::Right((Some(value), _)) => Ok(value),
+        Either::Left((Err(error), copies)) => copies.await.ok_or(error),
+        Either::Right((None, original)) => original.await,
     }
 }
 
@@ -168,6 +171,11 @@ mod tests {
         };
         let result = timeout(Duration::from_secs(60), hedge_request("hedged", request)).await;
         assert_eq!(result, Ok(Ok(addresses[2])));
+
+        let fail_first = |address: Option<_>| async move { address.ok_or("closed") };
+        assert_eq!(hedge_request("hedged", fail_first).await, Ok(addresses[1]));
+        let fail_all = |address| async move { Err::<(), _>(address) };
+        assert_eq!(hedge_request("hedged", fail_all).await, Err(None));
     }
 
     #[tokio::test]

@@ -40,6 +40,8 @@ pub(super) struct Election {
     /// Whether `waiting_since` is the time at which the head stored a vote.
     has_stored_vote: bool,
     vote_latency: Duration,
+    /// Whether the replica that has this one's vote is silent, so that waiting for its votes is futile.
+    is_candidate_silent: bool,
     /// The wall time, while a campaign must take its term from it (R3).
     campaign_time_ms: Option<u64>,
     peer_jitter: Duration,
@@ -92,6 +94,7 @@ impl Election {
             waiting_since: now,
             has_stored_vote: false,
             vote_latency: Duration::ZERO,
+            is_candidate_silent: false,
             campaign_time_ms: None,
             peer_jitter: Duration::ZERO,
             succession_started_at: None,
@@ -125,7 +128,7 @@ impl Election {
 
     /// Returns how long the other votes may take after this replica has stored its own, or zero.
     fn get_vote_delay(&self, config: &Config) -> Duration {
-        if !self.has_stored_vote {
+        if !self.has_stored_vote || self.is_candidate_silent {
             return Duration::ZERO;
         }
         let transit_delay = self.get_suspicion_timeout(config) - config.suspicion_timeout;
@@ -173,6 +176,10 @@ impl Raft {
     /// Sets how long the other voters take to write their heads.
     pub fn set_vote_latency(&mut self, latency: Duration) {
         self.election.vote_latency = latency;
+    }
+
+    pub fn set_candidate_silent(&mut self, is_silent: bool) {
+        self.election.is_candidate_silent = is_silent;
     }
 
     /// With `wall_time_ms`, a campaign's term is at least the age of its epoch in milliseconds. It then

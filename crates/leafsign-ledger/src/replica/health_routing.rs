@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use leafsign_protocol::operator::StalledStage;
 
+use leafsign_protocol::Slot;
+
 use super::backlog::convert_to_millis;
 use super::messages::HealthReport;
 use super::placement::LeaderView;
@@ -78,13 +80,18 @@ impl Replica {
             })
     }
 
+    /// Returns whether `slot` is this replica, or has just sent a status.
+    pub(super) fn is_reporting(&self, slot: Slot) -> bool {
+        slot == self.config.slot
+            || self.peers.get_idle_duration(self.now.monotonic, slot) < 3 * STATUS_INTERVAL
+    }
+
     /// Returns how long the fastest quorum of the running replicas takes to store a vote. Without a
     /// confirmed majority, that needs every vote (H10).
     pub(super) fn estimate_vote_latency(&self) -> Duration {
         let (now, own_latency) = (self.now.monotonic, self.stores.get_max_head_latency());
         let voters = self.peers.list_answering(now).filter(|peer| {
-            self.peers.get_idle_duration(now, peer.get_slot()) < 3 * STATUS_INTERVAL
-                && peer.get_status().find_owned_head().is_some()
+            self.is_reporting(peer.get_slot()) && peer.get_status().find_owned_head().is_some()
         });
         let peer_latencies =
             voters.map(|peer| (peer.find_head_latency().unwrap_or(own_latency), peer.get_slot()));

@@ -338,6 +338,7 @@ impl Replica {
         self.signers.remove_timed_out(now);
         self.measure_stalls();
         self.raft.set_vote_latency(self.estimate_vote_latency());
+        self.raft.set_candidate_silent(!self.is_reporting(self.raft.get_vote().leader.slot));
         self.raft.set_peer_jitter(self.peers.get_max_jitter(now));
         self.poll_exports(actions);
         self.decline_expired_requests(now, actions);

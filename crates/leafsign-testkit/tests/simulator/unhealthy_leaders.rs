@@ -340,3 +340,24 @@ fn repeated_delays_cause_no_repeated_elections() {
         }
     }
 }
+
+/// The survivors vote for the dead successor, and need the vote in a store that was slow earlier.
+#[test]
+fn past_store_latency_does_not_delay_the_election_without_a_successor() {
+    for rank in 1..5 {
+        run_settled(5, 0, |world| {
+            let nodes = rank_replicas(world);
+            let dead_stores = [nodes[0], nodes[rank]].map(get_head_store);
+            let stores = world.list_stores();
+            let index = stores.iter().position(|store| !dead_stores.contains(store)).unwrap();
+            delay_stores(world, vec![index], 1200);
+            keep_signing(world, 5000)?;
+            world.end_faults();
+            world.run_for(2000)?;
+            let nodes = rank_replicas(world);
+            kill(world, vec![nodes[0], nodes[rank]], FAULT_DURATION_MS);
+            assert!(try_sign_within(world, 2000)?, "rank {rank}");
+            Ok(())
+        });
+    }
+}
