@@ -33,3 +33,4 @@ It reported a rollback, refused `--nothing-lost`, and its restore **erased a con
 A replica now reports its log's end without the entries that conflict with a known commit, or with the marks of a quorum of heads. Ranking such a log last was rejected:
 a much older disk would then win while the committed fork's replica is absent. The three new tests of `reverted_leader.rs` fail without the change, and the last one also without the heads' part.
 No vote or commit rule changed, so it was not modelled.
+A second such test kept the leader off. Its head is now read from the store (`head_of_an_absent_leader_shows_the_dead_fork`).

@@ -85,6 +85,7 @@ use self::stores::Stores;
 use self::timers::{Timer, Timers};
 use crate::consensus::{Log, Output, Raft};
 use crate::disk::{HistoryEpochs, Metadata};
+use crate::reservations::Head;
 use crate::timing::{
     DISK_SPACE_INTERVAL, DRAIN_NOTICE, DRAIN_TIMEOUT, MAINTENANCE_INTERVAL, STATUS_INTERVAL,
 };
@@ -118,6 +119,8 @@ pub struct Replica {
     confirmations: Confirmations,
     /// `None` unless a majority answers and no group commits.
     diagnosis: Option<Diagnosis>,
+    /// The other slots' heads as the last diagnosis read them, also those of absent replicas.
+    stored_peer_heads: Vec<Head>,
     /// The counter of the first status report since the diagnosis has been a seal.
     diagnosis_counter: u64,
     /// The diagnosis, once it is final and this replica has the highest log.
@@ -202,6 +205,7 @@ impl Replica {
             gate: CampaignGate::default(),
             confirmations: Confirmations::default(),
             diagnosis: None,
+            stored_peer_heads: Vec::new(),
             diagnosis_counter: 0,
             seal_cause: None,
             is_sealed: false,

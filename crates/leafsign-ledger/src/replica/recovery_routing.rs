@@ -35,6 +35,7 @@ impl Replica {
         let is_lost = is_majority(statuses.len(), self.config.replica_count)
             && !statuses.iter().any(|status| status.is_committing);
         let peer_heads = if is_lost { self.stores.read_peer_heads(now) } else { Vec::new() };
+        self.stored_peer_heads.clone_from(&peer_heads);
         let view = GroupView {
             has_heads: self.summary.header.has_heads(),
             log: self.raft.get_log(),

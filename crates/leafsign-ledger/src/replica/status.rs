@@ -194,6 +194,7 @@ impl Replica {
         let commits = list_statuses().filter_map(|status| status.disk.kept).chain(answered);
         let own_head = self.stores.get_head_access().find_head();
         let heads = list_statuses().filter_map(PeerStatus::find_head).chain(own_head);
+        let heads = heads.chain(self.stored_peer_heads.iter().copied());
         self.raft.find_last_viable_entry(commits, heads)
     }
 

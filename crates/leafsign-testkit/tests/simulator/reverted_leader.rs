@@ -96,3 +96,16 @@ fn restore_starts_from_the_fork_of_most_heads_if_no_node_knows_the_commit() {
         Ok(())
     });
 }
+
+#[test]
+fn head_of_an_absent_leader_shows_the_dead_fork() {
+    assert_passes(&create_fork_settings(false), |world| {
+        let nodes = fork_followers(world)?;
+        kill(world, vec![nodes[0]], 600_000);
+        kill(world, nodes[1..].to_vec(), 100);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.run_for(world.settings.timing.max_pause_ms + 20_000)?;
+        recover_nothing_lost(world)?;
+        sign(world, MAIN_KEY)
+    });
+}
