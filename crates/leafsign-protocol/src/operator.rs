@@ -332,6 +332,8 @@ pub struct ReplicaStatus {
     pub acknowledged: Appended<Option<LogPosition>>,
     /// The start time for a new call. `None` from release 0.3.0.
     pub ledger_time_ms: Appended<Option<u64>>,
+    /// A damaged record that no peer has supplied, and that has no placeholder since its index is lost too.
+    pub unindexed_archive_offset: Appended<Option<u64>>,
 }
 
 /// A stage in which work has waited too long, without any of it finishing.

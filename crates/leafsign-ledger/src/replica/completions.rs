@@ -258,7 +258,11 @@ impl Replica {
                     Err(self.create_unavailable("has replaced its state")),
                     actions,
                 ),
-            JobOutput::Scrubbed { generation, cursor, damaged_offsets } => {
+            JobOutput::Scrubbed { generation, cursor, damaged_offsets, unindexed_offset } => {
+                self.scrub.record_unindexed_offset(unindexed_offset);
+                if unindexed_offset.is_some() {
+                    self.start_read(Read::SaveTailIndex, actions);
+                }
                 self.handle_scrubbed(generation, cursor, damaged_offsets, actions)
             }
             JobOutput::ReadFailed { waiter } => {

@@ -63,6 +63,7 @@ pub enum Read {
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },
     Receipt(Caller),
     Status { recipient: StatusRecipient, status: Box<ReplicaStatus> },
+    SaveTailIndex,
 }
 
 #[derive(Debug)]
@@ -386,6 +387,7 @@ impl Applier {
             Read::Archive { caller, checkpoint, range } => {
                 Some(self.read_archive(caller, &checkpoint, range)?)
             }
+            Read::SaveTailIndex => self.save_tail_index(),
             Read::Receipt(caller) => Some(self.describe_receipt(caller)),
             Read::Status { recipient, status } => Some(self.describe_replica(recipient, status)),
         })
@@ -405,6 +407,7 @@ impl Read {
             Self::CheckLeaf { .. } | Self::Certify(_) => JobQueueKind::Hash,
             Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
             Self::Receipt(_) | Self::Status { .. } => JobQueueKind::Describe,
+            Self::SaveTailIndex => JobQueueKind::Checkpoint,
         }
     }
 }

@@ -156,6 +156,8 @@ pub enum JobOutput {
         generation: u64,
         cursor: ScrubCursor,
         damaged_offsets: BTreeSet<u64>,
+        /// The first of those for which the job could create no placeholder.
+        unindexed_offset: Option<u64>,
     },
     /// A read met damage in the archive. The signer repeats it, once `waiter` is declined.
     ReadFailed {

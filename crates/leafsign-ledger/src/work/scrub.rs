@@ -2,8 +2,22 @@
 
 use bytes::Bytes;
 
+use super::applier::Applier;
 use super::jobs::{Job, JobOutput, JobQueueKind};
 use crate::storage::{ScrubCursor, StorageError};
+
+impl Applier {
+    /// Writes the index of the records that have no run, for a placeholder that its file does not cover.
+    pub(super) fn save_tail_index(&mut self) -> Option<Job> {
+        // An unfinished copy may be of another history.
+        let sync_job =
+            (self.archive.len() == self.archive_len).then(|| self.archive.create_tail_job())?;
+        Some(Job::new(JobQueueKind::Checkpoint, move |_| {
+            sync_job.run()?;
+            Ok(JobOutput::None)
+        }))
+    }
+}
 
 impl Job {
     /// Verifies about `byte_count` bytes at `cursor`, and examines the reads that have failed.
@@ -16,7 +30,7 @@ impl Job {
     ) -> Self {
         Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
-            for offset in lost_offsets {
+            for &offset in &lost_offsets {
                 match archive.insert_placeholders(offset) {
                     Err(error) if error.is_corruption() => {
                         tracing::error!(%error, offset, "the index of a damaged record is damaged too")
@@ -25,7 +39,11 @@ impl Job {
                 }
             }
             archive.scrub(&mut cursor, byte_count)?;
-            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets: archive.list_damage()? })
+            let damaged_offsets = archive.list_damage()?;
+            let unindexed_offset = (lost_offsets.into_iter()).find(|offset| {
+                damaged_offsets.contains(offset) && !archive.is_placeholder(*offset)
+            });
+            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets, unindexed_offset })
         })
     }
 
@@ -50,7 +68,8 @@ impl Job {
                 }
             }
             drop(checkpoint_file);
-            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets: archive.list_damage()? })
+            let damaged_offsets = archive.list_damage()?;
+            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets, unindexed_offset: None })
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use leafsign_ledger::state::{BlobKind, Tree};
 use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_records_at};
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Mark, Slot};
 
 use super::network::NodeId;
 use super::workload::MAIN_KEY;
@@ -31,7 +31,45 @@ impl World {
             }
         }
         replica.truth.is_corrupted |= is_found;
+        if is_found {
+            self.record_damaged_file(file_prefix);
+        }
         Ok(is_found)
+    }
+
+    pub(super) fn record_damaged_file(&mut self, name: &str) {
+        self.checker.causes.has_damaged_index |=
+            name.contains("archive-index") || name.contains("archive-tail");
+    }
+
+    /// Follows the advice for a record that is lost with its index: moves the directory of each replica
+    /// that reports one aside. It ignores a false report, so that the outage fails the case.
+    pub(super) fn remove_unindexed_archives(&mut self) {
+        let slots = Vec::from_iter(self.list_statuses().filter_map(|status| {
+            let (offset, mark) = (status.unindexed_archive_offset.0?, status.applied?);
+            let is_lost = self.checker.causes.has_damaged_index
+                && status.missing_replicas.is_empty()
+                && !self.has_intact_record(mark, offset);
+            is_lost.then_some(status.id.slot)
+        }));
+        for slot in slots {
+            tracing::warn!(%slot, "the operator moves a data directory aside");
+            self.checker.count_event("removed_unindexed_archives");
+            self.erase_disk(NodeId::Replica(slot));
+        }
+    }
+
+    /// Returns whether a replica that has applied `mark` has the record at `offset`.
+    fn has_intact_record(&self, mark: Mark, offset: u64) -> bool {
+        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
+        processes.map(|process| &process.workers.applier).any(|applier| {
+            let (applied, archive) = (applier.get_summary().mark, applier.get_archive());
+            let records = archive.create_reader().read_raw(offset, archive.len(), 0);
+            let records = records.unwrap_or_default();
+            let record = parse_records_at(&records, offset).next();
+            applied.is_some_and(|applied| self.checker.history.is_ancestor(mark, applied))
+                && matches!(record, Some(Ok((_, Record::Binding(_) | Record::Blob { .. }))))
+        })
     }
 
     /// Flips a bit of each blob of `blob_kinds` on every replica. All must be running and intact.

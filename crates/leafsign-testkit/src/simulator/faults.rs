@@ -265,6 +265,7 @@ impl World {
             }
             Damage::Remove => replica.disk.remove_file(&name)?,
         }
+        self.record_damaged_file(&name);
         Ok(())
     }
 

@@ -49,6 +49,7 @@ impl World {
             })?;
             self.run_for(POLL_INTERVAL_MS)?;
             self.restart_excluded_builds();
+            self.remove_unindexed_archives();
             self.repair_stores()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();

@@ -233,15 +233,57 @@ fn known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
         create_key(world, "other", "h5w2")?;
         world.run_for(2000)?;
         damage_all_copies(world, &lost);
-        for slot in world.list_slots() {
-            assert!(world.damage_text(slot, "archive-tail", "leafsign").unwrap());
-            world.damage_text(slot, "archive-index", "leafsign").unwrap();
-        }
+        world.list_slots().into_iter().for_each(|slot| damage_indexes(world, slot));
         kill(world, list_replicas(world), 100);
         world.run_for(OBSERVATION_MS)?;
         let is_signed = try_sign(world, 0, "other", 10_000)?;
         assert!(is_signed, "known issue: nothing signs if no replica has a record or its index");
         Ok(())
+    });
+}
+
+fn damage_indexes(world: &mut World, slot: Slot) {
+    assert!(world.damage_text(slot, "archive-tail", "leafsign").unwrap());
+    world.damage_text(slot, "archive-index", "leafsign").unwrap();
+}
+
+/// Loses a record and its index on `copy_count` replicas, and the whole disks of the others.
+fn recover_unindexed_record(world: &mut World, copy_count: usize) -> Outcome {
+    let [lost, _] = sign_requests(world)?;
+    damage_all_copies(world, &lost);
+    world.list_slots().into_iter().for_each(|slot| damage_indexes(world, slot));
+    let nodes = list_replicas(world);
+    world.inject_fault(Fault::EraseDisks(nodes[copy_count..].into()));
+    kill(world, nodes, 100);
+    world.run_for(10_000)?;
+    let answer = world.call_signer(0, lost, 3000)?;
+    assert!(!matches!(answer, Some(Answer::Signature(..))), "{answer:?}");
+    let count_reports = |world: &World| {
+        world.list_statuses().filter_map(|status| status.unindexed_archive_offset.0).count()
+    };
+    assert_eq!(count_reports(world), copy_count);
+    world.wait_for_recovery()?;
+    assert_eq!(count_reports(world), 0);
+    assert!(world.list_statuses().all(|status| status.last_restore.is_some()));
+    Ok(())
+}
+
+#[test]
+fn reports_the_loss_of_a_record_and_its_index_until_a_restore() {
+    assert_passes(&create_checkpointing_settings(), |world| recover_unindexed_record(world, 1));
+    assert_passes(&create_checkpointing_settings(), |world| recover_unindexed_record(world, 3));
+}
+
+#[test]
+fn copies_the_only_archive_while_the_index_of_a_lost_record_is_only_in_memory() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let [lost, intact] = sign_requests(world)?;
+        assert!(damage_record(world, Slot(0), "archive-0", &lost));
+        assert!(world.damage_text(Slot(0), "archive-tail", "leafsign").unwrap());
+        world.inject_fault(Fault::EraseDisks(list_replicas(world)[1..].into()));
+        world.wait_for_recovery()?;
+        assert_lost(world, &lost)?;
+        assert_signed(world, &intact)
     });
 }
 

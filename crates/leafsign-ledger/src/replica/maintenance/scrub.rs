@@ -22,6 +22,8 @@ pub struct Scrub {
     step: Step,
     /// By the offset of each damaged record. Each request for a record goes to the next peer.
     request_counts: BTreeMap<u64, usize>,
+    /// The first lost record without a placeholder, in the previous step and in the latest.
+    unindexed_offsets: [Option<u64>; 2],
     next_sequence: u64,
     /// Whether a task of the applier waits for a repair.
     is_applier_blocked: bool,
@@ -63,6 +65,7 @@ impl Scrub {
             cursor: ScrubCursor::new(entropy.checked_rem(archive_len).unwrap_or(0)),
             step: Step::Waiting { until: now },
             request_counts: BTreeMap::new(),
+            unindexed_offsets: [None; 2],
             next_sequence: entropy,
             is_applier_blocked: false,
         }
@@ -71,6 +74,20 @@ impl Scrub {
     /// Returns the lowest offset of a damaged record.
     pub fn get_damaged_offset(&self) -> Option<u64> {
         self.request_counts.keys().next().copied()
+    }
+
+    /// Returns a lost record that has no placeholder after two steps. Between them, the replica
+    /// saves the index that it has in memory.
+    pub fn get_unindexed_offset(&self) -> Option<u64> {
+        let [previous, latest] = self.unindexed_offsets;
+        latest.filter(|offset| previous == latest && self.request_counts.contains_key(offset))
+    }
+
+    /// Call it before [`Self::handle_scrubbed`]. It ignores a repair, which creates no placeholder.
+    pub fn record_unindexed_offset(&mut self, offset: Option<u64>) {
+        if matches!(self.step, Step::Verifying) {
+            self.unindexed_offsets = [self.unindexed_offsets[1], offset];
+        }
     }
 
     pub fn is_applier_blocked(&self) -> bool {

@@ -217,14 +217,21 @@ impl Archive {
         self.flush()?;
         self.reader.catalog.checksums.record_checkpoint_len(self.len());
         let (job, catalog) = (self.writer.create_sync_job(), self.reader.catalog.clone());
-        if let Some(tail) = self.index.get_mut().create_tail_index(&self.writer) {
-            catalog.tail_writer.set_pending(tail);
-        }
+        let tail_job = self.create_tail_job();
         Ok(SyncJob::new(move || {
             job.run()?;
             catalog.checksums.write_file()?;
-            catalog.tail_writer.write_pending(&*catalog.segments.file_system)
+            tail_job.run()
         }))
+    }
+
+    /// Returns the job that saves the index of the records that have no run yet.
+    pub fn create_tail_job(&mut self) -> SyncJob {
+        let catalog = self.reader.catalog.clone();
+        if let Some(tail) = self.index.get_mut().create_tail_index(&self.writer) {
+            catalog.tail_writer.set_pending(tail);
+        }
+        SyncJob::new(move || catalog.tail_writer.write_pending(&*catalog.segments.file_system))
     }
 
     /// Flushes, and waits until the background threads have no work left.

@@ -16,6 +16,44 @@ pub fn assess_cluster(
     signers: &[SignerStatus],
     stores: &[StoreStatus],
 ) -> (State, Option<String>) {
+    let (state, advice) = assess_quorum(replicas, statuses, signers, stores);
+    let Some(damage) = describe_unindexed_records(statuses) else { return (state, advice) };
+    // A replica with such a record can vote, but finishes no lookup and no restore.
+    let can_bind = statuses.iter().any(|status| {
+        status.readiness == Readiness::Ready && status.unindexed_archive_offset.0.is_none()
+    });
+    let state = match state {
+        State::Sealed => state,
+        _ if can_bind => State::Degraded,
+        _ => State::Unavailable,
+    };
+    (state, Some(damage))
+}
+
+fn describe_unindexed_records(statuses: &[&ReplicaStatus]) -> Option<String> {
+    let mut replicas = Vec::from_iter(statuses.iter().filter_map(|status| {
+        Some(format!("{} (offset {})", status.id.slot, status.unindexed_archive_offset.0?))
+    }));
+    replicas.sort_unstable();
+    (!replicas.is_empty()).then(|| {
+        format!(
+            "a record and its index are damaged in the archive of {}, and no peer has supplied the record. \
+             That stops new bindings and catch-ups. Start or reconnect any missing replica, or copy the segment \
+             from a backup (docs/storage.md). If neither helps, stop each named replica, move its data directory \
+             aside, and start it. If no other replica holds a history, first put a backup in place with \
+             `leafsign cluster restore`. If the ledger is then sealed, run `leafsign recover --operator-config \
+             operator.toml --restored`; retries of the requests that it loses get new leaves.",
+            replicas.join(", ")
+        )
+    })
+}
+
+fn assess_quorum(
+    replicas: &[ReplicaRow],
+    statuses: &[&ReplicaStatus],
+    signers: &[SignerStatus],
+    stores: &[StoreStatus],
+) -> (State, Option<String>) {
     let is_voting = |slot: &Slot| {
         let mut ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
         ready.clone().any(|status| status.id.slot == *slot)

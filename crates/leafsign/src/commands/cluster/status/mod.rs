@@ -246,6 +246,7 @@ mod tests {
             stall: Default::default(),
             acknowledged: Default::default(),
             ledger_time_ms: Default::default(),
+            unindexed_archive_offset: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {
@@ -276,6 +277,29 @@ mod tests {
             let rows = vec![create_row(0, |_| {}), create_row(1, |_| {}), create_row(2, edit)];
             let warnings = ClusterStatus::combine(rows).warnings;
             assert!(warnings.len() == 1 && warnings[0].contains(expected), "{warnings:?}");
+        }
+    }
+
+    #[test]
+    fn names_the_remedy_for_a_record_that_is_lost_with_its_index() {
+        let sealed = Readiness::Sealed("the ledger was rolled back".into());
+        for (damaged_count, readiness, expected) in [
+            (1, Readiness::Ready, "degraded"),
+            (3, Readiness::Ready, "unavailable"),
+            (1, Readiness::NotReady, "unavailable"),
+            (1, sealed, "sealed"),
+        ] {
+            let rows = (0..3).map(|slot| {
+                create_row(slot, |status| {
+                    status.readiness = readiness.clone();
+                    status.unindexed_archive_offset.0 = (slot < damaged_count).then_some(64);
+                })
+            });
+            let text = ClusterStatus::combine(rows.collect()).to_string();
+            let text = Vec::from_iter(text.split_whitespace()).join(" ");
+            assert!(text.starts_with(&format!("{expected}: a record and its index")), "{text}");
+            assert!(text.contains("ledger-0 (offset 64)"), "{text}");
+            assert!(text.contains("`leafsign cluster restore`"), "{text}");
         }
     }
 
