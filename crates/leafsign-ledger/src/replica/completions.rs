@@ -14,7 +14,7 @@ use super::messages::{MAX_ENTRY_BYTES, PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Phase, Replica};
 use crate::state::{Effects, Lookup};
-use crate::timing::OPERATOR_TIMEOUT;
+use crate::timing::{NODE_TIMEOUT, OPERATOR_TIMEOUT};
 use crate::work::{AppliedSummary, ApplyTask, Completion, JobOutput, Read, Snapshot, Task};
 
 /// Bytes of entries beyond `log_retention_len` that are kept for a peer that answers.
@@ -208,7 +208,18 @@ impl Replica {
                     actions,
                 );
             }
+            JobOutput::TreeReadFailed(tree_id) => {
+                self.scrub.suspect_damage(self.now.monotonic);
+                self.request_tree_checks(tree_id, actions);
+            }
+            JobOutput::TreeLost(tree_id) => {
+                let request = Request::ReportLostTree(tree_id);
+                self.propose(Proposer::Replica, request, None, NODE_TIMEOUT);
+            }
             JobOutput::Certified(certificates) => {
+                if let Some((tree_id, _)) = certificates.iter().find(|(_, it)| it.is_none()) {
+                    self.request_tree_checks(*tree_id, actions);
+                }
                 // A tree that failed would fail again at once.
                 let is_complete = certificates.iter().all(|(_, certificate)| certificate.is_some());
                 if let Some(leader) = self.get_leader() {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use leafsign_protocol::operator::{
     Checkpoint, ChunkRequest, OperatorFrame, OperatorReply, OperatorRequest,
 };
-use leafsign_protocol::{Mark, Priority, Refusal};
+use leafsign_protocol::{Mark, Priority, Refusal, TreeId};
 
 use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
 use super::messages::{PeerMessage, Request};
@@ -135,6 +135,21 @@ impl Replica {
                 || !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now))
             {
                 item.result = Err(Refusal::TreeNotReady);
+            }
+        }
+    }
+
+    /// Makes every replica read a tree that this one could not, once no repair is pending here.
+    pub(super) fn request_tree_checks(&mut self, tree_id: TreeId, actions: &mut Vec<Action>) {
+        let sources = self.peers.list_repair_sources(self.now.monotonic);
+        if self.summary.header.has_version_4()
+            && sources.len() + 1 == usize::from(self.config.replica_count)
+            && self.scrub.has_only_lost_records(&sources)
+            && self.scrub.start_tree_check(self.now.monotonic, tree_id)
+        {
+            self.start_read(Read::CheckTree(tree_id), actions);
+            for slot in sources {
+                self.send_to_peer(slot, Priority::Log, PeerMessage::CheckTree(tree_id), actions);
             }
         }
     }

@@ -63,6 +63,8 @@ pub enum PeerMessage {
     CopyReply(OperatorReplyFrame),
     /// Replaces `Consensus` for a vote that release 0.3.0 must not decode (H13).
     ConsensusSinceVersion4(consensus::Message),
+    /// The sender cannot read this tree, so the receiver tries too. Since cluster version 4.
+    CheckTree(TreeId),
 }
 
 /// An input for the leader. Only inputs are ever forwarded or sent again, never decisions (D3).
@@ -134,6 +136,8 @@ pub enum Request {
     },
     /// Since cluster version 4.
     RevokeCertificates(Box<RevokedCertificates>),
+    /// The origin's archive lacks the root of this tree. Since cluster version 4.
+    ReportLostTree(TreeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

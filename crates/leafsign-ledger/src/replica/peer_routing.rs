@@ -9,6 +9,7 @@ use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
 use super::{Action, Replica};
 use crate::consensus::Message;
 use crate::state::EXTENSION_4_VERSION;
+use crate::work::Read;
 
 /// A follower drops appends while more entries, or more bytes, wait for its applier.
 const MAX_UNAPPLIED_COUNT: u64 = 4096;
@@ -78,6 +79,9 @@ impl Replica {
             PeerMessage::CopyRequest { frame, wire_version } => {
                 self.exports.set_outdated(from, !can_parse_anchored_records(wire_version));
                 self.handle_operator_frame(Address::Replica(from), None, frame, actions)
+            }
+            PeerMessage::CheckTree(tree_id) => {
+                _ = self.start_read(Read::CheckTree(tree_id), actions)
             }
             PeerMessage::CopyReply(frame) => self.handle_copy_reply(frame, actions),
         }

@@ -263,6 +263,13 @@ impl LedgerState {
                 key.skip_faulty(leaves, clock.elapsed_us);
                 self.record_action("ledger".into(), description, records)?;
             }
+            Decision::SkipTree { key_index, tree_index, description } => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                let key = self.get_key_mut(key_index)?;
+                ensure(key.can_skip_tree(tree_index), CheckFailure::LeavesOverLimit)?;
+                key.skip_tree(tree_index, clock.elapsed_us);
+                self.record_action("ledger".into(), description, records)?;
+            }
             Decision::Accept { mark, ceilings } => {
                 self.header.accepted = mark;
                 self.unconfirmed_leaves = Arc::default();

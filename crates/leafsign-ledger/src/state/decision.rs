@@ -151,6 +151,13 @@ pub enum Decision {
     /// The leader's [`super::LedgerState::compute_counter_checksum`], before the answers that may
     /// report counters. A replica with other counters drops those. Since cluster version 4.
     CheckCounters(u64),
+    /// Skips the unspent leaves of a lower tree whose root no replica can read. Its bindings keep
+    /// their leaves. Since cluster version 4.
+    SkipTree {
+        key_index: KeyIndex,
+        tree_index: u32,
+        description: String,
+    },
 }
 
 /// What the copies of one change have in common.

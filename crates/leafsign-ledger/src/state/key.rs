@@ -218,6 +218,27 @@ impl Key {
             && !self.faulty_leaves.contains(leaves.start)
     }
 
+    pub fn get_tree_leaves(&self, tree_index: u32) -> Range<u64> {
+        let first_leaf = u64::from(tree_index) * self.get_tree_len();
+        first_leaf..first_leaf + self.get_tree_len()
+    }
+
+    /// Only a lower tree that the frontier has reached, and that has an unspent leaf, can be skipped.
+    pub fn can_skip_tree(&self, tree_index: u32) -> bool {
+        let leaves = self.get_tree_leaves(tree_index);
+        self.identity.params.lower().is_some()
+            && leaves.start <= self.leaves.frontier
+            && leaves.start < self.leaves.ceiling
+            && self.leaves.has_unspent(leaves)
+    }
+
+    /// The skip is withdrawn from the pacing, so no later leaf is reserved sooner than without it (S8).
+    pub(super) fn skip_tree(&mut self, tree_index: u32, now_us: u64) {
+        self.leaves.skip_faulty(self.get_tree_leaves(tree_index), now_us);
+        self.first_uncertified = self.first_uncertified.max(u64::from(tree_index) + 1);
+        self.advance_first_uncertified();
+    }
+
     pub(super) fn store_slice(
         &mut self,
         tree_index: u32,

@@ -76,6 +76,10 @@ impl Leaves {
         self.leases.get(&session)
     }
 
+    pub fn has_unspent(&self, leaves: Range<u64>) -> bool {
+        self.clone().remove_unspent(leaves, self.pacing.updated_us) > 0
+    }
+
     pub fn can_skip_below(&self, bound: u64) -> bool {
         (self.frontier..=self.capacity).contains(&bound)
     }

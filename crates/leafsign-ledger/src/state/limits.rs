@@ -29,9 +29,9 @@ impl Decision {
         match self {
             Self::Change(change) => Some(&mut change.description),
             Self::StartEpoch(start) => Some(&mut start.description),
-            Self::SkipLeaves { description, .. } | Self::Seal { description, .. } => {
-                Some(description)
-            }
+            Self::SkipLeaves { description, .. }
+            | Self::SkipTree { description, .. }
+            | Self::Seal { description, .. } => Some(description),
             _ => None,
         }
     }

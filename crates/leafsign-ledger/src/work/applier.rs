@@ -58,6 +58,7 @@ pub enum Read {
     Tree { to: ConnectionId, tree_id: TreeId, claim: TreeClaim },
     Leaves { to: ConnectionId, tree_id: TreeId, subtrees: Range<u32> },
     CheckLeaf { to: ConnectionId, tree_id: TreeId, leaf_index: TreeLeafIndex },
+    CheckTree(TreeId),
     Certify(Vec<TreeId>),
     Export { caller: Caller, base: Option<Mark> },
     Archive { caller: Caller, checkpoint: Mark, range: Range<u64> },
@@ -382,6 +383,7 @@ impl Applier {
             Read::Tree { to, tree_id, claim } => self.read_tree(to, tree_id, &claim)?,
             Read::Leaves { to, tree_id, subtrees } => self.read_leaves(to, tree_id, subtrees),
             Read::CheckLeaf { to, tree_id, leaf_index } => self.check_leaf(to, tree_id, leaf_index),
+            Read::CheckTree(tree_id) => self.check_tree(tree_id),
             Read::Certify(tree_ids) => Some(self.certify_trees(tree_ids)),
             Read::Export { caller, base } => Some(self.export_checkpoint(caller, base)?),
             Read::Archive { caller, checkpoint, range } => {
@@ -403,7 +405,7 @@ impl From<Completion> for ApplyOutput {
 impl Read {
     pub fn get_queue_kind(&self) -> JobQueueKind {
         match self {
-            Self::Tree { .. } | Self::Leaves { .. } => JobQueueKind::Tree,
+            Self::Tree { .. } | Self::Leaves { .. } | Self::CheckTree(_) => JobQueueKind::Tree,
             Self::CheckLeaf { .. } | Self::Certify(_) => JobQueueKind::Hash,
             Self::Export { .. } | Self::Archive { .. } => JobQueueKind::Export,
             Self::Receipt(_) | Self::Status { .. } => JobQueueKind::Describe,

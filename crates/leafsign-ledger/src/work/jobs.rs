@@ -116,6 +116,10 @@ pub enum JobOutput {
         subtree_index: u32,
         faulty_leaves: Option<Range<u32>>,
     },
+    /// A signer's read of this tree met damage in the archive.
+    TreeReadFailed(TreeId),
+    /// This tree has unspent leaves, and no intact record of the archive gives its root.
+    TreeLost(TreeId),
     /// A tree has no certificate if the applied state does not allow one yet.
     Certified(Vec<(TreeId, Option<Bytes>)>),
     KeyAdvanced {
@@ -212,6 +216,14 @@ impl Job {
             }
             result => result,
         }
+    }
+
+    /// Returns a job that ends with `output` if this one needs a damaged record.
+    pub(super) fn report_damage_as(self, output: JobOutput) -> Self {
+        Self::new(self.queue_kind, move |context| match (self.run)(context) {
+            Err(error) if error.is_damaged_record() => Ok(output),
+            result => result,
+        })
     }
 
     pub(super) fn new(

@@ -59,7 +59,30 @@ impl Applier {
             Ok(JobOutput::TreeData { to, message })
         });
         let Some(job) = job else { return Ok(None) };
+        let job = job.report_damage_as(JobOutput::TreeReadFailed(tree_id));
         Ok(self.is_claim_valid(tree_id, claim)?.then_some(job))
+    }
+
+    /// Finds whether this archive has lost the root of a tree that can be skipped.
+    pub(super) fn check_tree(&self, tree_id: TreeId) -> Option<Job> {
+        let (key, tree_index) = (self.state.find_key_by_id(tree_id.key_id)?, tree_id.tree_index);
+        if !(self.state.header.has_version_4() && key.can_skip_tree(tree_index)) {
+            return None;
+        }
+        let job = match key.trees.get(&tree_index) {
+            Some(tree) if tree.certificate_offset.is_none() => {
+                let tree = StoredTree { tree_index, key: key.identity.clone(), tree: tree.clone() };
+                Job::new(JobQueueKind::Tree, move |context| {
+                    let vault = &context.key_encryption_key;
+                    tree.read_summary(context, &vault.derive_signing_tree(&tree.key, tree_index)?)?;
+                    Ok(JobOutput::None)
+                })
+            }
+            _ => self.create_tree_job(JobQueueKind::Tree, tree_id, |tree, context| {
+                tree.read_material(context).map(|_| JobOutput::None)
+            })?,
+        };
+        Some(job.report_damage_as(JobOutput::TreeLost(tree_id)))
     }
 
     pub(super) fn read_leaves(

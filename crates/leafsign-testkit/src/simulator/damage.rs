@@ -1,11 +1,10 @@
 //! Damage to chosen records, and the records that no replica has.
 
-use leafsign_ledger::state::{BlobKind, Tree};
+use leafsign_ledger::state::BlobKind;
 use leafsign_ledger::storage::{Archive, FileSystem, Record, StorageError, parse_records_at};
 use leafsign_protocol::{Mark, Slot};
 
 use super::network::NodeId;
-use super::workload::MAIN_KEY;
 use super::world::World;
 
 const SEGMENT_HEADER_LEN: u64 = 32;
@@ -40,23 +39,29 @@ impl World {
     pub(super) fn record_damaged_file(&mut self, name: &str) {
         self.checker.causes.has_damaged_index |=
             name.contains("archive-index") || name.contains("archive-tail");
+        self.checker.causes.has_damaged_segment |= name.contains("archive-0");
     }
 
     /// Follows the advice for a record that is lost with its index: moves the directory of each replica
     /// that reports one aside. It ignores a false report, so that the outage fails the case.
-    pub(super) fn remove_unindexed_archives(&mut self) {
+    ///
+    /// No slot may need that twice. Returns whether it added one to `erased_slots`.
+    pub(super) fn remove_unindexed_archives(&mut self, erased_slots: &mut Vec<Slot>) -> bool {
         let slots = Vec::from_iter(self.list_statuses().filter_map(|status| {
             let (offset, mark) = (status.unindexed_archive_offset.0?, status.applied?);
             let is_lost = self.checker.causes.has_damaged_index
+                && !erased_slots.contains(&status.id.slot)
                 && status.missing_replicas.is_empty()
                 && !self.has_intact_record(mark, offset);
             is_lost.then_some(status.id.slot)
         }));
-        for slot in slots {
+        for &slot in &slots {
             tracing::warn!(%slot, "the operator moves a data directory aside");
             self.checker.count_event("removed_unindexed_archives");
             self.erase_disk(NodeId::Replica(slot));
         }
+        erased_slots.extend(&slots);
+        !slots.is_empty()
     }
 
     /// Returns whether a replica that has applied `mark` has the record at `offset`.
@@ -95,6 +100,7 @@ impl World {
 
     /// Flips a bit of the archive's byte at `offset` on every replica. All must be running.
     pub fn damage_archive_byte(&mut self, offset: u64) {
+        self.checker.causes.has_damaged_segment = true;
         for replica in self.replicas.values_mut() {
             let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
             let segment_len = archive.get_segment_len();
@@ -121,36 +127,5 @@ impl World {
         replica.truth.is_corrupted = true;
         let position = SEGMENT_HEADER_LEN + offset % segment_len;
         file.expect("the segment exists").write_at(position, &records[source.clone()])
-    }
-
-    /// Returns whether every replica lacks the certificate, and the roots and a leaf hash of one slice, of
-    /// a tree of the main key, which then cannot sign (docs/storage.md).
-    pub(super) fn is_tree_record_lost(&self) -> bool {
-        let processes = self.replicas.values().filter_map(|replica| replica.process.as_ref());
-        let appliers = Vec::from_iter(processes.map(|process| &process.workers.applier));
-        let Some(state) = appliers.first().map(|applier| applier.get_state()) else { return false };
-        let Ok(key) = state.find_key(MAIN_KEY).map(|index| state.get_key(index)) else {
-            return false;
-        };
-        let readers = Vec::from_iter(appliers.iter().map(|it| it.get_archive().create_reader()));
-        let is_lost = |offset: u64| {
-            readers
-                .iter()
-                .all(|reader| reader.read_blob(offset).is_err_and(|error| error.is_corruption()))
-        };
-        let layout = key.get_layout();
-        let has_leaf_hashes = |tree: &Tree, slice_index| {
-            readers.iter().any(|reader| {
-                let subtrees = layout.locate_subtrees(slice_index);
-                layout
-                    .read_leaf_hashes(reader, &tree.slice_offsets, subtrees)
-                    .is_ok_and(|hashes| !hashes.is_empty())
-            })
-        };
-        key.trees.values().any(|tree| {
-            let mut slices = tree.slice_offsets.iter().zip(0..);
-            tree.certificate_offset.is_none_or(is_lost)
-                && slices.any(|(offset, index)| is_lost(*offset) && !has_leaf_hashes(tree, index))
-        })
     }
 }

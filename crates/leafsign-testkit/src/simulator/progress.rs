@@ -29,27 +29,21 @@ impl World {
     /// Ends the faults, and waits until every replica is ready and every signer signs.
     pub fn wait_for_recovery(&mut self) -> Result<(), Violation> {
         self.end_faults();
-        let deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
-        let mut remedy = Remedy::NoOperator;
+        let mut deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
+        let (mut remedy, mut erased_slots) = (Remedy::NoOperator, Vec::new());
         while !(self.are_all_replicas_ready()
             && self.is_move_finished()
             && self.can_all_signers_sign()?)
         {
-            if self.now_ms >= deadline_ms
-                && self.are_all_replicas_ready()
-                && self.is_move_finished()
-                && self.get_counters().contains_key("fault.DamageFile")
-                && self.is_tree_record_lost()
-            {
-                self.checker.count_event("exemption.TreeRecordLost");
-                break;
-            }
             ensure(self.now_ms < deadline_ms, Property::Progress, || {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
             })?;
             self.run_for(POLL_INTERVAL_MS)?;
             self.restart_excluded_builds();
-            self.remove_unindexed_archives();
+            // The recovery from these lost disks starts only now.
+            if self.remove_unindexed_archives(&mut erased_slots) {
+                deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
+            }
             self.repair_stores()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();
@@ -273,8 +267,11 @@ pub fn describe_status(status: &ReplicaStatus) -> String {
     let ReplicaStatus { id, role, readiness, .. } = status;
     let last_log = status.last_log.map_or("none".into(), |position| position.to_string());
     let applied_index = status.applied.map_or(0, |mark| mark.position.index);
+    let damage = status.damaged_archive_offset.map_or(String::new(), |offset| {
+        format!(", damaged at {offset}, unindexed at {:?}", status.unindexed_archive_offset.0)
+    });
     format!(
-        "{id} is {role:?} and {:.200}, log {last_log}, applied {applied_index}",
+        "{id} is {role:?} and {:.200}, log {last_log}, applied {applied_index}{damage}",
         format!("{readiness:?}")
     )
 }

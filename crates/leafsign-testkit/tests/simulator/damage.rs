@@ -214,12 +214,27 @@ fn signs_after_the_loss_of_any_two_kinds_of_records_of_a_tree() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a key cannot sign if no replica has a record of its tree")]
-fn known_issue_signs_after_the_loss_of_all_records_of_a_tree() {
+fn skips_only_the_unspent_leaves_of_trees_whose_records_are_all_lost() {
     assert_passes(&create_checkpointing_settings(), |world| {
-        let blob_kinds = [BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate];
-        let is_signed = try_sign_without(world, "h5w2/h5w2", &blob_kinds)?;
-        assert!(is_signed, "known issue: a key cannot sign if no replica has a record of its tree");
+        create_key(world, "other", "h10w2/h5w2")?;
+        let signed = world.create_sign_request("other");
+        sign(world, "other")?;
+        assert_signed(world, &signed)?;
+        world.run_for(2000)?;
+        // Only the first of the built trees have a certificate.
+        world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        let deadline_ms = world.now_ms + 60_000;
+        while !try_sign(world, 0, "other", 3000)? {
+            assert!(world.now_ms < deadline_ms, "{:?}", get_key_status(world, "other"));
+            world.run_for(500)?;
+        }
+        let status = get_key_status(world, "other")?;
+        eprintln!("XX {} {} {}", world.now_ms, status.spent, status.skipped);
+        assert!(status.skipped_by_faulty_tree > 32, "{status:?}");
+        let answer = world.call_signer(0, signed, 3000)?;
+        assert!(!matches!(answer, Some(Answer::Signature(..))), "the retry has a new leaf");
         Ok(())
     });
 }

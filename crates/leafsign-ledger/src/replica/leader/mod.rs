@@ -13,6 +13,7 @@ mod checkpoints;
 mod entry;
 mod leases;
 mod logins;
+mod lost_trees;
 mod maintenance;
 mod move_destination;
 mod operations;
@@ -47,6 +48,7 @@ use self::certification::Certification;
 use self::checkpoints::CheckpointSchedule;
 use self::entry::EntryBuilder;
 use self::leases::Leases;
+use self::lost_trees::LostTrees;
 use self::maintenance::KeySweep;
 use self::refusals::RecentRefusals;
 use self::reserving::Reserving;
@@ -113,6 +115,7 @@ pub struct Leader {
     last_refused_index: Option<u64>,
     leases: Leases,
     trees: TreeWork,
+    lost_trees: LostTrees,
     uploads: Uploads,
     rule_index: rule_index::RuleIndex,
     revocations: Revocations,
@@ -173,6 +176,7 @@ impl Leader {
             last_refused_index,
             leases: Leases::new(context.config.policy),
             trees: TreeWork::default(),
+            lost_trees: LostTrees::default(),
             uploads: Uploads::default(),
             rule_index: Default::default(),
             revocations: Revocations::default(),

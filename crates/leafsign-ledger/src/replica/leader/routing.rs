@@ -193,6 +193,11 @@ impl Leader {
                 trees::skip_leaves(entry, tree_id, leaves);
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
+            Request::ReportLostTree(tree_id) => {
+                let replica_count = context.config.replica_count;
+                self.lost_trees.record_report(entry, tree_id, origin.slot, replica_count);
+                entry.answer(origin, Answer::Operator(Ok(())));
+            }
             Request::RecordBackup { index, wall_time_ms } => {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
                 entry.answer(origin, Answer::Operator(Ok(())));

@@ -7,14 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::Slot;
 use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
+use leafsign_protocol::{Slot, TreeId};
 
 use crate::storage::{ScrubCursor, is_placeholder_frame};
 use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
 const MIN_STEP_BYTES: u64 = 1 << 20;
+/// Each check of a lost tree logs one report per replica.
+const TREE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct Scrub {
@@ -24,6 +26,7 @@ pub struct Scrub {
     request_counts: BTreeMap<u64, usize>,
     /// The first lost record without a placeholder, in the previous step and in the latest.
     unindexed_offsets: [Option<u64>; 2],
+    tree_check_times: BTreeMap<TreeId, Duration>,
     next_sequence: u64,
     /// Whether a task of the applier waits for a repair.
     is_applier_blocked: bool,
@@ -66,6 +69,7 @@ impl Scrub {
             step: Step::Waiting { until: now },
             request_counts: BTreeMap::new(),
             unindexed_offsets: [None; 2],
+            tree_check_times: BTreeMap::new(),
             next_sequence: entropy,
             is_applier_blocked: false,
         }
@@ -105,6 +109,20 @@ impl Scrub {
     pub fn list_lost_offsets(&self, sources: &[Slot]) -> Vec<u64> {
         let offsets = self.request_counts.keys().copied();
         offsets.filter(|offset| self.is_record_lost(*offset, sources)).collect()
+    }
+
+    /// Returns whether a record is damaged, and [`Self::is_record_lost`] holds for each that is.
+    pub fn has_only_lost_records(&self, sources: &[Slot]) -> bool {
+        !self.request_counts.is_empty()
+            && self.request_counts.keys().all(|offset| self.is_record_lost(*offset, sources))
+    }
+
+    /// Returns false if a check of `tree_id` has started within [`TREE_CHECK_INTERVAL`].
+    pub fn start_tree_check(&mut self, now: Duration, tree_id: TreeId) -> bool {
+        self.tree_check_times.retain(|_, started_at| now < *started_at + TREE_CHECK_INTERVAL);
+        let is_due = !self.tree_check_times.contains_key(&tree_id);
+        self.tree_check_times.entry(tree_id).or_insert(now);
+        is_due
     }
 
     pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {

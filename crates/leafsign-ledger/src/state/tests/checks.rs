@@ -320,3 +320,24 @@ fn archives_only_trees_below_the_frontier_and_still_finds_them() {
     assert_eq!(read_trees(&fixture), expected);
     assert_eq!(fixture.sign_one("a", Verdict::Bind(0)), Ok(0));
 }
+
+#[test]
+fn tree_skip_keeps_bindings_and_uses_up_pacing() {
+    let mut fixture = Fixture::new("h5w8/h5w8", 100);
+    fixture.apply_valid([Decision::RaiseVersion { cluster_version: CLUSTER_VERSION }]);
+    fixture.open_session(1);
+    fixture.certify_trees(70);
+    fixture.apply_valid([create_lease(0..8)]);
+    assert_eq!(fixture.sign_one("a", Verdict::Bind(0)), Ok(0));
+    fixture.assert_refused([create_tree_skip(1)]);
+    let get_paced_end = |fixture: &Fixture| {
+        fixture.get_key().leaves.get_paced_end(fixture.state.header.clock.elapsed_us)
+    };
+    let paced_end = get_paced_end(&fixture);
+    fixture.apply_valid([create_tree_skip(0)]);
+    fixture.assert_refused([create_tree_skip(0)]);
+    let leaves = &fixture.get_key().leaves;
+    assert_eq!((leaves.spent, leaves.leased, leaves.skipped_by_faulty_tree), (1, 0, 31));
+    assert_eq!(get_paced_end(&fixture), paced_end);
+    assert_eq!(fixture.sign_one("a", Verdict::Replay), Ok(0));
+}

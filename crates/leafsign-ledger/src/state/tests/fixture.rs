@@ -298,6 +298,10 @@ pub fn create_certificate(tree_index: u32) -> Decision {
     }
 }
 
+pub fn create_tree_skip(tree_index: u32) -> Decision {
+    Decision::SkipTree { key_index: KEY, tree_index, description: "skip".into() }
+}
+
 pub fn create_faulty_skip(leaves: Range<u64>) -> Decision {
     Decision::SkipLeaves { key_index: KEY, leaves, description: "skip".into() }
 }

@@ -207,6 +207,7 @@ fn create_log() -> Vec<Entry> {
     let answer = Answer::Admin { operation_id: 1, result, is_protective: false };
     fixture.apply_valid([Decision::Answer { origin: ORIGIN, answer }]);
     fixture.start_epoch(fixture.create_epoch_start(EpochCause::Automatic, vec![70]));
+    fixture.apply_valid([create_tree_skip(2)]);
     let seal = Seal::MissingMark(fixture.get_mark());
     fixture.apply_valid([Decision::Seal {
         seal,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_ledger::state::EXTENSION_4_VERSION;
+use leafsign_ledger::state::{Decision, EXTENSION_4_VERSION};
 use leafsign_lms::{HssPublicKey, HssSignature, SignError, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::signer::SignRequest;
@@ -265,10 +265,15 @@ impl Checker {
             self.count_event("exemption.AlteredCountersBeforeVersion4");
         }
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
+        let has_lost_tree = || {
+            let mut decisions = self.history.list_decisions_backward(observation.mark);
+            self.causes.has_damaged_segment
+                && decisions.any(|(_, decision)| matches!(decision, Decision::SkipTree { .. }))
+        };
         let is_correct = spent + skipped + leased + remaining == capacity
             && spent + skipped_by_restore >= used_count
             && (has_cold_start || skipped_by_restore == 0)
-            && (self.causes.has_faulty_builder || skipped_by_faulty_tree == 0)
+            && (self.causes.has_faulty_builder || skipped_by_faulty_tree == 0 || has_lost_tree())
             && (self.causes.has_altered_state
                 || skipped == skipped_by_restore + skipped_by_faulty_tree);
         ensure(is_correct, Property::Accounting, || {

@@ -81,6 +81,7 @@ pub struct Causes {
     pub has_altered_state: bool,
     /// A run or the tail index of an archive was damaged.
     pub has_damaged_index: bool,
+    pub has_damaged_segment: bool,
     pub has_damaged_stores: bool,
     /// More than one store was damaged, or the only one, or one was rolled back.
     pub has_damaged_majority: bool,

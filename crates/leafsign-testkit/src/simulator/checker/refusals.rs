@@ -15,7 +15,9 @@ impl Checker {
         let key = (0..).map(KeyIndex).zip(keys).find(|(_, key)| key.name == key_name);
         key.is_some_and(|(key_index, key)| match code {
             ErrorCode::KeyFrozen => self.has_freeze_with_cause(last, key_index, key),
-            ErrorCode::KeyExhausted => self.count_used_leaves(last, key_index) == key.capacity,
+            ErrorCode::KeyExhausted => {
+                self.count_used_leaves(last, key_index, key.tree_len) == key.capacity
+            }
             _ => false,
         })
     }
@@ -44,7 +46,7 @@ impl Checker {
     }
 
     /// Counts the leaves that the history of `last` has bound or skipped.
-    fn count_used_leaves(&self, last: Mark, index: KeyIndex) -> u64 {
+    fn count_used_leaves(&self, last: Mark, index: KeyIndex, tree_len: u64) -> u64 {
         let mut used_leaves = BTreeSet::new();
         for (_, decision) in self.history.list_decisions_backward(last) {
             match decision {
@@ -53,6 +55,10 @@ impl Checker {
                 }
                 Decision::SkipLeaves { key_index, leaves, .. } if *key_index == index => {
                     used_leaves.extend(leaves.clone())
+                }
+                Decision::SkipTree { key_index, tree_index, .. } if *key_index == index => {
+                    let first_leaf = u64::from(*tree_index) * tree_len;
+                    used_leaves.extend(first_leaf..first_leaf + tree_len)
                 }
                 Decision::Sign(batch) => {
                     for item in batch.items.iter().filter(|item| item.key_index == index) {

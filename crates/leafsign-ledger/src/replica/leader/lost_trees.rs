@@ -1,0 +1,58 @@
+//! Skips a lower tree whose root every replica has lost.
+//!
+//! Its top leaf may have signed a faulty builder's root, so the tree is never built again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leafsign_protocol::{Slot, TreeId};
+
+use super::entry::EntryBuilder;
+use crate::state::Decision;
+
+/// Each replica must report trees of a key for this long, in which replicas that lack different
+/// records repair each other.
+const MIN_LOSS_DURATION: Duration = Duration::from_secs(5);
+/// A replica's reports no longer count if it sends none for this long.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct LostTrees {
+    /// The times of each replica's first report of the tree's key, and of its latest report of the tree.
+    report_times: BTreeMap<(TreeId, Slot), (Duration, Duration)>,
+}
+
+impl LostTrees {
+    /// Skips `tree_id` once each of the `replica_count` replicas has reported it for long enough.
+    pub fn record_report(
+        &mut self,
+        entry: &mut EntryBuilder,
+        tree_id @ TreeId { key_id, tree_index }: TreeId,
+        slot: Slot,
+        replica_count: u8,
+    ) {
+        let now = entry.get_now().monotonic;
+        self.report_times.retain(|_, (_, latest)| now < *latest + REPORT_TIMEOUT);
+        let key_reports = self
+            .report_times
+            .iter()
+            .filter(|((id, origin), _)| id.key_id == key_id && *origin == slot);
+        let first = key_reports.map(|(_, (first, _))| *first).min().unwrap_or(now);
+        self.report_times.insert((tree_id, slot), (first, now));
+        let is_lost = (0..replica_count).all(|slot| {
+            let times = self.report_times.get(&(tree_id, Slot(slot)));
+            times.is_some_and(|(first, latest)| *latest >= *first + MIN_LOSS_DURATION)
+        });
+        let Some(&key_index) = entry.get_state().key_ids.get(&key_id) else { return };
+        let key = entry.get_state().get_key(key_index);
+        if is_lost && key.can_skip_tree(tree_index) {
+            let description = format!(
+                "skip the unspent leaves in {:?} of key {}: no replica has the records of their tree",
+                key.get_tree_leaves(tree_index),
+                key.identity.name
+            );
+            tracing::error!("{description}");
+            entry.decide(Decision::SkipTree { key_index, tree_index, description });
+        }
+    }
+}
