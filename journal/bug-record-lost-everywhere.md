@@ -12,6 +12,9 @@ Model-made tests found these cases on real processes: the first two in release 0
 | `audit export` over a lost record reported a timeout. | The replica declined the search without a cause. |
 | The first batch that retried lost bindings took 33 s. | A record counted as lost only after one more request, of which each second had one. |
 | In the simulator, seed 2127 at commit 449d324, four replicas repeated their copy for ever. | Their archives ended inside a placeholder of the only source, which replaced several records. |
+| In about 1 of 34,000 simulator seeds, nothing signed, and no status named a remedy. | The only copy had lost a record and its index, so it made no placeholder. |
+| In a model-made scenario, a key stopped at a lower tree without a certificate, roots and leaf hashes. | Nothing skipped that tree. |
+| In the simulator, with frequent damage, a correct signer went out of service. | Leaf hashes from the seed contradicted a faulty builder's root, so it disputed a correct leaf. |
 
 The simulator hid the first case: its operator erased such disks.
 
@@ -26,14 +29,23 @@ A copy whose chunks are invalid asks for verified records, and gets the rest of 
 
 A backup stores placeholders, lists them in its manifest, says so, and asks for their records in every run.
 
-Damaged leaf hashes are computed from the seed, and subtree roots from the stored leaf hashes. A certificate is signed again only over such roots, which gives the same bytes.
+Damaged leaf hashes are computed from the seed, and sent only if they match their committed root. Subtree roots are computed from the stored leaf hashes. A certificate is signed again only over such roots, which gives the same bytes.
 Roots from the seed are used only if they match the certificate or the public key.
+
+A lost record without a placeholder makes the replica save the index that it has in memory. If the next scrub step still makes none, the status has `unindexed_archive_offset`.
+`cluster status` then advises, before any seal, to move that directory aside and to restore a backup. The simulated operator does so once per replica, and only if
+an index file was damaged and no replica that has applied as much has the record. The recovery's timeout starts again then.
+
+A replica that cannot read a lower tree, and awaits no repair, makes all replicas read it. Once each has reported that tree, and lost trees of its key for 5 s, the leader decides `SkipTree`.
+That skips only unspent leaves, and withdraws them from the pacing, so a skip by time still covers every later lease and certificate. The exemption `TreeRecordLost` is gone;
+a recovery may instead take longer by the time that `max_rate` needs for the skipped trees.
 
 ## Rejected
 
 - **Skip the record.** The copy would treat its retry as new, and spend a second leaf.
 - **Overwrite the damaged bytes.** A read can fail only for a while, and a write to part of a bad sector fails.
 - **Sign a lost certificate again, over roots from the seed.** If a builder was faulty, the top leaf would sign two roots.
+- **Skip a lost tree as a faulty one.** The retries of its signed requests would get new leaves.
 
 ## Cost
 
@@ -42,12 +54,12 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
 
 ## What is left
 
-- A key stops at a lower tree without a certificate whose roots and leaf hashes are lost; trees above height 15 store no leaf hashes. Skipping that tree was not tried.
-  The simulator counts that as `TreeRecordLost`, and still requires every replica to be ready.
+- Requests that are bound in a lost tree get no signature, including those bound just before its skip. No replica can tell a history that certified the seed's root from one that certified a faulty builder's.
+- The skip needs every replica and cluster version 4.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.
-- If the record's index is lost too, no placeholder is made, as any request could be in it.
+- If the record's index is lost too, no placeholder is made, as any request could be in it. Even keys that are newer than the record wait for the restore.
 
 ## Tests
 
-`storage/tests/archive/placeholders.rs`, the simulator's `damage.rs`, `finds_all_lost_records_in_one_step`, and the tests of `cluster/archive.rs` with `no_replica_has` in their names.
+`storage/tests/archive/placeholders.rs`, the simulator's `damage.rs`, `finds_all_lost_records_in_one_step`, `tree_skip_keeps_bindings_and_uses_up_pacing`, `names_the_remedy_for_a_record_that_is_lost_with_its_index`, and the tests of `cluster/archive.rs` with `no_replica_has` in their names.

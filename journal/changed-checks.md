@@ -10,7 +10,7 @@ between release 0.3.0 (00a21e5) and commit 74ac50d, including the known issues t
 |---|---|---|
 | Simulator: `--nothing-lost` during the wait for a confirmation | A wait that never ends after any copied, emptied, damaged or altered replica. 2,460 seeds never needed that. | Only a lost or unpromoted head allows it. |
 | Simulator: the cause of a seal | One cut link excused that wait for the rest of the run. | Only a fault of a store or a lossy network does, until one store timeout after its end. |
-| Simulator: `TreeRecordLost` | A summary that the product itself corrupts on every replica. | It needs a randomly damaged file. |
+| Simulator: `TreeRecordLost` | A summary that the product itself corrupts on every replica. | It needs a randomly damaged file. It is [removed](bug-record-lost-everywhere.md#fix). |
 | Simulator: schedule | Rollbacks of one store took an eighth of the seeds with copies. | 460 seeds instead of 400. |
 | `unhealthy_leaders.rs` | A failure in the first seconds: the faults began after 4 s, not 1 s. | 1 s. |
 | `never_answers_wrongly_and_heals_completely` | The test itself cut off the bytes beyond the archive's end. | A start of the archive must do so. |

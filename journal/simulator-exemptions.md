@@ -13,7 +13,6 @@ A seed passes despite everything on this page. An exemption should cover only th
 | `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
 | `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, a client's request, or a restore of data from before version 4 that lost a key. Every signer must sign with a new key instead. |
 | `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf. Each skip has an upper bound, that by time too. |
-| `TreeRecordLost` | A recovery after which the main key does not sign | A random file was damaged, every replica is ready, and one tree of that key has on none a certificate, nor its roots or leaf hashes. |
 
 `limit.UnreportedStoreRollback` counts the forks and the cold starts that lose such a branch.
 

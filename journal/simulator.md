@@ -211,7 +211,7 @@ The last 14,000 focused seeds, on 6adeaa4, had no failure.
 | 1 | [A refused update was applied later](bug-altered-counters.md#the-check-of-the-counters-dropped-a-refusals-outcome). | Fixed |
 | 2 | [No leader was elected](bug-slow-stores.md#a-shorter-logs-campaigns-blocked-the-highest-log). | Fixed |
 | 10 | [The checker or the simulated operator was wrong](simulator-exemptions.md#changes-since-030). | Corrected |
-| 17 | The only copy of a record was damaged. | Four occurred with the [fixes for lost records](bug-record-lost-everywhere.md). If applying waits for that record, nothing signs, and no status names a remedy. |
+| 17 | The only copy of a record was damaged. | Four occurred with the [fixes for lost records](bug-record-lost-everywhere.md). If its index is lost too, nothing signs; the status now names the remedy. |
 
 ## The first simulator
 This section describes the simulator of release 0.1.0, which ran the Raft library on paused tokio runtimes.

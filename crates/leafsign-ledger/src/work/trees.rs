@@ -94,8 +94,8 @@ impl Applier {
         self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
             let leaf_hashes = match tree.read_leaf_hashes(context, subtrees.clone()) {
-                Err(StorageError::DamagedRecord { .. }) => {
-                    tree.compute_leaf_hashes(context, subtrees)?
+                Err(error @ StorageError::DamagedRecord { .. }) => {
+                    tree.compute_leaf_hashes(context, subtrees)?.ok_or(error)?
                 }
                 result => result?,
             };
@@ -278,19 +278,27 @@ impl StoredTree {
         layout.read_leaf_hashes(&context.get_archive(), &self.tree.slice_offsets, subtrees)
     }
 
-    /// Returns what [`Self::read_leaf_hashes`] would, unless a builder was faulty.
+    /// Returns what [`Self::read_leaf_hashes`] would, or `None` if a builder was faulty. The signer
+    /// would dispute those hashes, and be blamed if its own leaf was built correctly.
     fn compute_leaf_hashes(
         &self,
         context: &JobContext,
         subtrees: Range<u32>,
-    ) -> Result<Vec<u8>, ReplicaError> {
-        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        let material = self.read_material(context)?;
+        let secret = TreeSecret::from(&material.seed);
+        let roots = material.summary_nodes.chunks(secret.params().hash().output_len());
         let slice_len = SliceLayout(secret.params()).get_subtrees_per_slice();
         let end = subtrees.end.min((subtrees.start / slice_len + 1) * slice_len);
-        let compute_subtree = |index| Subtree::compute(&secret, index, Checkpoints::None);
-        Ok((subtrees.start..end)
-            .flat_map(|index| compute_subtree(index).leaf_hashes().to_vec())
-            .collect())
+        let mut leaf_hashes = Vec::new();
+        for (index, root) in (subtrees.start..end).zip(roots.skip(subtrees.start as usize)) {
+            let subtree = Subtree::compute(&secret, index, Checkpoints::None);
+            if subtree.root() != root {
+                return Ok(None);
+            }
+            leaf_hashes.extend(subtree.leaf_hashes());
+        }
+        Ok(Some(leaf_hashes))
     }
 
     fn read_material(&self, context: &JobContext) -> Result<TreeMaterial, ReplicaError> {

@@ -79,6 +79,15 @@ impl World {
 
     /// Flips a bit of each blob of `blob_kinds` on every replica. All must be running and intact.
     pub fn damage_blobs(&mut self, blob_kinds: &[BlobKind]) -> Result<(), StorageError> {
+        self.damage_replica_blobs(&self.list_slots(), blob_kinds)
+    }
+
+    /// As [`Self::damage_blobs`], but only on the replicas of `slots`.
+    pub fn damage_replica_blobs(
+        &mut self,
+        slots: &[Slot],
+        blob_kinds: &[BlobKind],
+    ) -> Result<(), StorageError> {
         let process = self.replicas.values().next().and_then(|replica| replica.process.as_ref());
         let archive = process.expect("it runs").workers.applier.get_archive();
         let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
@@ -86,7 +95,7 @@ impl World {
             if let (range, Record::Blob { kind, .. }) = item?
                 && blob_kinds.iter().any(|blob_kind| kind == *blob_kind as u8)
             {
-                self.damage_archive_byte(range.start as u64);
+                self.flip_archive_bit(slots, range.start as u64);
             }
         }
         Ok(())
@@ -100,8 +109,12 @@ impl World {
 
     /// Flips a bit of the archive's byte at `offset` on every replica. All must be running.
     pub fn damage_archive_byte(&mut self, offset: u64) {
+        self.flip_archive_bit(&self.list_slots(), offset);
+    }
+
+    fn flip_archive_bit(&mut self, slots: &[Slot], offset: u64) {
         self.checker.causes.has_damaged_segment = true;
-        for replica in self.replicas.values_mut() {
+        for replica in self.replicas.values_mut().filter(|replica| slots.contains(&replica.slot)) {
             let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
             let segment_len = archive.get_segment_len();
             let name = Archive::format_segment_name(offset / segment_len);

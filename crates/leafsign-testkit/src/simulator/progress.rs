@@ -35,15 +35,17 @@ impl World {
             && self.is_move_finished()
             && self.can_all_signers_sign()?)
         {
-            ensure(self.now_ms < deadline_ms, Property::Progress, || {
-                format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
-            })?;
-            self.run_for(POLL_INTERVAL_MS)?;
-            self.restart_excluded_builds();
             // The recovery from these lost disks starts only now.
             if self.remove_unindexed_archives(&mut erased_slots) {
                 deadline_ms = self.now_ms + RECOVERY_TIMEOUT_MS;
             }
+            let is_in_time = self.now_ms < deadline_ms
+                || self.now_ms < deadline_ms + self.checker.compute_skip_delay_ms(MAIN_KEY);
+            ensure(is_in_time, Property::Progress, || {
+                format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
+            })?;
+            self.run_for(POLL_INTERVAL_MS)?;
+            self.restart_excluded_builds();
             self.repair_stores()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();

@@ -28,6 +28,7 @@ pub struct Settings {
     pub follower_commit: bool,
     pub timing: Timing,
     pub log_retention_len: u64,
+    pub min_free_bytes: u64,
     pub log_segment_len: u64,
     pub min_lease_len: u64,
     /// Simulated time between two exchanges of frames; also the lowest latency of a link.
@@ -86,6 +87,7 @@ impl Settings {
                 ..Timing::default()
             },
             log_retention_len: choose(rng, &[0, 2 << 10, 1 << 20]),
+            min_free_bytes: 0,
             log_segment_len: choose(rng, &[2 << 10, 16 << 10]),
             min_lease_len: choose(rng, &[0, 0, 16]),
             step_ms: choose(rng, &[2, 5, 5, 8]),
@@ -130,7 +132,8 @@ impl Settings {
             .collect();
         config.follower_commit = self.follower_commit;
         // The simulated disks are small, and a full one must stop its replica.
-        (config.log_retention_len, config.min_free_bytes) = (self.log_retention_len, 0);
+        (config.log_retention_len, config.min_free_bytes) =
+            (self.log_retention_len, self.min_free_bytes);
         config.storage = self.create_storage_options();
         config
     }

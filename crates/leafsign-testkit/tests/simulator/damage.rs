@@ -169,8 +169,9 @@ fn signs_with_leaf_hashes_that_no_replica_has() {
     });
 }
 
-/// Returns whether a key with `params` still signs after every replica has lost its blobs of `blob_kinds`.
-fn try_sign_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome<bool> {
+/// Asserts that a key with `params` still signs after every replica has lost its blobs of `blob_kinds`.
+fn assert_signs_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome {
+    let [request] = sign_requests(world)?;
     create_key(world, "other", params)?;
     // The first request certifies a tree.
     sign(world, "other")?;
@@ -178,12 +179,7 @@ fn try_sign_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) ->
     world.damage_blobs(blob_kinds).unwrap();
     kill(world, vec![NodeId::Signer(0)], 100);
     world.run_for(2000)?;
-    try_sign(world, 0, "other", 10_000)
-}
-
-fn assert_signs_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome {
-    let [request] = sign_requests(world)?;
-    assert!(try_sign_without(world, params, blob_kinds)?, "{params} needs {blob_kinds:?}");
+    assert!(try_sign(world, 0, "other", 10_000)?, "{params} needs {blob_kinds:?}");
     assert_signed(world, &request)
 }
 
@@ -231,11 +227,52 @@ fn skips_only_the_unspent_leaves_of_trees_whose_records_are_all_lost() {
             world.run_for(500)?;
         }
         let status = get_key_status(world, "other")?;
-        eprintln!("XX {} {} {}", world.now_ms, status.spent, status.skipped);
         assert!(status.skipped_by_faulty_tree > 32, "{status:?}");
         let answer = world.call_signer(0, signed, 3000)?;
         assert!(!matches!(answer, Some(Answer::Signature(..))), "the retry has a new leaf");
         Ok(())
+    });
+}
+
+#[test]
+fn skips_no_tree_that_an_absent_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        create_key(world, "other", "h5w2/h5w2")?;
+        sign(world, "other")?;
+        world.run_for(2000)?;
+        let slots = rank_slots(world);
+        let blob_kinds = [BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate];
+        world.damage_replica_blobs(&slots[..2], &blob_kinds).unwrap();
+        isolate(world, vec![NodeId::Replica(slots[2])], OBSERVATION_MS);
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        assert!(!try_sign(world, 0, "other", 10_000)?);
+        assert!(!try_sign(world, 0, "other", 10_000)?);
+        world.wait_for_recovery()?;
+        sign(world, "other")?;
+        assert_eq!(get_key_status(world, "other")?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_a_signer_in_service_if_leaf_hashes_of_a_faulty_tree_are_damaged() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        choose_home(world, 0)?;
+        world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+        create_key(world, "other", "h5w2/h5w2")?;
+        world.run_for(4000)?;
+        world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
+        let leader = rank_slots(world)[0];
+        // The ledger builds the first tree itself.
+        (0..20).try_for_each(|_| sign(world, "other"))?;
+        world.damage_replica_blobs(&[leader], &[BlobKind::Leaves]).unwrap();
+        for _ in 0..200 {
+            let request = world.create_sign_request("other");
+            world.send_request(0, request);
+        }
+        world.run_for(5000)?;
+        sign(world, MAIN_KEY)
     });
 }
 

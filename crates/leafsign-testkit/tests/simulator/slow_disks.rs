@@ -3,7 +3,7 @@
 use leafsign_ledger::Policy;
 use leafsign_protocol::Slot;
 use leafsign_testkit::simulator::{
-    Build, Fault, NodeId, Settings, StoreDegradation, World, run_scenario,
+    Build, Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
 };
 
 use crate::script::*;
@@ -98,6 +98,30 @@ fn refused_requests_fill_no_disk_between_two_timed_checkpoints() {
         }
         run_load(world, 2000, 10_000)?;
         assert_eq!(world.list_exit_errors(), []);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: refused requests grow a full ledger")]
+fn known_issue_refused_requests_do_not_grow_a_full_ledger() {
+    assert_passes(&Settings { min_free_bytes: 512 << 20, ..create_settings() }, |world| {
+        sign(world, MAIN_KEY)?;
+        for slot in world.list_slots() {
+            world.inject_fault(Fault::FillDisk { slot, free_len: 256 << 20 });
+        }
+        world.run_for(20_000)?;
+        let slot = world.list_slots()[0];
+        let initial_len = world.get_archive_len(slot);
+        // The archive gets the hashes of 4,096 entries at once, which takes an idle ledger hours.
+        for _ in 0..4200 {
+            assert!(!try_sign(world, 0, MAIN_KEY, 1000)?, "the ledger is not full");
+        }
+        let added_len = world.get_archive_len(slot) - initial_len;
+        assert!(
+            added_len == 0,
+            "known issue: refused requests grow a full ledger, by {added_len} bytes"
+        );
         Ok(())
     });
 }

@@ -258,27 +258,6 @@ fn a_full_ledger_answers_only_retries() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: refused requests grow the archive of a full ledger")]
-fn known_issue_refused_requests_do_not_grow_a_full_ledger() {
-    let [idle_len, loaded_len] = [false, true].map(|has_requests| {
-        let mut harness = Harness::new("h10w8", 1, Policy::default());
-        for id in 0..1100 {
-            harness.advance_time(100);
-            harness.leader.is_ledger_full = true;
-            if has_requests {
-                assert_eq!(harness.sign_batch(1, ADMIN_TOKEN, [id]), [Err(Refusal::LedgerFull)]);
-            }
-        }
-        harness.applied.archive.len()
-    });
-    eprintln!("XX {idle_len} {loaded_len}");
-    assert!(
-        loaded_len <= idle_len,
-        "known issue: refused requests grow the archive of a full ledger"
-    );
-}
-
-#[test]
 fn logs_no_annotation_of_a_request_that_spends_no_leaf() {
     let mut harness = Harness::new("h5w8", 1000, Policy::default());
     let mut measure_entry = |ids: std::ops::Range<u64>| {

@@ -22,6 +22,18 @@ impl Checker {
         })
     }
 
+    /// Returns the time that the key's `max_rate` needs for the trees that it has skipped as lost.
+    pub fn compute_skip_delay_ms(&self, key_name: &str) -> u64 {
+        let Some(last) = self.last_commit else { return 0 };
+        let public_keys = &self.history.get_outline(last).public_keys;
+        let delays_ms = self.history.list_decisions_backward(last).filter_map(|(_, decision)| {
+            let Decision::SkipTree { key_index, .. } = decision else { return None };
+            let key = &self.keys[public_keys.get(key_index.0 as usize)?];
+            (key.name == key_name).then(|| 1000 * key.tree_len / key.max_rate)
+        });
+        delays_ms.sum()
+    }
+
     fn has_freeze_with_cause(&self, last: Mark, index: KeyIndex, key: &KeyRecord) -> bool {
         let mut decisions = self.history.list_decisions_backward(last);
         let last_change = decisions.find_map(|(entry, decision)| match decision {
