@@ -49,7 +49,7 @@ The simulator's operator no longer erases a damaged last copy. So at commit 449d
 
 ## The changes after 74ac50d
 
-Another model made this review, up to commit aa5c36d, and wrote none of the changes. Each restored check passes; the other verdicts rest on reading unless they name a run.
+Another model made this review, up to commit adafe44, and wrote none of the changes. Each restored check passes; the other verdicts rest on reading unless they name a run.
 
 | loosened check | what it could hide | now |
 |---|---|---|
@@ -69,6 +69,8 @@ Another model made this review, up to commit aa5c36d, and wrote none of the chan
 | `record_write.rs`, the records model, `stall_fill`, `move_continues_after_a_crash_*` | A fill now ends at a majority, and creates no lost record. `FillsLostRecord` replaces two mutants of the deleted mechanism, from the same prefix and with the same property. The deep searches were not repeated here. |
 | Simulator: the wait for a lost mark (ce32d71, abb9fde) | H4 and H10. It needs a mark that the highest log lacks, a lost or damaged disk of that slot, and the reported wait. |
 | Simulator: the operator's other corrections, and the calls' times | They follow the manual and the client; [the list](simulator-exemptions.md) has each. The upgrade before a recovery trusts the refusal's advice. |
+| Simulator: the operator erases a disk again | It is the advised remedy for a known issue. The simulator itself reads that no replica has the record, and allows it once per replica. |
+| Simulator: `SkipTree` replaces `TreeRecordLost` | The key must now sign again. Random seeds accept the skip after any damaged segment, so only `skips_no_tree_that_an_absent_replica_has` shows that it is needed. |
 | The frozen signer | It skips the wait only for a freeze that it discards. One freeze must still hold 50,000 leaves, and others must spend some. |
 | `known_issue_partly_upgraded_cluster_signs_only_after_a_store_write` | The same assertion must hold for 1,000 requests instead of 50. |
 | `cold_start_of_older_data_*`, `waits_for_the_absent_replica_after_a_rollback_*` | The first needs the new build, and tests the refusal beside an old one. In the second H13 keeps version 3, and the mutant is still caught. |

@@ -18,14 +18,14 @@ A seed passes despite everything on this page. An exemption should cover only th
 
 ## What the operator may do
 
-After the faults, every replica must be ready and every signer must sign within 45 s. `recovery.*` counts the most that the operator was allowed to do about the last seal:
+After the faults, every replica must be ready and every signer must sign within 45 s, plus the time that `max_rate` needs for the main key's lost trees. `recovery.*` counts the most that the operator was allowed to do about the last seal:
 
 | remedy | allowed if |
 |---|---|
 | `recover --nothing-lost`, or a refill of emptied stores | No process has survived; the switch to heads is unfinished; or the status reports the wait for a confirmation, and a head is lost, is not promoted, or has a mark that no log passes, after its replica's disk was lost or damaged. |
 | `recover --restored` | A rolled-back disk has not been ready since; no log has the last commit; no majority has an intact disk and its head; a branch or a seal is not restored yet; a restore is unfinished; a false refill has claimed a head; a replica was copied, and no log passes most marks; or a store was rolled back, or more than one or the only one was damaged. |
 
-During the faults the operator answers any seal. If the stores stay intact, three of four answers are random. The operator also rescues a run as follows, and never erases a damaged disk for its damage:
+During the faults the operator answers any seal. If the stores stay intact, three of four answers are random. The operator also rescues a run as follows:
 
 | action | when | counter |
 |---|---|---|
@@ -40,6 +40,7 @@ During the faults the operator answers any seal. If the stores stay intact, thre
 | Repeats a move | It is unfinished. | |
 | Empties a move's destination | The faults have ended, and the move is refused because another history has used it. | `emptied_destinations` |
 | Restarts a process of 0.3.0 with the current build | The faults have ended, no replica is ready, and a head excludes that release (H13), after a revert past that replica's upgrade or once an entry has version 4. | `restarted_old_builds` |
+| Erases a replica's disk, once; the 45 s start again | It reports a record that is lost with its index, an index file was damaged, and no replica that has applied as much has the record. | `removed_unindexed_archives` |
 | Restarts a replica | It has exited, or its disk still fails when the faults end. One that exits for its version gets the current build. | `replica_stopped_by_*` |
 
 No random fault loses a disk or a store while a command with a true assertion runs. When the faults end, copies and clones stop, and all clocks are corrected.
@@ -60,6 +61,7 @@ None of these accepts a reused leaf or a changed retry.
 | A restart beside a partition, a restart of a majority, or damaged stores | A reported seal; the remedy is still checked. | The run's end |
 | A rollback, a copy or a restore | A logged seal. It may freeze keys only after stores were damaged as above. | The run's end |
 | Altered memory | Refused decisions, the leaves that they skip, and an exit by the counters' assertion or for divergence | The run's end |
+| A damaged archive segment | `skipped_by_faulty_tree`, in a history with a `SkipTree` | The run's end |
 | A wrong tree job | Withheld signatures, and `skipped_by_faulty_tree` | The run's end |
 
 ## Changes since 0.3.0
