@@ -397,6 +397,10 @@ impl Stores {
         found.map(|(_, record)| record)
     }
 
+    pub fn list_record_objects(&self) -> impl Iterator<Item = &Object> {
+        self.records.list_objects(&self.objects).map(|(_, object)| object)
+    }
+
     /// Returns where the latest record has this slot's head, or else the configuration.
     fn find_recorded_address(&self) -> ObjectAddress {
         let sets = self.replaced_records.iter().chain([&self.records]);

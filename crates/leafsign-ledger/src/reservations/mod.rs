@@ -52,5 +52,5 @@ pub use self::placement::{
 pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
-pub use self::retirement::Retirement;
+pub use self::retirement::{Retirement, RetirementContext};
 pub use self::store_id::{compute_store_id, compute_store_ids};

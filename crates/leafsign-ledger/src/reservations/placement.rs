@@ -46,7 +46,7 @@ pub enum MoveStep {
 pub struct StoreCommandState {
     /// A command names this count, so a copy of an answered one is refused.
     pub answered_count: u64,
-    /// The stores that a cold start or a move with `--stores-lost` has left, and whose record does not say so yet.
+    /// The stores that a history has left, and whose record does not say so yet.
     pub unretired_urls: Vec<String>,
 }
 
@@ -56,6 +56,11 @@ impl StoreCommandState {
         let StoreLayout { record_urls, head_urls } = &placement.layout;
         let abandoned = placement.pending_move.iter().flat_map(|it| &it.destination.record_urls);
         self.unretired_urls.extend(record_urls.iter().chain(head_urls).chain(abandoned).cloned());
+    }
+
+    /// Returns the [`Record::known_urls`] of a write to the stores of `layout`.
+    pub fn list_known_urls(&self, layout: &StoreLayout) -> Vec<String> {
+        [&self.unretired_urls[..], &layout.record_urls].concat()
     }
 
     /// Removes duplicates, and the stores in which `layout` has its records.
@@ -69,7 +74,7 @@ impl StorePlacement {
     /// Returns `stored` as a *placeholder*, which belongs to no set, and whose ceilings may be stale.
     /// It sends a restore to these stores, and shows that its own store has held no later record.
     pub fn create_placeholder(&self, stored: &Record, owner: Epoch) -> Record {
-        Record {
+        let mut placeholder = Record {
             owner,
             store_ids: Default::default(),
             generation: self.generation,
@@ -77,7 +82,9 @@ impl StorePlacement {
             head_urls: self.layout.head_urls.clone(),
             is_format_1: false,
             ..stored.clone()
-        }
+        };
+        placeholder.merge_urls(stored, &Default::default());
+        placeholder
     }
 
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.

@@ -3,7 +3,7 @@
 //! Each part ends with an HMAC of everything before, so release 0.2.0, which reads the header alone,
 //! names the version that it does not support. Its format 1 has only ceilings after the header.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use super::envelope::{
     FormatError, TAG_BYTES, append_tag, split_version, start_object, verify_tag,
 };
 use super::lineage::Lineage;
+use super::store_id::compute_store_id;
 
 const HEADER_BYTES: usize = 640;
 
@@ -60,6 +61,9 @@ pub struct Record {
     /// The values that `pending_restore` has had since a leader last wrote the record. Appended too.
     #[serde(skip)]
     pub earlier_pending_restores: Vec<Epoch>,
+    /// The stores that may hold a valid record: this set, and the unretired ones (S9). Appended too.
+    #[serde(skip)]
+    pub known_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -125,6 +129,24 @@ impl Record {
         self.earlier_pending_restores.iter().copied().chain(self.pending_restore)
     }
 
+    /// Returns the URL of every store that it names. Release 0.3.0 writes no `known_urls`.
+    pub fn list_urls(&self) -> impl Iterator<Item = &String> {
+        self.head_urls.iter().chain(self.successor_urls.iter().flatten()).chain(&self.known_urls)
+    }
+
+    /// Adds the stores that `replaced` names to `known_urls`, except for `retired_ids`. Every write
+    /// needs this, since `replaced` may be the only object that names a store.
+    pub fn merge_urls(&mut self, replaced: &Self, retired_ids: &BTreeSet<u64>) {
+        if self.is_format_1 {
+            return self.known_urls.clear();
+        }
+        let create_entry = |url: &String| (compute_store_id(url), url.clone());
+        let mut urls = BTreeMap::from_iter(replaced.list_urls().map(create_entry));
+        urls.retain(|id, _| replaced.origin == self.origin && !retired_ids.contains(id));
+        urls.extend(self.list_urls().map(create_entry));
+        self.known_urls = urls.into_values().collect();
+    }
+
     /// Raises each ceiling to at least that in `keys`, keeps all other keys, and returns whether
     /// that changed the record's bytes.
     pub fn merge_keys(&mut self, keys: impl IntoIterator<Item = RecordedKey>) -> bool {
@@ -161,7 +183,8 @@ impl Record {
             false => {
                 let Self { keys, generation, successor_urls, resumed_epoch, head_urls, .. } = self;
                 let seed_ids = Vec::from_iter(keys.iter().map(|key| key.seed_id));
-                let appended = (seed_ids, &self.lineage, &self.earlier_pending_restores);
+                let appended =
+                    (seed_ids, &self.lineage, &self.earlier_pending_restores, &self.known_urls);
                 encode(&(keys, generation, successor_urls, resumed_epoch, head_urls, appended))
             }
         });
@@ -181,8 +204,8 @@ impl Record {
             }
             (2, fields) => {
                 let (mut keys, generation, successor_urls, resumed_epoch, head_urls, appended) =
-                    decode::<(Vec<RecordedKey>, _, _, _, _, Appended<(Vec<_>, _, _)>)>(body)?;
-                let (seed_ids, lineage, earlier_pending_restores) = appended.0;
+                    decode::<(Vec<RecordedKey>, _, _, _, _, Appended<(Vec<_>, _, _, _)>)>(body)?;
+                let (seed_ids, lineage, earlier_pending_restores, known_urls) = appended.0;
                 keys.iter_mut().zip(seed_ids).for_each(|(key, seed_id)| key.seed_id = seed_id);
                 Ok(Self {
                     keys,
@@ -192,6 +215,7 @@ impl Record {
                     head_urls,
                     lineage,
                     earlier_pending_restores,
+                    known_urls,
                     ..decode(fields)?
                 })
             }

@@ -1,5 +1,6 @@
 //! Brings the record in each store of a set up to one value (S1, S9).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::is_mutant;
@@ -23,6 +24,8 @@ pub struct RecordWrite {
     value: Record,
     creation_rule: CreationRule,
     min_sequence: u64,
+    /// The stores that the records need not name any longer.
+    retired_ids: BTreeSet<u64>,
     /// By store: the revision of its object that was last compared, and the result.
     comparisons: Vec<(u64, Comparison)>,
 }
@@ -49,7 +52,11 @@ impl RecordWrite {
     ) -> Self {
         let value = Record { store_ids: set.get_store_ids().clone(), ..value };
         let comparisons = vec![(0, Comparison::Refused); set.get_store_count()];
-        Self { set, value, creation_rule, min_sequence, comparisons }
+        Self { set, value, creation_rule, min_sequence, retired_ids: BTreeSet::new(), comparisons }
+    }
+
+    pub fn with_retired_ids(self, retired_ids: BTreeSet<u64>) -> Self {
+        Self { retired_ids, ..self }
     }
 
     pub fn get_value(&self) -> &Record {
@@ -111,6 +118,9 @@ impl RecordWrite {
     fn create_record(&self, objects: &Objects) -> Record {
         let mut record = self.value.clone();
         for (store_id, object) in self.set.list_objects(objects) {
+            if let Some(Content::Record(stored)) = object.get_content() {
+                record.merge_urls(stored, &self.retired_ids);
+            }
             let (origin, generation) = (Some(record.origin), record.generation);
             if let RecordState::Valid(stored) =
                 self.set.classify_record(store_id, object.get_content(), origin, generation)
@@ -167,8 +177,10 @@ impl RecordWrite {
             head_urls: value.head_urls.clone(),
             is_format_1: stored.is_format_1 && value.is_format_1,
             successor_urls: value.successor_urls.clone(),
+            known_urls: value.known_urls.clone(),
             ..Record::clone(stored)
         };
+        record.merge_urls(stored, &self.retired_ids);
         record.lineage.merge(&value.lineage);
         let has_new_header = record != **stored;
         match record.merge_keys(value.keys.iter().cloned()) || has_new_header {

@@ -1,7 +1,7 @@
-//! Retires the records that a move with `--stores-lost` has left behind (S9).
+//! Retires the record of every store outside the current set that the log or another record names (S9).
 //!
-//! Such a move cannot wait for a majority of them. So each one that answers becomes a placeholder of the
-//! new generation, which alone refuses a restore, and the others are tried again without a time limit.
+//! Nothing can wait for those stores. So each record that answers becomes a placeholder of a later
+//! generation, which alone refuses a restore, and the others are tried again without a time limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use leafsign_protocol::Epoch;
 use leafsign_store::ObjectName;
 
-use super::objects::{Content, ObjectAddress, Objects};
+use super::objects::{Content, Object, ObjectAddress, Objects};
 use super::placement::StorePlacement;
 use super::store_id::compute_store_id;
 use crate::timing::STORE_TIMEOUT;
@@ -22,6 +22,8 @@ pub struct Retirement {
     attempts: BTreeMap<String, Attempt>,
     /// The stores that those attempts have retired.
     retired_ids: BTreeSet<u64>,
+    /// Whether each known store was retired or had failed, at some time in this generation.
+    pub has_settled: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,25 +33,39 @@ struct Attempt {
     is_first: bool,
 }
 
+/// What the leader has applied.
+#[derive(Clone, Copy, Debug)]
+pub struct RetirementContext<'a> {
+    pub placement: &'a StorePlacement,
+    pub origin: Epoch,
+    pub owner: Epoch,
+    /// See [`Record::lost_epoch`](super::Record::lost_epoch).
+    pub lost_epoch: Option<Epoch>,
+    /// The unretired stores.
+    pub logged_urls: &'a [String],
+}
+
 impl Retirement {
-    /// Returns the stores to which a lost history has moved the record at `url`, unless they are in use,
-    /// retired or in `logged_urls`. The log must have them before the placeholder replaces their names.
-    pub fn list_unlogged_successors(
+    /// Starts over if `generation` differs from that of the earlier attempts.
+    pub fn select_generation(&mut self, generation: u64) {
+        if self.generation != generation {
+            *self = Self { generation, ..Self::default() };
+        }
+    }
+
+    pub fn get_retired_ids(&self) -> &BTreeSet<u64> {
+        &self.retired_ids
+    }
+
+    /// Returns the stores that the record in `object` names, unless they are in use, retired or in `logged_urls`.
+    pub fn list_unlogged_urls(
         &self,
-        objects: &Objects,
-        url: &str,
-        placement: &StorePlacement,
-        origin: Epoch,
-        logged_urls: &[String],
+        object: Option<&Object>,
+        RetirementContext { placement, origin, logged_urls, .. }: RetirementContext<'_>,
     ) -> Vec<String> {
-        let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
-        let successor_urls = match objects.find_object(&address).and_then(|it| it.get_content()) {
-            Some(Content::Record(stored))
-                if stored.origin == origin && stored.generation < placement.generation =>
-            {
-                stored.successor_urls.as_deref().unwrap_or_default()
-            }
-            _ => &[],
+        let stored = match object.and_then(Object::get_content) {
+            Some(Content::Record(stored)) if stored.origin == origin => stored,
+            _ => return Vec::new(),
         };
         let destination = placement.pending_move.iter().flat_map(|it| &it.destination.record_urls);
         let known_urls = logged_urls.iter().chain(&placement.layout.record_urls).chain(destination);
@@ -58,7 +74,9 @@ impl Retirement {
             !self.retired_ids.contains(&store_id)
                 && known_urls.clone().all(|known| compute_store_id(known) != store_id)
         };
-        successor_urls.iter().filter(is_unknown).cloned().collect()
+        // Every step of a leader calls this, so equal URLs are not hashed.
+        let urls = stored.list_urls().filter(|url| known_urls.clone().all(|known| known != *url));
+        urls.filter(is_unknown).cloned().collect()
     }
 
     /// Starts the read or the write that is due, and returns whether the record at `url` is retired.
@@ -67,15 +85,10 @@ impl Retirement {
         now: Duration,
         objects: &mut Objects,
         url: &str,
-        placement: &StorePlacement,
-        origin: Epoch,
-        owner: Epoch,
+        context: RetirementContext<'_>,
     ) -> bool {
+        let RetirementContext { placement, origin, owner, lost_epoch, logged_urls } = context;
         let generation = placement.generation;
-        if std::mem::replace(&mut self.generation, generation) != generation {
-            self.attempts.clear();
-            self.retired_ids.clear();
-        }
         let min_sequence = objects.get_next_sequence();
         let new_attempt = Attempt { due_at: now, min_sequence, is_first: true };
         let attempt = self.attempts.entry(url.to_owned()).or_insert(new_attempt);
@@ -95,11 +108,17 @@ impl Retirement {
                         && stored.owner <= owner
                         && stored.store_id == compute_store_id(url) =>
                 {
-                    if stored.generation >= generation {
+                    // A skip by time replaces every earlier history, whatever its generation.
+                    let is_superseded =
+                        !stored.store_ids.is_empty() && Some(stored.owner) < lost_epoch;
+                    if stored.generation >= generation && !is_superseded {
                         self.retired_ids.insert(stored.store_id);
                         return true;
                     }
-                    let record = placement.create_placeholder(stored, owner);
+                    let mut record = placement.create_placeholder(stored, owner);
+                    record.generation = generation.max(stored.generation + 1);
+                    record.known_urls = logged_urls.to_vec();
+                    record.merge_urls(stored, &BTreeSet::new());
                     objects.write_record(now, &address, record);
                     return false;
                 }

@@ -10,6 +10,7 @@
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
 //!   leaves.
+//! - [`retirement`]: Every store that a history has left is retired, if a log or a record named it.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
 //! - [`switch`]: No copy from before the upgrade to heads signs after it.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
@@ -26,6 +27,7 @@ pub mod log;
 mod protocol;
 pub mod records;
 pub mod restore;
+pub mod retirement;
 mod search;
 pub mod skip_cost;
 pub mod switch;

@@ -13,7 +13,7 @@ use leafsign_protocol::operator::Role;
 use super::fault_kinds::{AlteredState, Copies, CopySource, Damage, Fault, StalledWorkers, Stop};
 use super::network::{Cut, NodeId, Noise};
 use super::settings::{Build, Settings, choose};
-use super::store::{ROLLED_BACK_STORE_INDEX, STORE_SETS, StoreDegradation};
+use super::store::{RANDOM_STORE_SET_COUNT, ROLLED_BACK_STORE_INDEX, StoreDegradation};
 use super::world::{FaultSource, World};
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
@@ -75,8 +75,8 @@ const BENIGN_KINDS: &[Kind] = &[
         Some(Fault::CutLinks { senders, receivers, cut, duration_ms: schedule.rng.u64(..8000) })
     }),
     (30, Schedule::generate_upgrade),
-    (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..STORE_SETS.len())))),
-    (15, |schedule, _| Some(Fault::ForceMove(schedule.rng.usize(..STORE_SETS.len())))),
+    (25, |schedule, _| Some(Fault::MoveStores(schedule.rng.usize(..RANDOM_STORE_SET_COUNT)))),
+    (15, |schedule, _| Some(Fault::ForceMove(schedule.rng.usize(..RANDOM_STORE_SET_COUNT)))),
     (25, |schedule, world| {
         let nodes = schedule.choose_signers(world);
         schedule.generate_revert(world, nodes)

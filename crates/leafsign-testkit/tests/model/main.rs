@@ -10,6 +10,7 @@ mod leases;
 mod liveness;
 mod records;
 mod restore;
+mod retirement;
 mod skip_cost;
 mod switch;
 

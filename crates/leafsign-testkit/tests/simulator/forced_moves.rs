@@ -225,6 +225,91 @@ fn known_issue_restore_retires_a_destination_that_no_store_names() {
     assert!(is_retired, "known issue: nothing names the destination of a lost move");
 }
 
+fn move_stores(world: &mut World, store_set: usize) -> Outcome {
+    world.inject_fault(Fault::MoveStores(store_set));
+    assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not finish");
+    Ok(())
+}
+
+/// Loses every disk, and restores the first backup on `store_set` with a skip by time.
+fn restore_on_stores(world: &mut World, store_set: usize) -> Outcome {
+    drop_frames_in_flight(world)?;
+    world.configure_stores(store_set);
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+    world.run_for(8000)?;
+    skip_by_time(world)?;
+    world.run_for(8000)
+}
+
+fn assert_retires_returning_store(world: &mut World, store_index: usize) -> Outcome {
+    assert!(!world.is_record_retired(store_index), "store {store_index} was reachable");
+    world.end_faults();
+    world.run_for(15_000)?;
+    assert!(world.is_record_retired(store_index), "store {store_index} is not retired");
+    sign(world, MAIN_KEY)
+}
+
+#[test]
+fn second_restore_retires_the_destination_of_a_lost_move() {
+    assert_passes(&create_settings(), |world| {
+        move_stores(world, 4)?;
+        isolate(world, vec![NodeId::Store(4)], 120_000);
+        restore_on_stores(world, 5)?;
+        restore_on_stores(world, 5)?;
+        assert_retires_returning_store(world, 4)
+    });
+}
+
+#[test]
+fn restore_retires_a_store_that_only_the_lost_log_had_left() {
+    assert_passes(&create_settings(), |world| {
+        move_stores(world, 4)?;
+        isolate(world, vec![NodeId::Store(4)], 120_000);
+        restore_on_stores(world, 5)?;
+        world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
+        restore_on_stores(world, 5)?;
+        assert_retires_returning_store(world, 4)
+    });
+}
+
+#[test]
+fn restore_on_a_lower_generation_retires_the_higher_one() {
+    assert_passes(&create_settings(), |world| {
+        restore_on_stores(world, 4)?;
+        isolate(world, vec![NodeId::Store(4)], 120_000);
+        restore_on_stores(world, 5)?;
+        world.end_faults();
+        isolate(world, vec![NodeId::Store(5)], 120_000);
+        kill(world, list_replicas(world), 0);
+        restore_on_stores(world, 4)?;
+        assert_retires_returning_store(world, 5)
+    });
+}
+
+#[test]
+fn restore_retires_a_destination_that_only_a_shared_store_names() {
+    assert_passes(&create_settings(), |world| {
+        move_stores(world, 3)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
+        isolate(world, vec![NodeId::Store(3)], 120_000);
+        restore_on_stores(world, 5)?;
+        assert_retires_returning_store(world, 3)
+    });
+}
+
+#[test]
+fn retires_a_store_that_was_unreachable_during_a_plain_move() {
+    for first_version in [3, 4] {
+        assert_passes(&Settings { first_version, ..create_settings() }, |world| {
+            isolate(world, vec![NodeId::Store(2)], 120_000);
+            move_stores(world, 3)?;
+            upgrade_replicas(world, 3, false)?;
+            assert_retires_returning_store(world, 2)
+        });
+    }
+}
+
 /// Restarts the first `replica_count` replicas on this release, and stops the others if `stops_others`.
 fn upgrade_replicas(world: &mut World, replica_count: usize, stops_others: bool) -> Outcome {
     if stops_others {

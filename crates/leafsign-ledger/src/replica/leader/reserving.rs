@@ -57,6 +57,7 @@ struct Write {
     record_write: RecordWrite,
     started_at: Duration,
     placement: Option<StorePlacement>,
+    unretired_urls: Vec<String>,
     /// `None` once it is accepted.
     effects: Option<WriteEffects>,
 }
@@ -145,6 +146,7 @@ impl Reserving {
         certification: &mut Certification,
         context: &mut Context<'_>,
         refill_rule: CreationRule,
+        retired_ids: &BTreeSet<u64>,
     ) -> bool {
         let (now, summary) = (entry.get_now().monotonic, context.summary);
         let write = self.write.as_ref();
@@ -156,7 +158,7 @@ impl Reserving {
             self.is_write_due = true;
         }
         if self.is_write_due(now, entry.get_state(), summary) {
-            self.start_write(now, entry.get_state(), refill_rule, context);
+            self.start_write(now, entry.get_state(), refill_rule, retired_ids, context);
         }
         let Some(Write { record_write, effects, .. }) = &mut self.write else { return false };
         let objects = context.stores.get_objects();
@@ -238,7 +240,10 @@ impl Reserving {
             Some(write) if !state.header.has_heads() => {
                 self.is_write_due |= now >= write.started_at + migration::MARK_INTERVAL;
             }
-            _ => {}
+            Some(write) => {
+                self.is_write_due |= write.unretired_urls != summary.store_commands.unretired_urls;
+            }
+            None => {}
         }
         for key_index in Vec::from_iter(self.waiting_ids.keys().copied()) {
             self.check_reserve(state, summary, key_index);
@@ -254,6 +259,7 @@ impl Reserving {
         now: Duration,
         state: &LedgerState,
         refill_rule: CreationRule,
+        retired_ids: &BTreeSet<u64>,
         context: &mut Context<'_>,
     ) {
         let (summary, header) = (context.summary, state.header);
@@ -280,6 +286,9 @@ impl Reserving {
                 .filter(|_| step == Some(MoveStep::Retiring))
                 .map(|pending_move| pending_move.destination.record_urls.clone()),
             head_urls: placement.map(|it| it.layout.head_urls.clone()).unwrap_or_default(),
+            known_urls: placement
+                .map(|it| summary.store_commands.list_known_urls(&it.layout))
+                .unwrap_or_default(),
             ..self.record.clone()
         };
         if !header.has_heads() {
@@ -299,12 +308,14 @@ impl Reserving {
             record,
             creation_rule,
             min_sequence,
-        );
+        )
+        .with_retired_ids(retired_ids.clone());
         self.is_write_due = false;
         self.write = Some(Write {
             record_write,
             started_at: now,
             placement: placement.cloned(),
+            unretired_urls: summary.store_commands.unretired_urls.clone(),
             effects: Some(effects),
         });
     }

@@ -73,9 +73,15 @@ impl Leader {
         if self.is_sealing() || !is_committed {
             return;
         }
-        let (entry, refill_rule) = (&mut self.entry, self.store_commands.get_refill_rule());
-        if self.store_commands.retire_records(entry, context)
-            && self.reserving.advance_write(entry, &mut self.certification, context, refill_rule)
+        let (entry, commands) = (&mut self.entry, &mut self.store_commands);
+        if commands.retire_records(entry, context)
+            && self.reserving.advance_write(
+                entry,
+                &mut self.certification,
+                context,
+                commands.get_refill_rule(),
+                commands.get_retired_ids(),
+            )
         {
             store_commands::finish_record_step(entry, summary);
         }

@@ -2,6 +2,7 @@
 //!
 //! A move is a state machine in the log, so any leader continues it. See [`MoveStep`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::{Slot, is_mutant};
@@ -11,8 +12,8 @@ use super::entry::EntryBuilder;
 use super::move_destination::prepare_destination;
 use super::reserving::Reserving;
 use crate::reservations::{
-    CreationRule, MoveStep, RecordSet, Retirement, StoreCommandState, StoreLayout, StoreMove,
-    StorePlacement, resolve_url,
+    CreationRule, MoveStep, ObjectAddress, ObjectName, RecordSet, Retirement, RetirementContext,
+    StoreCommandState, StoreLayout, StoreMove, StorePlacement, resolve_url,
 };
 use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
@@ -138,40 +139,48 @@ impl StoreCommands {
     pub fn retire_records(&mut self, entry: &mut EntryBuilder, context: &mut Context<'_>) -> bool {
         let AppliedSummary { header, placement, store_commands, .. } = context.summary;
         let Some((placement, origin)) = placement.as_ref().zip(header.origin) else { return true };
+        let (retirement, mut unlogged_urls) = (&mut self.retirement, Vec::new());
+        retirement.select_generation(placement.generation);
         let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
+        let logged_urls = &store_commands.unretired_urls;
+        let (owner, lost_epoch) = (header.epoch, header.stores_lost_epoch);
+        let applied = RetirementContext { placement, origin, owner, lost_epoch, logged_urls };
         let mut is_settled = true;
-        for logged_url in &store_commands.unretired_urls {
+        for logged_url in logged_urls {
             let url = resolve_url(logged_url, &context.config.reservation_stores);
-            let logged_urls = &store_commands.unretired_urls;
-            let successor_urls = self.retirement.list_unlogged_successors(
-                objects,
-                url,
-                placement,
-                origin,
-                logged_urls,
-            );
-            if !successor_urls.is_empty() {
-                is_settled = false;
-                update_state(entry, |state| {
-                    state.unretired_urls.extend(successor_urls);
-                    state.enter_stores(&placement.layout);
-                });
-            } else if self.retirement.retire_record(
-                now,
-                objects,
-                url,
-                placement,
-                origin,
-                header.epoch,
-            ) {
+            let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
+            let object = objects.find_object(&address);
+            let urls = retirement.list_unlogged_urls(object, applied);
+            if !urls.is_empty() {
+                unlogged_urls.extend(urls);
+            } else if retirement.retire_record(now, objects, url, applied) {
                 update_state(entry, |state| state.unretired_urls.retain(|url| url != logged_url));
             } else {
-                is_settled &= self.retirement.has_failed(url);
+                is_settled &= retirement.has_failed(url);
             }
         }
+        // A restore can finish a pending move from the old records, but not from placeholders.
+        if header.has_version_4() && placement.pending_move.is_none() {
+            for object in context.stores.list_record_objects() {
+                let object = Some(object);
+                unlogged_urls.extend(retirement.list_unlogged_urls(object, applied));
+            }
+        }
+        if !unlogged_urls.is_empty() {
+            is_settled = false;
+            update_state(entry, |state| {
+                state.unretired_urls.extend(unlogged_urls);
+                state.enter_stores(&placement.layout);
+            });
+        }
+        retirement.has_settled |= is_settled;
         let is_filling =
             placement.pending_move.as_ref().is_some_and(|it| it.step == MoveStep::Filling);
-        is_settled || !(is_filling || context.raft.get_vote().term.number == 0)
+        retirement.has_settled || !(is_filling || context.raft.get_vote().term.number == 0)
+    }
+
+    pub fn get_retired_ids(&self) -> &BTreeSet<u64> {
+        self.retirement.get_retired_ids()
     }
 
     fn start_command(

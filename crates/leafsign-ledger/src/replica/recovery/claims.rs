@@ -261,6 +261,9 @@ impl ClaimedStores {
                     lost_epoch: stored.lost_epoch.max(value.lost_epoch),
                     ..value.clone()
                 };
+                if let Some(Content::Record(replaced)) = object.get_content() {
+                    record.merge_urls(replaced, &Default::default());
+                }
                 record.lineage.merge(&stored.lineage);
                 record.merge_keys(stored.keys);
                 objects.write_record(now, address, record);

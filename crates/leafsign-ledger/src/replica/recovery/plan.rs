@@ -225,6 +225,7 @@ pub fn plan_recovery(
     let version = choose_version(nodes, state, recovery, &store_commands.unretired_urls, config)?;
 
     let mut record = collect_ceilings(report, state);
+    record.known_urls = store_commands.list_known_urls(&layout);
     let bounds = match recovery {
         Recovery::Refill => Vec::new(),
         _ => compute_bounds(state, &record, restore.is_some(), time_skip.as_ref()),

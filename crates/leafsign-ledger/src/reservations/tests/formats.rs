@@ -54,6 +54,7 @@ fn create_record() -> Record {
         head_urls: vec!["s3://bucket/earlier".into()],
         lineage,
         earlier_pending_restores: vec![ORIGIN],
+        known_urls: vec!["s3://bucket/unretired".into()],
     }
 }
 

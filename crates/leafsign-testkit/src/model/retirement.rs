@@ -1,0 +1,230 @@
+//! Which stores a leader retires after any sequence of moves and restores (S9).
+//!
+//! One action writes all records of a set; the `records` model covers interruptions. A store is
+//! unreachable for as long as no action retires it.
+
+use stateright::Property;
+
+use super::{Model, Protocol, list_bits};
+
+pub const NAMED_STORES_RETIRE: &str = "S9: an idle leader has retired every store that was named";
+
+/// Like every set of stores here, each is a bit set.
+const STORE_SETS: [u8; 4] = [0b0001, 0b0010, 0b0100, 0b1001];
+const STORE_COUNT: usize = 4;
+
+pub type RetirementModel = Model<State>;
+
+/// How often each action can occur in one trace.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Bounds {
+    pub moves: u8,
+    pub restores: u8,
+    pub backups: u8,
+    pub emptied_stores: u8,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Mutant {
+    /// A write drops the names in the record that it replaces.
+    DropsReplacedNames,
+    /// Only the log has the unretired stores.
+    OmitsLoggedNames,
+    /// The leader ignores the names in the records of its own set.
+    IgnoresOwnRecords,
+    /// A record of at least the leader's generation counts as retired.
+    KeepsLaterGeneration,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Action {
+    TakeBackup,
+    Move {
+        stores: u8,
+        is_forced: bool,
+    },
+    /// With `--stores-lost`.
+    Restore {
+        stores: u8,
+    },
+    EmptyStore {
+        store: usize,
+    },
+    LogNames {
+        store: usize,
+    },
+    RetireRecord {
+        store: usize,
+    },
+    WriteRecords,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+struct Record {
+    /// Empty if the record is retired.
+    stores: u8,
+    generation: u8,
+    named_stores: u8,
+    /// For the checker only: every store that a writer of this record has known.
+    known_stores: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+struct Log {
+    stores: u8,
+    generation: u8,
+    unretired_stores: u8,
+}
+
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct State {
+    records: [Option<Record>; STORE_COUNT],
+    log: Log,
+    backup: Log,
+    /// What the leader has retired in its generation.
+    retired_stores: u8,
+    /// The wall clock, which exceeds every generation.
+    time: u8,
+    remaining: Bounds,
+}
+
+impl Protocol for State {
+    type Config = Bounds;
+    type Action = Action;
+    type Mutant = Mutant;
+
+    fn new(model: &RetirementModel) -> Self {
+        let log = Log { stores: STORE_SETS[0], ..Log::default() };
+        let mut state = Self { log, backup: log, remaining: model.config, ..Self::default() };
+        state.write_records(model);
+        state
+    }
+
+    fn list_actions(&self, model: &RetirementModel, actions: &mut Vec<Action>) {
+        actions.push(Action::WriteRecords);
+        actions.extend(self.list_retirement_actions(model));
+        actions.extend((self.remaining.backups > 0).then_some(Action::TakeBackup));
+        for stores in STORE_SETS {
+            actions.extend((self.remaining.restores > 0).then_some(Action::Restore { stores }));
+            if self.remaining.moves > 0
+                && stores != self.log.stores
+                && self.list_records(stores).all(|it| it.generation <= self.log.generation)
+            {
+                actions.extend([false, true].map(|is_forced| Action::Move { stores, is_forced }));
+            }
+        }
+        if self.remaining.emptied_stores > 0 {
+            actions.extend((0..STORE_COUNT).map(|store| Action::EmptyStore { store }));
+        }
+    }
+
+    fn apply_action(&mut self, model: &RetirementModel, action: Action) {
+        match action {
+            Action::TakeBackup => {
+                self.remaining.backups -= 1;
+                self.backup = self.log;
+            }
+            Action::Move { stores, is_forced } => {
+                self.remaining.moves -= 1;
+                for store in list_bits(stores & !self.log.stores) {
+                    self.write_record(model, store, 0);
+                }
+                if is_forced {
+                    self.log.unretired_stores |= self.log.stores;
+                }
+                self.enter_stores(model, stores, self.log.generation + 1);
+            }
+            Action::Restore { stores } => {
+                self.remaining.restores -= 1;
+                self.log = self.backup;
+                self.log.unretired_stores |= self.log.stores;
+                let valid_records = self.list_records(stores).filter(|it| it.stores == stores);
+                let generation = valid_records.map(|it| it.generation).max();
+                self.enter_stores(model, stores, generation.unwrap_or(self.time + 1));
+            }
+            Action::EmptyStore { store } => {
+                self.remaining.emptied_stores -= 1;
+                self.records[store] = None;
+            }
+            Action::LogNames { store } => {
+                self.log.unretired_stores |= self.find_unlogged_stores(store);
+            }
+            Action::RetireRecord { store } => {
+                let is_later =
+                    self.records[store].is_some_and(|it| it.generation >= self.log.generation);
+                if !(is_later && model.has_mutant(Mutant::KeepsLaterGeneration)) {
+                    self.write_record(model, store, 0);
+                }
+                self.log.unretired_stores &= !(1 << store);
+                self.retired_stores |= 1 << store;
+            }
+            Action::WriteRecords => self.write_records(model),
+        }
+    }
+
+    fn list_properties() -> Vec<Property<RetirementModel>> {
+        vec![Property::always(NAMED_STORES_RETIRE, |model, state: &Self| {
+            let left_stores = state.find_known_stores() & !state.log.stores;
+            state.list_retirement_actions(model).next().is_some()
+                || state.list_records(left_stores).all(|record| record.stores == 0)
+        })]
+    }
+}
+
+impl State {
+    fn list_records(&self, stores: u8) -> impl Iterator<Item = Record> {
+        list_bits(stores).filter_map(|store| self.records[store])
+    }
+
+    fn list_retirement_actions(&self, model: &RetirementModel) -> impl Iterator<Item = Action> {
+        let Log { stores, unretired_stores, .. } = self.log;
+        let own_stores = if model.has_mutant(Mutant::IgnoresOwnRecords) { 0 } else { stores };
+        list_bits(own_stores | unretired_stores).filter_map(move |store| {
+            self.records[store]?;
+            match self.find_unlogged_stores(store) {
+                0 => (stores >> store & 1 == 0).then_some(Action::RetireRecord { store }),
+                _ => Some(Action::LogNames { store }),
+            }
+        })
+    }
+
+    fn find_unlogged_stores(&self, store: usize) -> u8 {
+        let handled_stores = self.log.stores | self.log.unretired_stores | self.retired_stores;
+        self.records[store].map_or(0, |record| record.named_stores & !handled_stores)
+    }
+
+    /// Returns the transitive closure of `known_stores`, from the stores in the log.
+    fn find_known_stores(&self) -> u8 {
+        let logged_stores = self.log.stores | self.log.unretired_stores | self.retired_stores;
+        (0..STORE_COUNT).fold(logged_stores, |stores, _| {
+            self.list_records(stores).fold(stores, |stores, record| stores | record.known_stores)
+        })
+    }
+
+    fn enter_stores(&mut self, model: &RetirementModel, stores: u8, generation: u8) {
+        let unretired_stores = self.log.unretired_stores & !stores;
+        self.log = Log { stores, generation, unretired_stores };
+        self.retired_stores = 0;
+        self.time += 1;
+        self.write_records(model);
+    }
+
+    fn write_records(&mut self, model: &RetirementModel) {
+        for store in list_bits(self.log.stores) {
+            self.write_record(model, store, self.log.stores);
+        }
+    }
+
+    fn write_record(&mut self, model: &RetirementModel, store: usize, stores: u8) {
+        let (stored, log) = (self.records[store].unwrap_or_default(), self.log);
+        // A placeholder keeps the names of retired stores too.
+        let kept_stores = if stores == 0 { u8::MAX } else { !self.retired_stores };
+        let omit_for = |mutant, names: u8| if model.has_mutant(mutant) { 0 } else { names };
+        let named_stores = log.stores
+            | omit_for(Mutant::OmitsLoggedNames, log.unretired_stores)
+            | omit_for(Mutant::DropsReplacedNames, stored.named_stores & kept_stores);
+        let known_stores = log.stores | log.unretired_stores | stored.known_stores & kept_stores;
+        let generation = log.generation.max(stored.generation);
+        self.records[store] = Some(Record { stores, generation, named_stores, known_stores });
+    }
+}
