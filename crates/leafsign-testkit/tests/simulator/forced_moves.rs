@@ -231,9 +231,12 @@ fn move_stores(world: &mut World, store_set: usize) -> Outcome {
     Ok(())
 }
 
-/// Loses every disk, and restores the first backup on `store_set` with a skip by time.
-fn restore_on_stores(world: &mut World, store_set: usize) -> Outcome {
+/// Loses every disk, and restores the first backup on `store_set` with a skip by time, while only the
+/// store `failed_index` is unreachable.
+fn restore_on_stores(world: &mut World, store_set: usize, failed_index: usize) -> Outcome {
     drop_frames_in_flight(world)?;
+    world.end_faults();
+    isolate(world, vec![NodeId::Store(failed_index)], 120_000);
     world.configure_stores(store_set);
     world.inject_fault(Fault::EraseDisks(world.list_nodes()));
     world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
@@ -254,9 +257,8 @@ fn assert_retires_returning_store(world: &mut World, store_index: usize) -> Outc
 fn second_restore_retires_the_destination_of_a_lost_move() {
     assert_passes(&create_settings(), |world| {
         move_stores(world, 4)?;
-        isolate(world, vec![NodeId::Store(4)], 120_000);
-        restore_on_stores(world, 5)?;
-        restore_on_stores(world, 5)?;
+        restore_on_stores(world, 5, 4)?;
+        restore_on_stores(world, 5, 4)?;
         assert_retires_returning_store(world, 4)
     });
 }
@@ -265,10 +267,9 @@ fn second_restore_retires_the_destination_of_a_lost_move() {
 fn restore_retires_a_store_that_only_the_lost_log_had_left() {
     assert_passes(&create_settings(), |world| {
         move_stores(world, 4)?;
-        isolate(world, vec![NodeId::Store(4)], 120_000);
-        restore_on_stores(world, 5)?;
+        restore_on_stores(world, 5, 4)?;
         world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
-        restore_on_stores(world, 5)?;
+        restore_on_stores(world, 5, 4)?;
         assert_retires_returning_store(world, 4)
     });
 }
@@ -276,13 +277,9 @@ fn restore_retires_a_store_that_only_the_lost_log_had_left() {
 #[test]
 fn restore_on_a_lower_generation_retires_the_higher_one() {
     assert_passes(&create_settings(), |world| {
-        restore_on_stores(world, 4)?;
-        isolate(world, vec![NodeId::Store(4)], 120_000);
-        restore_on_stores(world, 5)?;
-        world.end_faults();
-        isolate(world, vec![NodeId::Store(5)], 120_000);
-        kill(world, list_replicas(world), 0);
-        restore_on_stores(world, 4)?;
+        restore_on_stores(world, 4, 5)?;
+        restore_on_stores(world, 5, 4)?;
+        restore_on_stores(world, 4, 5)?;
         assert_retires_returning_store(world, 5)
     });
 }
@@ -292,8 +289,7 @@ fn restore_retires_a_destination_that_only_a_shared_store_names() {
     assert_passes(&create_settings(), |world| {
         move_stores(world, 3)?;
         world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
-        isolate(world, vec![NodeId::Store(3)], 120_000);
-        restore_on_stores(world, 5)?;
+        restore_on_stores(world, 5, 3)?;
         assert_retires_returning_store(world, 3)
     });
 }

@@ -70,6 +70,9 @@ fn waits_for_the_absent_replica_after_the_rollback_of_a_retired_store() {
         world.inject_fault(Fault::MoveStores(2));
         world.wait_for_recovery()?;
         let [leader, follower] = sign_and_stop_majority(world)?;
+        // Their placeholders would lead the follower to its current head.
+        let other_stores = (0..3).map(NodeId::Store).filter(|it| *it != get_head_store(follower));
+        isolate(world, other_stores.collect(), 60_000);
         world.run_for(2000)?;
         roll_back_head_store(world, follower);
         world.inject_fault(Fault::RestoreDisks { nodes: vec![follower], snapshot: 0 });

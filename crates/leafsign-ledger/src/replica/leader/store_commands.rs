@@ -160,7 +160,10 @@ impl StoreCommands {
             }
         }
         // A restore can finish a pending move from the old records, but not from placeholders.
-        if header.has_version_4() && placement.pending_move.is_none() {
+        if header.has_version_4()
+            && placement.pending_move.is_none()
+            && !is_mutant!(SkipsRetirement)
+        {
             for object in context.stores.list_record_objects() {
                 let object = Some(object);
                 unlogged_urls.extend(retirement.list_unlogged_urls(object, applied));

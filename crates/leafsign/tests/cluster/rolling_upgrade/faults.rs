@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
-use leafsign_testkit::cluster::{ClusterBuilder, Node, Release, wait_until};
+use leafsign_testkit::cluster::{ClusterBuilder, Node, Release, copy_directory, wait_until};
 
 use super::list_cluster_versions;
 use crate::recovery_fixture::list_directory_stores;
@@ -93,6 +93,66 @@ fn moves_a_store_that_fails_during_the_upgrade() {
     wait_until("the cluster version rises", || {
         (list_cluster_versions(cluster) == [CLUSTER_VERSION; 3]).then_some(())
     });
+}
+
+/// Nothing can write to store 2 between the snapshots and their restore. See journal/bug-forced-move-leaves-records.md.
+#[test]
+#[should_panic(expected = "known issue: 0.2.0 reuses leaves beside an abandoned record")]
+fn known_issue_release_0_2_forms_no_quorum_with_a_record_in_a_replaced_store() {
+    let [parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let builder = create_release_builder().reservation_stores(list_directory_stores(parent.path()));
+    let mut fixture = start_upgrade(builder.signer_count(2));
+    fixture.sign_batch_on(1, "second-signer", 1);
+    let get_path = |name: &str| parent.path().join(name);
+    std::fs::rename(get_path("2"), get_path("failed")).unwrap();
+    wait_until("a file replaces the store's directory", || {
+        let _ = std::fs::remove_dir_all(get_path("2"));
+        std::fs::write(get_path("2"), "").ok()
+    });
+    // Signer 1 survives (S7), and sees no later mark.
+    fixture.cluster.get_signer(1).pause();
+    fixture.cluster.ledgers.iter().for_each(|node| node.pause());
+    copy_directory(&get_path("0"), &get_path("snapshot"));
+    for node in &fixture.cluster.ledgers {
+        copy_directory(&node.data_dir, &node.get_copy_path("snapshot"));
+    }
+    fixture.cluster.ledgers.iter().for_each(|node| node.resume());
+
+    for node in &fixture.cluster.ledgers[..2] {
+        node.restart();
+        fixture.cluster.wait_for_replicas();
+    }
+    fixture.cluster.get_ledger(2).restart();
+    let wait_for_version = |fixture: &Fixture, version| {
+        wait_until("the cluster version rises", || {
+            let statuses = fixture.cluster.get_statuses().into_iter().flatten();
+            (statuses.filter(|status| status.cluster_version == version).count() == 3).then_some(())
+        })
+    };
+    wait_for_version(&fixture, HEADS_VERSION);
+    fixture.cluster.reservation_stores[2] = list_directory_stores(new_parent.path()).remove(2);
+    fixture.cluster.write_spec();
+    fixture.cluster.run_command(["cluster", "move-stores", "spec.toml"]);
+    wait_for_version(&fixture, CLUSTER_VERSION);
+    let spent = fixture.sign_batch_on(0, "lost", 200);
+
+    fixture.cluster.get_signer(0).kill();
+    fixture.cluster.ledgers.iter().for_each(Node::kill);
+    std::fs::remove_file(get_path("2")).unwrap();
+    std::fs::rename(get_path("failed"), get_path("2")).unwrap();
+    std::fs::remove_dir_all(get_path("0")).unwrap();
+    std::fs::rename(get_path("snapshot"), get_path("0")).unwrap();
+    fixture.cluster.set_binary(&Release::V0_2.get_binary());
+    fixture.cluster.ledgers.iter().for_each(|node| node.restore_data("snapshot"));
+    fixture.cluster.ledgers.iter().for_each(Node::start);
+    fixture.cluster.get_signer(1).resume();
+    for index in 0..100 {
+        let Ok(signature) = fixture.sign_on(1, &format!("after-{index}")) else { return };
+        assert!(
+            spent.iter().all(|earlier| earlier.leaf_index != signature.leaf_index),
+            "known issue: 0.2.0 reuses leaves beside an abandoned record"
+        );
+    }
 }
 
 #[test]
