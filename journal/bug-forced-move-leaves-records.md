@@ -20,6 +20,26 @@ A model-made test of this fix found two more cases:
 A later model-made test restored a backup from before a move on third stores. The retirement overwrote the only records that named the move's destination, which stayed valid.
 The leader now logs a record's successors before it replaces that record, and retires those too (`restore_from_before_a_move_retires_its_destination`).
 
+## Names that were forgotten
+
+Model-made tests of sequences of moves and restores then reused leaves in four more ways:
+
+- A second restore discarded the log, which alone named a lost move's unreachable destination.
+- So did one restore after a refill, if the backup's stores had been emptied.
+- A store that both sets of a move share has no successor, so the retirement overwrote the destination's names.
+- A skip by time on stores of a lower generation took the records of a higher one for retired.
+
+Also, a plain move never retired a store that was down. Only the log kept the names, and a restore discards logs. Now the records keep them too:
+
+- `known_urls` in each record lists its set and the unretired stores. Every write merges the names of the record that it replaces. Only a leader that has retired a store drops its name, and a placeholder drops none.
+- The leader logs every unknown name in its own records, and in those that it retires. It reads its own only from cluster version 4 on, and between moves, since a restore can finish a move from the old records.
+- A record from before the latest skip by time is retired whatever its generation, under a higher one.
+
+A new generation for every skip by time was rejected: its claim would treat intact records as empty. A list that only grows was rejected: every restore would wait for each store that was ever switched off.
+
+A plain move now ends with placeholders in the old stores. They lead a replica on an old disk to its current head,
+so `waits_for_the_absent_replica_after_the_rollback_of_a_retired_store` cuts them off to reach the stale head. Its assertions and its mutant are unchanged.
+
 ## Data of release 0.3.0
 
 Cluster version 3 cannot log the stores, so a refill of such data, or a restore without one replica, retired nothing. A cold start that leaves stores now raises the version to 4 without waiting for a missing replica,
@@ -36,10 +56,14 @@ Every node reads the same bytes in both, and none contains B's URLs, so none can
 Now every disk is lost again, and the operator restores on B. The backup and B are the same whether or not the restore on C happened. If it did not, this is the manual's ordinary restore after a move, which must succeed.
 Only the operator knows the difference, and asserts with `--stores-intact` that B is current.
 
+A model-made test of the upgrade from 0.2.0 found another such case. Store 2 fails, and snapshots are taken of store 0 and of most replicas. In one history the ledger is upgraded, replaces store 2, and signs. In the other, it stops at once.
+In both, store 1 then fails, store 2 returns, and the snapshots are restored. Only 0.2.0 runs, and it reads the same bytes in both, since nothing could write to store 2. It resumes in the second history, and so reuses leaves in the first.
+It also does if store 1 answers, since it takes the new format for a failure. Only never signing without store 2 would prevent both. The retirement covers a store that returns before the rollback.
+
 ## Cost
 
-A forced move needs cluster version 4, and waits for one failed request to each lost store. After a cold start on other stores, a missing replica of 0.3.0 returns only once it is upgraded. The leader polls a store that never returns for ever.
+A forced move needs cluster version 4, and waits for one failed request to each lost store. After a cold start on other stores, a missing replica of 0.3.0 returns only once it is upgraded. The leader polls a store that never returns, or was emptied before its retirement, for ever. Each later move and cold start waits for one failed request to it. Each change of the list takes one more write of the record.
 
 ## Tests
 
-`tests/simulator/forced_moves.rs` runs each rule with and without its mutant, and the random schedule has the fault `ForceMove`. The records model has no forced move.
+`tests/simulator/forced_moves.rs` runs each rule with and without its mutant, and the random schedule has the fault `ForceMove`. It also has each of the sequences above, which the `retirement` model searches exhaustively.
