@@ -7,6 +7,7 @@ Found by the simulator's random runs, and by model-made tests of the connectors,
 | A coordinator resumed from a snapshot, and claimed the stores after the restore had finished | Its attempt went on, and drew an epoch above all that it then read | An attempt ends if the stores show an epoch that they had not shown before its request. Its own epoch has the request's time, so a claim on older reads loses too. |
 | `refill-stores --stores-lost` was refused between a move and its rolling restart | A cold start used the configured stores, which were retired | If those are retired in favour of the log's stores, a refill uses the log's |
 | The same refill failed after two moves, or after a move that replaced a failed store. If that store was empty, it undid the move. | That fix needed a retired record that named exactly the log's stores | A process that has served since it read its configuration follows the log. After a restart, any retired record suffices. A record of a later move forbids both. |
+| The same refill failed, or undid the move, while that move waited for a replica (found by a model-made test of the previous fix) | It followed only a finished move | It uses the destination once most heads are there (`refill_follows_an_unfinished_move`). Before that, it uses the configured stores. |
 | `refill-stores --stores-lost` took 20 to 26 s directly after the emptying | The replica still proposed it, and waited for the proposal's timeout | It declines the proposal once nothing commits, so the retry starts an epoch |
 | The status said "not voting" directly after a refill | The command did not wait for the peers' reports | It does |
 | Refills of one store after another sealed the ledger | The command returned before the emptied store had a voting head, or before its replica had noticed the loss | It waits until every running replica is confirmed, and its head holds the command's entry |

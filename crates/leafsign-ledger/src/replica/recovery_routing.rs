@@ -41,6 +41,7 @@ impl Replica {
             log: self.raft.get_log(),
             statuses: &statuses,
             delayed_slots: &self.list_delayed_slots(),
+            slots_blocking_upgrade: &self.list_slots_blocking_upgrade(&statuses),
             nodes: &nodes,
             heads,
             may_campaign: self.gate.may_campaign(),
@@ -356,7 +357,7 @@ impl Replica {
     }
 
     /// Returns whether a majority has answered for `duration`, and no group has committed.
-    fn has_waited_for(&self, duration: Duration) -> bool {
+    pub(super) fn has_waited_for(&self, duration: Duration) -> bool {
         matches!(&self.phase, Phase::Recovering(cold_start)
             if self.now.monotonic >= cold_start.get_lost_since() + duration)
     }

@@ -53,8 +53,9 @@ pub enum SealCause {
     )]
     StoresRolledBack,
     #[error(
-        "an earlier release wrote these disks, and most of its replicas have stopped. If no disk was restored \
-         from a copy or a snapshot, {NOTHING_LOST} finishes the upgrade. Otherwise run {RESTORED}."
+        "an earlier release wrote these disks, and most of its replicas have stopped or cannot vote. Repair any failed \
+         store that you can. If no disk was restored from a copy or a snapshot, {NOTHING_LOST} finishes the upgrade. \
+         Otherwise run {RESTORED}."
     )]
     UpgradePending,
     #[error(

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use http::{Method, StatusCode};
-use leafsign_protocol::operator::HeadStatus;
+use leafsign_protocol::operator::{HeadStatus, StoreState};
 use leafsign_testkit::cluster::{ClusterBuilder, Node, Release, expect_failure, wait_until};
 use leafsign_testkit::s3::{FaultProxy, StoreFault};
 
@@ -258,6 +258,34 @@ fn refill_follows_two_moves() {
     check_refill_after_moves("", &[[3, 4, 5], [6, 7, 8]], "");
 }
 
+#[test]
+fn refill_follows_an_unfinished_move() {
+    let directory = tempfile::tempdir().unwrap();
+    let parent = directory.path().display();
+    let mut recorded = RecordedCluster::start_with_directories(directory.path());
+    set_spec_stores(&mut recorded, &[0, 1, 3].map(|index| format!("file://{parent}/{index}")));
+    let cluster = &recorded.fixture.cluster;
+    cluster.get_ledger(2).kill();
+    let command = cluster.spawn_command(MOVE.split(' ').skip(1));
+    let find_last_index = || {
+        let status = cluster.get_statuses().swap_remove(0)?;
+        let is_filled = status.stores[2].url == cluster.reservation_stores[2]
+            && status.stores.iter().all(|store| store.state == StoreState::Current);
+        is_filled.then_some(status.applied?.position.index)
+    };
+    let filled_index = wait_until("the new stores hold the record", find_last_index);
+    wait_until("the log ends the fill", || find_last_index().filter(|it| *it > filled_index + 1));
+    drop(command);
+
+    cluster.ledgers[..2].iter().for_each(|node| node.pause());
+    recorded.run_shell(&format!("cd '{parent}'; rm 0/* 1/* 2/*"));
+    cluster.ledgers[..2].iter().for_each(|node| node.resume());
+    cluster.get_ledger(2).start();
+    let output = recorded.run_shell("leafsign cluster refill-stores --stores-lost");
+    assert!(cluster.reservation_stores.iter().all(|url| output.contains(url)), "{output}");
+    recorded.assert_nothing_lost();
+}
+
 /// Moves to each of `destinations` between the two scripts, which run in the stores' parent directory.
 /// Then empties two current stores, and refills them at once, without a restart.
 fn check_refill_after_moves(first_script: &str, destinations: &[[usize; 3]], last_script: &str) {
@@ -318,7 +346,11 @@ fn moves_a_head_between_the_same_stores() {
     let directory = tempfile::tempdir().unwrap();
     let mut recorded = RecordedCluster::start_with_directories(directory.path());
     let (epoch, urls) = (recorded.get_epoch(), list_directory_stores(directory.path()));
-    recorded.run_shell(&format!("sed -i '1i head_stores = [1, 2, 0]' spec.toml; {MOVE}"));
+    let output =
+        recorded.run_shell(&format!("sed -i '1i head_stores = [1, 2, 0]' spec.toml; {MOVE}"));
+    // `config.toml` alone would lack the new `head_stores`.
+    assert!(output.contains("whole directory"), "{output}");
+    recorded.wait_for_status("ready", "whole directory");
     let statuses = recorded.fixture.cluster.get_statuses().into_iter();
     let head_urls = Vec::from_iter(statuses.map(|status| status.unwrap().head.0.unwrap().url));
     assert_eq!(head_urls, [1, 2, 0].map(|index| urls[index].as_str()));

@@ -19,8 +19,8 @@ use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::AppliedSummary;
 
-pub const UNFINISHED_UPGRADE: &str =
-    "the stores can move only once every replica runs this release; finish the upgrade first";
+pub const UNFINISHED_UPGRADE: &str = "the stores can move only once every replica runs this release. Before you finish the upgrade, \
+    read the warnings of `leafsign cluster status`: while a replica does not vote, the restart of another one can seal the ledger";
 
 /// The command that waits for the stores. A new one replaces it.
 #[derive(Clone, Debug, Default)]

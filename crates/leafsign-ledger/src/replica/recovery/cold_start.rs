@@ -224,7 +224,8 @@ impl ColdStart {
         }
         let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill));
         let moved_config = placement.filter(|it| is_refill && self.has_moved_to(it));
-        let moved_config = moved_config.and_then(|it| replace_stores(config, &it.layout));
+        let moved_config =
+            moved_config.and_then(|it| replace_stores(config, it.find_refill_layout()?));
         let follows_log = self.follows_log || moved_config.is_some();
         let config = moved_config.unwrap_or_else(|| config.clone());
         if config.get_store_layout() != self.config.get_store_layout() {
@@ -247,8 +248,7 @@ impl ColdStart {
         // An interrupted refill can have written a later generation than the log has.
         let records = records.iter().filter(|record| record.resumed_epoch.is_none());
         let mut generations = records.chain(moved_records).map(|record| record.generation);
-        placement.pending_move.is_none()
-            && generations.all(|generation| generation <= placement.generation)
+        generations.all(|generation| generation <= placement.generation)
             && (self.follows_log || moved_records.iter().any(|it| it.successor_urls.is_some()))
     }
 
@@ -323,7 +323,12 @@ impl ColdStart {
                         check_progress(ClaimProgress::Overtaken(epoch))?;
                     }
                     self.check_idle_stores(now, &attempt.recovery, &report.stores)?;
-                    Step::ClaimingHeads(self.create_claim(context, plan, report.stores)?)
+                    Step::ClaimingHeads(self.create_claim(
+                        context,
+                        &attempt.recovery,
+                        plan,
+                        report.stores,
+                    )?)
                 }
                 Step::ClaimingHeads(mut claim) => {
                     // A memory snapshot can repeat the operating system's random bytes.
@@ -482,6 +487,7 @@ impl ColdStart {
     fn create_claim(
         &self,
         context: &ColdStartContext<'_>,
+        recovery: &Recovery,
         plan: Plan,
         StoresReport { inherited_record, .. }: StoresReport,
     ) -> Result<Claim, AttemptError> {
@@ -494,9 +500,13 @@ impl ColdStart {
         let voting = participants
             .iter()
             .filter(|it| self.stores.find_claimable_head(context.objects, it.id.slot).is_some());
-        if !claim.has_head(claim.vote.leader)
-            && (needs_all_stores || !is_majority(voting.count(), *replica_count))
-        {
+        let has_majority = is_majority(voting.count(), *replica_count);
+        if !has_majority && matches!(recovery, Recovery::Upgrade { .. }) {
+            let cause = "too few replicas run this release and can claim their head. Restart the others \
+                 on this release, or repair the stores.";
+            return Err(AttemptError::Unavailable(cause.into()));
+        }
+        if !claim.has_head(claim.vote.leader) && (needs_all_stores || !has_majority) {
             return Err(create_own_head_error(slot));
         }
         Ok(claim)

@@ -26,6 +26,8 @@ pub struct GroupView<'a> {
     pub statuses: &'a [&'a PeerStatus],
     /// The replicas that may answer again at any moment.
     pub delayed_slots: &'a [Slot],
+    /// The replicas whose failed store is no longer awaited.
+    pub slots_blocking_upgrade: &'a [Slot],
     pub nodes: &'a NodeReport,
     /// Of the heads in `statuses`.
     pub heads: HeadsAssessment,
@@ -90,6 +92,7 @@ impl GroupView<'_> {
             head.id == id && self.is_in_log_epoch(status) && self.log.counts_vote(head.mark, floor)
         };
         match status.head.0.map(|report| (report.access, report.vote_floor)) {
+            _ if self.slots_blocking_upgrade.contains(&id.slot) => VoteOutcome::Refused,
             Some((HeadAccess::Unavailable, _)) => VoteOutcome::Delayed,
             Some((HeadAccess::Contested(head), _)) if is_counted(head, None) => {
                 VoteOutcome::Delayed

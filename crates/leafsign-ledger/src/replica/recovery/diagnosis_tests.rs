@@ -57,6 +57,7 @@ impl Fixture {
             nodes: &self.nodes,
             heads: self.nodes.assess_heads(&heads),
             may_campaign: self.may_campaign,
+            slots_blocking_upgrade: &[],
             is_refill_pending: false,
             later_stores_loss: None,
         };

@@ -173,6 +173,12 @@ impl Recovery {
         matches!(self, Self::Restore { request, .. } if request.stores != StoresAssertion::Lost)
     }
 
+    /// Returns whether a failed store blocks it. With `trusts_stores` it skips to the ceilings, and
+    /// every majority of the records holds those, and the last accepted mark of release 0.2.0.
+    fn needs_all_stores(&self, trusts_stores: bool) -> bool {
+        !(trusts_stores || self.is_restore())
+    }
+
     /// Returns `None` for a dry run, which accepts any loss.
     fn find_accepted_losses(&self) -> Option<&[String]> {
         match self {
@@ -331,7 +337,8 @@ pub fn plan_recovery(
         resumed_epoch: (restore.is_none() && !is_bootstrap).then_some(header.epoch),
         ..record
     };
-    let (creates_records, needs_all_stores) = (!trusts_stores, restore.is_none());
+    let (creates_records, needs_all_stores) =
+        (!trusts_stores, recovery.needs_all_stores(trusts_stores));
     Ok(Plan { decisions, version, description, record, creates_records, needs_all_stores })
 }
 
@@ -394,7 +401,7 @@ fn check_recovery(
         Recovery::Refill => false,
         Recovery::Restore { request, .. } => request.stores != StoresAssertion::Lost,
     };
-    check_stores(report, state, trusts_stores, !recovery.is_restore())?;
+    check_stores(report, state, trusts_stores, recovery.needs_all_stores(trusts_stores))?;
     // A move with `--stores-lost` goes on without a majority of retired records (S9).
     if let Some(latest) = stores.latest_record.as_ref().filter(|_| trusts_stores)
         && stores.generation.is_some_and(|generation| generation < latest.generation)
@@ -450,7 +457,7 @@ fn check_replicas(nodes: &NodeReport, request: &RestoreRequest) -> Result<(), Re
 }
 
 /// A missing head passes any log, so a refill beside intact records must look for the heads where
-/// the log has them.
+/// the log has them. During a move, the records lead to those that have not moved yet.
 fn check_placement(
     stores: &StoresReport,
     state: &LedgerState,
@@ -459,8 +466,9 @@ fn check_placement(
     let Some(placement) = &state.extension.placement else { return Ok(()) };
     // An interrupted refill has passed this check before it wrote its records.
     let mut records = stores.records.iter().filter(|record| record.resumed_epoch.is_none());
+    let mut layouts = [&placement.layout].into_iter().chain(placement.find_refill_layout());
     let has_other_layout = stores.is_majority(records.clone().count())
-        && !placement.layout.is_equivalent(&config.get_store_layout());
+        && !layouts.any(|layout| layout.is_equivalent(&config.get_store_layout()));
     match has_other_layout || records.any(|record| record.generation > placement.generation) {
         true => Err(RecoveryError::HeadsElsewhere),
         false => Ok(()),

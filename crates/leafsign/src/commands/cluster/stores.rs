@@ -83,7 +83,8 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     };
     let advice = format!(
         "\n{retirement}; keep their records. A restore uses the configured stores, so \
-         give each replica the config.toml of this spec, and restart one after another."
+         rerun `leafsign cluster init` with this spec, copy each replica's whole directory to it, and \
+         restart one after another."
     );
     print_stores(&operator, &advice, options).await
 }

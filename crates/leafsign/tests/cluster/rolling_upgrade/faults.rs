@@ -62,30 +62,32 @@ fn known_issue_resumes_after_a_crash_while_neither_release_has_a_majority() {
     assert!(error.is_none(), "known issue: a crash during the upgrade seals the ledger: {error:?}");
 }
 
-#[test]
-fn moves_a_store_that_fails_during_the_upgrade() {
-    let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let builder =
-        create_release_builder().reservation_stores(list_directory_stores(old_parent.path()));
-    let mut fixture = start_upgrade(builder);
-    for node in &fixture.cluster.ledgers[..2] {
+/// Upgrades the first `upgraded_count` replicas, and then fails the store `failed_index` in `parent`.
+fn fail_store_during_upgrade(parent: &Path, upgraded_count: usize, failed_index: usize) -> Fixture {
+    let fixture =
+        start_upgrade(create_release_builder().reservation_stores(list_directory_stores(parent)));
+    for node in &fixture.cluster.ledgers[..upgraded_count] {
         node.restart();
         fixture.cluster.wait_until_ready();
     }
-    // The last replica cannot create its head.
-    let store = old_parent.path().join("2");
+    let store = parent.join(failed_index.to_string());
     wait_until("a file replaces the store's directory", || {
         std::fs::remove_dir_all(&store).and_then(|()| std::fs::write(&store, "")).ok()
     });
-    fixture.cluster.get_ledger(2).restart();
+    fixture
+}
+
+/// Asserts that the upgraded replicas sign without the failed store, and can replace it.
+fn assert_upgrade_finishes(mut fixture: Fixture, new_parent: &Path) {
     wait_until("the cluster switches to heads", || {
         let statuses = fixture.cluster.get_statuses().into_iter().flatten();
         (statuses.filter(|status| status.cluster_version == HEADS_VERSION).count() == 3)
             .then_some(())
     });
+    assert!(fixture.sign_batch_on(0, "before", 1)[0].replayed);
     fixture.sign_batch_on(0, "after", 1);
 
-    fixture.cluster.reservation_stores = list_directory_stores(new_parent.path());
+    fixture.cluster.reservation_stores = list_directory_stores(new_parent);
     fixture.cluster.write_spec();
     let cluster = &fixture.cluster;
     cluster.run_command(["cluster", "move-stores", "spec.toml"]);
@@ -153,6 +155,67 @@ fn known_issue_release_0_2_forms_no_quorum_with_a_record_in_a_replaced_store() {
             "known issue: 0.2.0 reuses leaves beside an abandoned record"
         );
     }
+}
+
+fn wait_for_advice(fixture: &Fixture, expected: &[&str]) {
+    wait_until(&format!("the status contains {expected:?}"), || {
+        let status = fixture.cluster.get_cluster_status().to_string();
+        expected.iter().all(|text| status.contains(text)).then_some(())
+    });
+}
+
+#[test]
+fn moves_a_store_that_fails_during_the_upgrade() {
+    let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    // The last replica cannot create its head.
+    let fixture = fail_store_during_upgrade(old_parent.path(), 2, 2);
+    fixture.cluster.get_ledger(2).restart();
+    assert_upgrade_finishes(fixture, new_parent.path());
+}
+
+#[test]
+fn advice_finishes_the_upgrade_after_the_store_of_an_upgraded_replica_fails() {
+    let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut fixture = fail_store_during_upgrade(old_parent.path(), 1, 0);
+    wait_for_advice(
+        &fixture,
+        &["restart no replica that votes", "return ledger-0 to release 0.2.0"],
+    );
+    fixture.cluster.set_binary(&Release::V0_2.get_binary());
+    fixture.cluster.get_ledger(0).restart();
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    wait_until("ledger-0 votes again", || {
+        let status = fixture.cluster.get_statuses().swap_remove(0)?;
+        (status.voting_replicas.len() == 3).then_some(())
+    });
+    fixture.cluster.get_ledger(1).restart();
+    for slot in [2, 0] {
+        wait_for_advice(&fixture, &["; finish the upgrade."]);
+        fixture.cluster.get_ledger(slot).restart();
+    }
+    assert_upgrade_finishes(fixture, new_parent.path());
+}
+
+/// Restarts the remaining replicas against the status's advice, after the store of ledger-0 has failed.
+fn check_nothing_lost_without_store(upgraded_count: usize) {
+    let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let fixture = fail_store_during_upgrade(old_parent.path(), upgraded_count, 0);
+    wait_for_advice(&fixture, &["restart no replica that votes", "return ledger-0"]);
+    fixture.cluster.ledgers[upgraded_count..].iter().for_each(Node::restart);
+    wait_for_advice(&fixture, &["--nothing-lost` finishes the upgrade"]);
+    fixture.run_shell("leafsign recover --nothing-lost");
+    assert_upgrade_finishes(fixture, new_parent.path());
+}
+
+#[test]
+fn nothing_lost_finishes_the_upgrade_without_the_store_of_the_only_upgraded_replica() {
+    check_nothing_lost_without_store(1);
+}
+
+/// The return of that store would elect a leader.
+#[test]
+fn nothing_lost_finishes_the_upgrade_without_the_store_of_one_of_two_upgraded_replicas() {
+    check_nothing_lost_without_store(2);
 }
 
 #[test]

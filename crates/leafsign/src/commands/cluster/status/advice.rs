@@ -54,13 +54,9 @@ fn assess_quorum(
     signers: &[SignerStatus],
     stores: &[StoreStatus],
 ) -> (State, Option<String>) {
-    let is_voting = |slot: &Slot| {
-        let mut ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
-        ready.clone().any(|status| status.id.slot == *slot)
-            && ready.all(|status| status.voting_replicas.contains(slot))
-    };
     let slots = (0..replicas.len() as u8).map(Slot);
-    let idle: Vec<_> = slots.filter(|slot| !is_voting(slot)).map(|slot| slot.to_string()).collect();
+    let idle: Vec<_> =
+        slots.filter(|slot| !is_voting(statuses, *slot)).map(|slot| slot.to_string()).collect();
     let (fault, stall) =
         (describe_store_fault(stores).or(describe_head_fault(statuses)), describe_stall(statuses));
     if statuses.iter().any(|status| status.readiness == Readiness::Ready) {
@@ -113,6 +109,13 @@ fn assess_quorum(
             .into(),
     };
     (State::Unavailable, Some(advice))
+}
+
+/// Returns whether `slot` is ready, and every ready replica in `statuses` counts its vote.
+pub fn is_voting(statuses: &[&ReplicaStatus], slot: Slot) -> bool {
+    let mut ready = statuses.iter().filter(|status| status.readiness == Readiness::Ready);
+    ready.clone().any(|status| status.id.slot == slot)
+        && ready.all(|status| status.voting_replicas.contains(&slot))
 }
 
 /// Returns whether most `stores` fail, or the heads of most of the `replica_count` replicas.

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use leafsign_protocol::operator::{DiskSpace, ReplicaStatus, SignerStatus};
+use leafsign_protocol::signer::Readiness;
 use leafsign_transport::VERSION_MISMATCH;
 
 use super::ReplicaRow;
+use super::advice::is_voting;
 
 /// The status warns of a disk that will be full within this time.
 const FORECAST_SECONDS: u64 = 12 * 3600;
@@ -47,7 +49,8 @@ pub fn list_warnings(
         if status.head.0.as_ref().is_some_and(|head| head.has_other_configuration) {
             warnings.push(format!(
                 "the configuration of {slot} names other stores than the ledger uses, which a restore would \
-                 rely on. Run `leafsign cluster move-stores`, or restart it with the current config.toml."
+                 rely on. Run `leafsign cluster move-stores`, or copy its whole directory from the latest \
+                 `leafsign cluster init`, and restart it."
             ));
         }
         if status.is_diverged {
@@ -67,7 +70,9 @@ pub fn list_warnings(
     let releases: BTreeSet<_> =
         releases.chain(signers.iter().flat_map(|signer| &signer.release)).collect();
     if releases.len() > 1 {
-        warnings.push(format!("release mismatch: the nodes run {releases:?}; finish the upgrade."));
+        let advice = describe_blocked_upgrade(statuses, replicas.len());
+        let advice = advice.as_deref().unwrap_or("finish the upgrade.");
+        warnings.push(format!("release mismatch: the nodes run {releases:?}; {advice}"));
     }
     let list_urls = |status: &&ReplicaStatus| {
         status.stores.iter().map(|store| store.url.clone()).collect::<BTreeSet<_>>()
@@ -79,6 +84,34 @@ pub fn list_warnings(
         warnings.push("the replicas differ in `reservation_stores`.".into());
     }
     warnings
+}
+
+/// Returns advice if the replicas' releases differ, and the majority of `replica_count` needs every
+/// replica that votes. A restarted one must be promoted or confirmed by a majority of the others.
+fn describe_blocked_upgrade(statuses: &[&ReplicaStatus], replica_count: usize) -> Option<String> {
+    let has_head_error =
+        |status: &ReplicaStatus| status.head.0.as_ref().is_some_and(|head| head.error.is_some());
+    let voters =
+        statuses.iter().filter(|it| is_voting(statuses, it.id.slot) && !has_head_error(it));
+    let releases = BTreeSet::from_iter(statuses.iter().map(|status| &status.version.release));
+    let is_sealed = statuses.iter().all(|status| status.readiness != Readiness::Ready)
+        && statuses.iter().any(|status| matches!(status.readiness, Readiness::Sealed(_)));
+    if releases.len() == 1 || voters.count() > replica_count / 2 + 1 || is_sealed {
+        return None;
+    }
+    let mut advice =
+        "restart no replica that votes until another one does, or the ledger can seal.".to_owned();
+    let failing = statuses.iter().filter(|status| has_head_error(status));
+    let names = Vec::from_iter(failing.map(|status| status.id.slot.to_string()));
+    // Release 0.2.0 reports no head, and blocks `move-stores`.
+    if !names.is_empty() && statuses.iter().any(|status| status.head.0.is_none()) {
+        advice += &format!(
+            " If a store cannot be repaired, return {} to release 0.2.0, which votes without a head, and \
+             upgrade the other replicas first.",
+            names.join(", ")
+        );
+    }
+    Some(advice)
 }
 
 /// Both ends of a link report an offset, so only the report of the replica whose clock is nearest to
