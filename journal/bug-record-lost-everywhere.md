@@ -15,6 +15,7 @@ Model-made tests found these cases on real processes: the first two in release 0
 | In about 1 of 34,000 simulator seeds, nothing signed, and no status named a remedy. | The only copy had lost a record and its index, so it made no placeholder. |
 | In a model-made scenario, a key stopped at a lower tree without a certificate, roots and leaf hashes. | Nothing skipped that tree. |
 | In the simulator, with frequent damage, a correct signer went out of service. | Leaf hashes from the seed contradicted a faulty builder's root, so it disputed a correct leaf. |
+| With the same faults, catch-ups never ended. | More than 64 placeholders evicted a damaged record from the scrub's list; a placeholder crossed the end of the copied checkpoint; or the scrub skipped the records of a damaged run. |
 
 The simulator hid the first case: its operator erased such disks.
 
@@ -26,6 +27,7 @@ Placeholders end where the index knows a record's start, so no chunk's end moves
 
 A discarded history's segments are renamed, and stay until the promotion. Before a copy is installed, they and any quarantine replace its placeholders, if a later record shows the same history.
 A copy whose chunks are invalid asks for verified records, and gets the rest of the placeholder. That has no request, since only a placeholder's first record can be a binding.
+It gets only the part before its checkpoint's end. Placeholders that a scan passes have their own list, and the scrub reads a damaged run's first records without it.
 
 A backup stores placeholders, lists them in its manifest, says so, and asks for their records in every run.
 

@@ -190,6 +190,9 @@ fn read_first_records(
     archive: &ArchiveReader,
     Range { start, end }: Range<u64>,
 ) -> Result<Option<Bytes>, StorageError> {
+    if let Some(placeholder) = archive.read_placeholder_prefix(start..end) {
+        return Ok(Some(placeholder.into()));
+    }
     if let Some(placeholder) = archive.read_placeholder_suffix(start) {
         return Ok((start + placeholder.len() as u64 <= end).then(|| placeholder.into()));
     }

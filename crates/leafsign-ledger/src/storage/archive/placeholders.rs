@@ -70,6 +70,19 @@ impl ArchiveReader {
             .then(|| skip_records(&placeholder, start, offset).into_owned())
     }
 
+    /// Returns a placeholder for `range` if one covers it and ends after it. A checkpoint can end between
+    /// the records that one placeholder replaces.
+    pub fn read_placeholder_prefix(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let record = (self.read_placeholder_suffix(range.start))
+            .or_else(|| self.read_intact(range.start, self.get_flushed_len(), 0).ok())?;
+        match parse_records_at(&record, range.start).next()?.ok()? {
+            (bytes, Record::Placeholder(request)) if range.start + bytes.end as u64 > range.end => {
+                encode_placeholder(range, request)
+            }
+            _ => None,
+        }
+    }
+
     /// Replaces the placeholders of `range` with the records of this directory's segments that were
     /// renamed with `prefix`, if a later record shows that those are of the same history.
     pub(super) fn repair_from_renamed(&self, prefix: &str, range: Range<u64>) -> Result<()> {

@@ -186,10 +186,17 @@ impl ArchiveReader {
         self.find_misplaced_span(offset..cursor.offset)?;
         let (mut start, mut result) = (offset, Ok(()));
         while start < cursor.offset {
-            let starts = self.catalog.find_scan_start(start)?..cursor.offset;
+            // The records of a damaged run can be damaged too.
+            let scan_start = self.catalog.find_scan_start(start).or_else(|error| {
+                let run_start = self.find_record_start(start)?;
+                (start.saturating_sub(run_start) <= max_len as u64)
+                    .then_some(run_start)
+                    .ok_or(error)
+            })?;
+            let starts = scan_start..cursor.offset;
             match segments.scan_records(starts.clone(), |range, record| {
                 if let Record::Placeholder(_) = record {
-                    segments.add_suspect(range.start);
+                    segments.add_placeholder_suspect(range.start);
                 }
                 ControlFlow::Continue(())
             }) {

@@ -46,6 +46,8 @@ pub struct Segments {
     /// Offsets at which a read of a record failed. They need not be the start of a record.
     /// The oldest is dropped first, so records that no peer has never hide further damage.
     suspects: Mutex<VecDeque<u64>>,
+    /// The placeholders that scans have passed most recently. They evict none of `suspects`.
+    placeholder_suspects: Mutex<VecDeque<u64>>,
     /// The suspects whose record is valid, but contradicts the index or the checksum of its span.
     misplaced: Mutex<BTreeSet<u64>>,
     /// By offset, the placeholders that reads return in the place of the files' damaged bytes.
@@ -70,6 +72,7 @@ impl Segments {
             unsynced: Mutex::default(),
             latch: Mutex::default(),
             suspects: Mutex::default(),
+            placeholder_suspects: Mutex::default(),
             misplaced: Mutex::default(),
             overlays: RwLock::default(),
         }
@@ -292,27 +295,28 @@ impl Segments {
     }
 
     pub fn get_first_suspect(&self) -> Option<u64> {
-        self.suspects.lock().iter().min().copied()
+        self.list_suspects().into_iter().min()
     }
 
     pub fn list_suspects(&self) -> Vec<u64> {
-        self.suspects.lock().clone().into()
+        let mut suspects = Vec::from(self.suspects.lock().clone());
+        suspects.extend(self.placeholder_suspects.lock().iter());
+        suspects
+    }
+
+    pub fn add_placeholder_suspect(&self, offset: u64) {
+        push_suspect(&mut self.placeholder_suspects.lock(), offset);
     }
 
     pub fn add_suspect(&self, offset: u64) {
-        let mut suspects = self.suspects.lock();
-        if !suspects.contains(&offset) {
-            suspects.push_back(offset);
-        }
-        if suspects.len() > MAX_SUSPECT_COUNT
-            && let Some(oldest) = suspects.pop_front()
-        {
+        if let Some(oldest) = push_suspect(&mut self.suspects.lock(), offset) {
             self.misplaced.lock().remove(&oldest);
         }
     }
 
     pub fn remove_suspects(&self, range: Range<u64>) {
         self.suspects.lock().retain(|offset| !range.contains(offset));
+        self.placeholder_suspects.lock().retain(|offset| !range.contains(offset));
         self.misplaced.lock().retain(|offset| !range.contains(offset));
     }
 
@@ -466,4 +470,13 @@ pub fn format_file_name(number: u64) -> String {
 
 pub fn parse_file_name(name: &str) -> Option<u64> {
     name.strip_prefix(FILE_PREFIX)?.parse().ok().filter(|number| name == format_file_name(*number))
+}
+
+/// Adds `offset` to `suspects`, and returns the offset that it evicts.
+fn push_suspect(suspects: &mut VecDeque<u64>, offset: u64) -> Option<u64> {
+    if !suspects.contains(&offset) {
+        suspects.push_back(offset);
+    }
+    let is_full = suspects.len() > MAX_SUSPECT_COUNT;
+    suspects.pop_front_if(|_| is_full)
 }

@@ -318,7 +318,7 @@ impl RequestIndex {
                 Record::Blob { .. } => self.insert_record(range, None),
                 Record::Placeholder(request) => {
                     let placeholder = [Placeholder { range: range.clone(), request: *request }];
-                    self.catalog.segments.add_suspect(range.start);
+                    self.catalog.segments.add_placeholder_suspect(range.start);
                     self.placeholders.insert_placeholders(&placeholder);
                     self.open_memtable.placeholders.extend(placeholder);
                     self.insert_record(range, None)
@@ -331,7 +331,7 @@ impl RequestIndex {
     fn add_run(&mut self, run: Arc<Run>) {
         self.placeholders.insert_placeholders(&run.footer.placeholders.0);
         if let Some(placeholder) = run.footer.placeholders.0.first() {
-            self.catalog.segments.add_suspect(placeholder.range.start);
+            self.catalog.segments.add_placeholder_suspect(placeholder.range.start);
         }
         self.runs.push(RunView::new(run));
     }

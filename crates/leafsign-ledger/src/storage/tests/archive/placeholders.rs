@@ -137,6 +137,37 @@ fn binds_nothing_if_no_index_knows_the_lost_request() {
 }
 
 #[test]
+fn lists_a_damaged_record_before_many_placeholders() {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    let source = open_archive(&disk, len).unwrap();
+    for number in 1..len / source.get_segment_len() {
+        disk.remove_file(&Archive::format_segment_name(number)).unwrap();
+    }
+    insert_placeholders(&source);
+    assert!(list_refused_numbers(&source).len() > 64);
+    let (disk, copy) = copy_archive(&source);
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    scrub_once(&copy.create_reader());
+    assert_eq!(copy.create_reader().list_damage().unwrap().first(), Some(&0));
+}
+
+#[test]
+fn shortens_a_placeholder_and_keeps_its_request() {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    // The first binding has 77 bytes, and a blob follows it.
+    [20, 100]
+        .iter()
+        .for_each(|offset| _ = disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset)));
+    let source = open_archive(&disk, len).unwrap();
+    insert_placeholders(&source);
+    let mut copy = open_archive(&MemoryFileSystem::new(), 0).unwrap();
+    copy.append_raw(&source.create_reader().read_placeholder_prefix(0..77).unwrap()).unwrap();
+    assert_eq!(fill_archive(&mut copy, 0..0), 77);
+    assert!(is_corrupt(find_number(&copy, 0)));
+    assert_eq!(find_number(&copy, 1).unwrap(), None);
+}
+
+#[test]
 fn reads_a_record_again_after_a_transient_error() {
     let (disk, len) = create_filled_disk(BINDING_COUNT);
     let archive = open_archive(&disk, len).unwrap();
