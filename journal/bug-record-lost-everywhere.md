@@ -31,7 +31,7 @@ It gets only the part before its checkpoint's end. Placeholders that a scan pass
 
 A backup stores placeholders, lists them in its manifest, says so, and asks for their records in every run.
 
-Damaged leaf hashes are computed from the seed, and sent only if they match their committed root. Subtree roots are computed from the stored leaf hashes. A certificate is signed again only over such roots, which gives the same bytes.
+Damaged leaf hashes are computed from the seed, and withheld if they contradict their committed root. Subtree roots are computed from the stored leaf hashes. A certificate is signed again only over such roots, which gives the same bytes.
 Roots from the seed are used only if they match the certificate or the public key.
 
 A lost record without a placeholder makes the replica save the index that it has in memory. If the next scrub step still makes none, the status has `unindexed_archive_offset`.
@@ -57,6 +57,7 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
 ## What is left
 
 - Requests that are bound in a lost tree get no signature, including those bound just before its skip. No replica can tell a history that certified the seed's root from one that certified a faulty builder's.
+- A replica whose state has diverged may supply no record to a peer, which then reports it as lost. With the third disk empty, 1 of 2,000 seeds with about 29 damaged archive files each did not recover from that.
 - The skip needs every replica and cluster version 4.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.

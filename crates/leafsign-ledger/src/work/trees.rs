@@ -285,15 +285,20 @@ impl StoredTree {
         context: &JobContext,
         subtrees: Range<u32>,
     ) -> Result<Option<Vec<u8>>, ReplicaError> {
-        let material = self.read_material(context)?;
-        let secret = TreeSecret::from(&material.seed);
-        let roots = material.summary_nodes.chunks(secret.params().hash().output_len());
+        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
+        let summary_nodes = match self.read_material(context) {
+            // The signer still has the summary, and this replica cannot judge a dispute without it.
+            Err(error) if error.is_damaged_record() => Bytes::new(),
+            result => result?.summary_nodes,
+        };
+        let node_len = secret.params().hash().output_len();
+        let mut roots = summary_nodes.chunks(node_len).skip(subtrees.start as usize);
         let slice_len = SliceLayout(secret.params()).get_subtrees_per_slice();
         let end = subtrees.end.min((subtrees.start / slice_len + 1) * slice_len);
         let mut leaf_hashes = Vec::new();
-        for (index, root) in (subtrees.start..end).zip(roots.skip(subtrees.start as usize)) {
+        for index in subtrees.start..end {
             let subtree = Subtree::compute(&secret, index, Checkpoints::None);
-            if subtree.root() != root {
+            if roots.next().is_some_and(|root| subtree.root() != root) {
                 return Ok(None);
             }
             leaf_hashes.extend(subtree.leaf_hashes());

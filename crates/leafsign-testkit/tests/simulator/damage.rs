@@ -235,6 +235,17 @@ fn skips_only_the_unspent_leaves_of_trees_whose_records_are_all_lost() {
 }
 
 #[test]
+fn signs_with_a_lost_tree_whose_summary_the_signer_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        create_key(world, "other", "h5w2/h10w2")?;
+        sign(world, "other")?;
+        world.run_for(2000)?;
+        world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
+        (0..600).try_for_each(|_| sign(world, "other"))
+    });
+}
+
+#[test]
 fn skips_no_tree_that_an_absent_replica_has() {
     assert_passes(&create_checkpointing_settings(), |world| {
         create_key(world, "other", "h5w2/h5w2")?;
