@@ -25,3 +25,11 @@ The socket accepted megabytes at once, which hid the progress, and the HTTP/2 pi
 A ping's timeout now counts from the connection's last 16 KiB in either direction. On Linux the socket takes 32 KiB of unsent data, and a stream buffers 64 KiB.
 All 24 are signed in about 50 s, against 42 s with curl; duplicates still add over half to the bytes sent.
 Data that a frozen signer's kernel accepts also postpones the timeout. The test is `sign_uploads_a_file_for_longer_than_the_ping_timeout`.
+
+## Replies shared a slow downlink
+
+In a model-made test, `sign` of 4,096 files of 100 bytes at 2 Mbit/s took 130 to 190 s, received 32 to 48 MB, and once left 256 files unsigned.
+The window counted only the messages, so 16 batches ran at once, and those whose replies waited were duplicated.
+
+Each file now counts at least 1 KiB, for its signature. The test takes 70 s and 17 MB. On loopback, those files take 3.7 s instead of 2.1 s.
+The regression test is `starts_two_full_batches_of_short_messages_on_an_unmeasured_link`.

@@ -27,6 +27,8 @@ pub const MAX_GROUP_BYTE_COUNT: u64 = 512 * 1024;
 /// With `--prehash` only digests are sent, so this bounds what one thread hashes for a group.
 const MAX_PREHASH_GROUP_BYTE_COUNT: u64 = 8 << 20;
 const CONCURRENT_GROUP_COUNT: usize = 16;
+/// What a shorter message counts in the upload window: its signature takes at least this on the link.
+const MIN_TRANSFER_LEN: u64 = 1024;
 /// What signing a file counts on the progress bar, beside its bytes.
 const FILE_PROGRESS_LEN: u64 = 64 * 1024;
 const SHA384_LEN: u64 = 48;
@@ -137,10 +139,8 @@ async fn try_each_file(
         ProgressBar::new(jobs.iter().map(|job| job.len.unwrap_or(0) + FILE_PROGRESS_LEN).sum());
     let progress_bar = progress_bar.with_style(style).with_finish(ProgressFinish::AndClear);
     let signer = &FileSigner { client, options, progress_bar, outage: OnceLock::new() };
-    let count_upload_bytes = |range: &Range<usize>| match options.prehash {
-        Some(_) => 0,
-        None => jobs[range.clone()].iter().filter_map(|job| job.len).sum(),
-    };
+    let count_upload_bytes =
+        |range: &Range<usize>| count_transfer_bytes(&jobs[range.clone()], options.prehash);
     let mut groups = split_into_groups(jobs, options.prehash).into_iter().peekable();
     let (mut running_groups, mut results) = (FuturesUnordered::new(), Vec::new());
     let mut window = UploadWindow::new(MAX_GROUP_BYTE_COUNT);
@@ -158,6 +158,11 @@ async fn try_each_file(
     }
     results.sort_by_key(|(start_index, _)| *start_index);
     results.into_iter().flat_map(|(_, results)| results).collect()
+}
+
+fn count_transfer_bytes(jobs: &[FileJob], prehash: Option<Prehash>) -> u64 {
+    let get_len = |job: &FileJob| job.len.filter(|_| prehash.is_none()).unwrap_or(0);
+    jobs.iter().map(|job| get_len(job).max(MIN_TRANSFER_LEN)).sum()
 }
 
 /// Splits `jobs` into runs of small files, and single large files.
@@ -343,18 +348,33 @@ fn is_file_equal(path: &Path, bytes: &[u8]) -> bool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn keeps_large_files_and_pipes_out_of_batches() {
-        let mut lens = vec![Some(0), Some(9), Some(MAX_BATCHED_FILE_LEN + 1), Some(0), None];
-        lens.extend([Some(32); MAX_GROUP_FILE_COUNT]);
-        lens.extend([Some(MAX_BATCHED_FILE_LEN); 9]);
-        let create_job = |len| FileJob {
+    fn create_job(len: Option<u64>) -> FileJob {
+        FileJob {
             input: PathBuf::new(),
             output: PathBuf::new(),
             len,
             version: None,
             annotations: Attributes::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn starts_two_full_batches_of_short_messages_on_an_unmeasured_link() {
+        let jobs = vec![create_job(Some(100)); MAX_GROUP_FILE_COUNT];
+        for prehash in [None, Some(Prehash::Sha256)] {
+            let mut window = UploadWindow::new(MAX_GROUP_BYTE_COUNT);
+            let byte_count = count_transfer_bytes(&jobs, prehash);
+            let starts = (0..CONCURRENT_GROUP_COUNT)
+                .take_while(|_| window.try_start(Instant::now(), byte_count));
+            assert_eq!(starts.count(), 2);
+        }
+    }
+
+    #[test]
+    fn keeps_large_files_and_pipes_out_of_batches() {
+        let mut lens = vec![Some(0), Some(9), Some(MAX_BATCHED_FILE_LEN + 1), Some(0), None];
+        lens.extend([Some(32); MAX_GROUP_FILE_COUNT]);
+        lens.extend([Some(MAX_BATCHED_FILE_LEN); 9]);
         let jobs: Vec<_> = lens.into_iter().map(create_job).collect();
         let list_group_lens =
             |prehash| split_into_groups(&jobs, prehash).iter().map(Range::len).collect::<Vec<_>>();
