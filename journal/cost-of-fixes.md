@@ -27,3 +27,29 @@ A second set ran the second command in the same way, against 6c9e48a. That adds 
 | CPU seconds of the whole run | 771, 823, 843 | 867, 980, 903 |
 
 No request failed in either set, and no leaf was skipped. In the first, only the restart of every replica is clearly slower, by about 250 ms.
+
+A third set, against 67dd573, also has the fixes of elections, links and the archive's checksums. Each run ended with up to 25 s of `scripts/time-commands`, on a file system in memory. No request failed.
+
+| in ms | 0.3.0 | 67dd573 |
+|---|---|---|
+| p50 before the first fault | 83.3, 83.6, 84.2 | 84.7, 84.5, 84.7 |
+| p99 before the first fault | 105.0, 105.1, 105.9 | 108.9, 106.9, 108.0 |
+| Longest gap between signatures: the leader loses power | 344, 332, 340 | 335, 345, 209 |
+| A rolling restart | 89, 90, 105 | 96, 152, 106 |
+| Its slowest request | 291, 332, 298 | 281, 494, 645 |
+| Every replica restarts | 798, 819, 920 | 925, 966, 937 |
+| `sign` of 10,000 files | 840, 871, 825 | 1,191, 1,251, 1,324 |
+| CPU seconds of the whole run | 1,011, 1,015, 1,036 | 1,052, 1,111, 1,134 |
+
+The slower requests during two of the rolling restarts were not traced.
+
+## Where signing now waits
+
+These waits come from H10, and have no duration of their own: each lasts until the named event, or until `recover --nothing-lost`. They were observed once each on loopback, not timed against 0.3.0.
+
+| case | until | shown by |
+|---|---|---|
+| A replica restarts while another one's head is unreachable | that store answers; 0.7 s later the incarnations were confirmed | `moves-stalled` |
+| A replica restarts while an absent one's mark is on no running disk | that replica returns | `stores`, "one region" |
+| All replicas crash, and the leader's disk is lost with its last entry | only the command | `three-a` |
+| A reverted leader forks its followers, and one of them restarts | only the command | `reverted_leader.rs` |

@@ -125,20 +125,40 @@ impl World {
 
     /// Overwrites the last binding of `slot` with the one before, which must have the same length.
     pub fn misplace_binding(&mut self, slot: Slot) -> Result<(), StorageError> {
+        self.misplace_records(slot, 1, |record| matches!(record, Record::Binding(_)))
+    }
+
+    /// Overwrites every summary of `slot` with its first one. All must have one length.
+    pub fn misplace_summaries(&mut self, slot: Slot) -> Result<(), StorageError> {
+        self.misplace_records(slot, usize::MAX, |record| {
+            matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Summary as u8)
+        })
+    }
+
+    /// Overwrites up to `max_count` of the last selected records with the selected one before them.
+    fn misplace_records(
+        &mut self,
+        slot: Slot,
+        max_count: usize,
+        is_selected: fn(&Record) -> bool,
+    ) -> Result<(), StorageError> {
         let replica = self.get_replica(NodeId::Replica(slot));
         let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
         let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
-        let bindings = parse_records_at(&records, 0).flatten();
-        let bindings =
-            Vec::from_iter(bindings.filter(|(_, record)| matches!(record, Record::Binding(_))));
-        let [.., (source, _), (target, _)] = &bindings[..] else {
-            panic!("{slot} has no two bindings")
-        };
-        assert_eq!(source.len(), target.len());
-        let (offset, segment_len) = (target.start as u64, archive.get_segment_len());
-        let file = replica.disk.open_file(&Archive::format_segment_name(offset / segment_len))?;
+        let selected = parse_records_at(&records, 0).flatten().filter(|(_, it)| is_selected(it));
+        let ranges = Vec::from_iter(selected.map(|(range, _)| range));
+        assert!(ranges.len() > 1, "{slot} has no two such records");
+        let first_index = ranges.len().saturating_sub(max_count).max(1);
+        let (source, segment_len) = (&ranges[first_index - 1], archive.get_segment_len());
         replica.truth.is_corrupted = true;
-        let position = SEGMENT_HEADER_LEN + offset % segment_len;
-        file.expect("the segment exists").write_at(position, &records[source.clone()])
+        for target in &ranges[first_index..] {
+            assert_eq!(source.len(), target.len());
+            let offset = target.start as u64;
+            let file =
+                replica.disk.open_file(&Archive::format_segment_name(offset / segment_len))?;
+            let position = SEGMENT_HEADER_LEN + offset % segment_len;
+            file.expect("the segment exists").write_at(position, &records[source.clone()])?;
+        }
+        Ok(())
     }
 }

@@ -415,3 +415,23 @@ fn replica_on_a_disk_from_before_a_move_votes_without_the_retired_stores() {
         Ok(())
     });
 }
+
+/// Records from before version 4 have no anchors, so a misplaced one reads as valid.
+#[test]
+fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
+    let settings =
+        Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
+    assert_passes(&settings, |world| {
+        let [request] = sign_requests(world)?;
+        let slots = [Slot(1), Slot(2)];
+        slots.iter().for_each(|slot| world.misplace_summaries(*slot).unwrap());
+        world.damage_replica_blobs(&slots, &[BlobKind::Certificate]).unwrap();
+        isolate(world, vec![NodeId::Replica(Slot(0))], 6000);
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        // The checker compares each signature with the first. This attempt may precede the repair.
+        world.call_signer(0, request.clone(), 3000)?;
+        world.run_for(15_000)?;
+        assert_signed(world, &request)
+    });
+}
