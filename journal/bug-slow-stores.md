@@ -50,3 +50,13 @@ The simulated pause is 3.3 s. **Cost:** with slow stores, the failure of a candi
 A model-made test of these fixes killed the leader and its successor, of five replicas, after one store had been slow. Signing paused for 3.9 s, against 0.4 s in release 0.3.0:
 the survivors had voted for the successor, and waited three of that store's slowest writes for it. They now wait only while the candidate reports.
 `past_store_latency_does_not_delay_the_election_without_a_successor` fails without that.
+
+## A pause counted as a store's latency
+
+**Found by** simulator seed 80005963 at commit aa5c36d, before any release had the cause. After pauses of several seconds, three split votes followed each other 16 s apart.
+
+**Cause.** A write that was in flight during a pause had that pause in its duration. The election timer then added three writes of 5 s.
+
+**Fix.** An operation that spans a clock gap is no sample. **Cost:** none. A pause below `max_pause_ms` still counts.
+
+**Test.** `pause_during_a_head_write_does_not_delay_the_next_campaign`.

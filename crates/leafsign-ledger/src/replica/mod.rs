@@ -393,6 +393,7 @@ impl Replica {
             self.gate = CampaignGate::default();
             (self.timers, self.committed_at) = (Timers::default(), None);
             self.stores.forget_head();
+            self.stores.get_objects().discard_pending_samples();
             self.raft.release_head(now.monotonic);
             let nonce = self.create_nonce();
             self.raft.end_incarnation(nonce);

@@ -112,6 +112,8 @@ struct Observation {
 struct Operation {
     sequence: u64,
     written: Option<(Content, Bytes)>,
+    /// Whether its duration measures the store, and includes no pause of this process.
+    is_sampled: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -223,10 +225,16 @@ impl Objects {
         std::mem::take(&mut self.requests)
     }
 
+    /// Keeps the operations in flight out of the latency estimates. Call it after a clock gap.
+    pub fn discard_pending_samples(&mut self) {
+        let operations = self.objects.values_mut().filter_map(|object| object.in_flight.as_mut());
+        operations.for_each(|operation| operation.is_sampled = false);
+    }
+
     pub fn handle_response(&mut self, now: Duration, response: StoreResponse) {
         let StoreResponse { sequence, result } = response;
         let is_answered = |operation: &mut Operation| operation.sequence == sequence;
-        let Some((address, object, Operation { written, .. })) =
+        let Some((address, object, Operation { written, is_sampled, .. })) =
             self.objects.iter_mut().find_map(|(address, object)| {
                 let operation = object.in_flight.take_if(is_answered)?;
                 Some((address, object, operation))
@@ -255,7 +263,6 @@ impl Objects {
                 return;
             }
             (Ok(StoreResult::Written { version }), Some((content, bytes))) => {
-                object.write_latency.record_sample(duration);
                 object.failure = None;
                 (content, bytes, Some(version))
             }
@@ -278,8 +285,10 @@ impl Objects {
             }
             (Ok(StoreResult::Written { .. } | StoreResult::Conflict), _) => return,
         };
-        if !is_write {
-            object.read_latency.record_sample(duration);
+        if is_sampled {
+            let latency =
+                if is_write { &mut object.write_latency } else { &mut object.read_latency };
+            latency.record_sample(duration);
         }
         let unchanged = object.observation.as_ref().filter(|known| known.bytes == bytes);
         // A store that answers reads may still refuse writes.
@@ -321,7 +330,8 @@ impl Objects {
             .clamp(MIN_STORE_TIMEOUT, STORE_TIMEOUT);
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        (object.in_flight, object.started_at) = (Some(Operation { sequence, written }), now);
+        (object.in_flight, object.started_at) =
+            (Some(Operation { sequence, written, is_sampled: true }), now);
         self.requests.push(StoreRequest { address: address.clone(), sequence, timeout, operation });
     }
 }

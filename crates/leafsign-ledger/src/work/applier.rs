@@ -192,6 +192,12 @@ impl Applier {
             }
             // A peer's repair and a status must not wait for this replica's repair.
             ApplyTask::Read(_) => _ = self.try_task(task, outputs)?,
+            // The repair can need an election, which needs this result. No blocked entry changes it.
+            ApplyTask::CheckMark(mark)
+                if mark.position.index < self.get_summary().get_applied_count() =>
+            {
+                _ = self.try_task(task, outputs)?
+            }
             _ if !self.blocked_tasks.is_empty() => self.blocked_tasks.push_back(task),
             _ => {
                 if let Some(rest) = self.try_task(task, outputs)? {

@@ -168,3 +168,59 @@ fn restarts_the_replicas_that_a_snapshot_has_returned_to_release_0_3() {
         world.run_for(1000)
     });
 }
+
+/// The followers' first votes are lost, so the election needs a second campaign.
+#[test]
+fn pause_during_a_head_write_does_not_delay_the_next_campaign() {
+    assert_passes(&create_settings(), |world| {
+        let nodes = rank_replicas(world);
+        let degradation =
+            StoreDegradation { delay_ms: 60, until_ms: FAULT_DURATION_MS, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+        for _ in 0..30 {
+            send_refused_requests(world, 1);
+            world.run_for(10)?;
+        }
+        world.inject_fault(Fault::Freeze { nodes: nodes[1..].to_vec(), duration_ms: 6000 });
+        kill(world, vec![nodes[0]], 6000);
+        world.run_for(6000)?;
+        let count_writes = |world: &World| world.get_counters()["head_writes"];
+        let write_count = count_writes(world);
+        assert!(world.run_until(30_000, |world| count_writes(world) > write_count + 1)?);
+        cut_links(world, nodes.clone(), nodes, Cut::Drop, 150);
+        assert!(try_sign_within(world, 8000)?, "the election timeout includes the pause");
+        Ok(())
+    });
+}
+
+/// The only intact copy is on a lagging peer, which supplies it once a leader has made it catch up.
+#[test]
+fn elects_a_replica_whose_applier_waits_for_a_lagging_peer_s_record() {
+    let mut settings = create_settings();
+    settings.timing.checkpoint_interval_ms = 500;
+    assert_passes(&settings, |world| {
+        let (slots, nodes) = (rank_slots(world), rank_replicas(world));
+        let request = world.create_sign_request(MAIN_KEY);
+        let assert_signed = |world: &mut World| {
+            let answer = world.call_signer(0, request.clone(), 3000)?;
+            assert!(matches!(answer, Some(Answer::Signature(..))), "{answer:?}");
+            world.run_for(2000)
+        };
+        assert_signed(world)?;
+        kill(world, vec![nodes[2]], 3000);
+        keep_signing(world, 2200)?;
+        // The restart applies these entries again, and their lookups need the damaged record.
+        (0..3).try_for_each(|_| sign(world, MAIN_KEY))?;
+        let Request::Sign(body, _) = &request else { panic!("{request} has no request ID") };
+        assert!(world.damage_text(slots[0], "archive-0", &body.request_id).unwrap());
+        assert!(world.damage_text(slots[0], "archive-tail", "leafsign").unwrap());
+        world.damage_text(slots[0], "archive-index", "leafsign").unwrap();
+        world.inject_fault(Fault::EraseDisks(vec![nodes[1]]));
+        // The signer's uptime allows a campaign only after the lagging peer has reported its mark.
+        kill(world, vec![nodes[0]], 1000);
+        isolate(world, vec![NodeId::Signer(0)], 2000);
+        world.run_for(20_000)?;
+        assert!(world.are_all_replicas_ready(), "the election waits for the repair");
+        assert_signed(world)
+    });
+}
