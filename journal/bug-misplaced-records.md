@@ -22,6 +22,16 @@ That left an aligned block of older records, and a whole segment of another hist
 So each replica keeps a checksum per MiB of what it appended, in a file that no rebuild of an index touches. The indexing, the scrub, a scanning search and the source of a copy compare it.
 A repair takes a peer's bytes that have that checksum. If both copies agree against it, the checksum is dropped.
 
+## Stale files after a return to 0.3.0
+
+A model-made test of this fix upgraded a replica, returned it to 0.3.0, and replaced its history by a restore. That release left `archive-checksums`.
+Each start of the next upgrade panicked, as a span ended inside a record and a length was read there. A unit test then showed that the stale `archive-tail`
+gives a placeholder another record's request, which hides a lost binding.
+
+Record boundaries now come only from the records, and spans are validated when the file is read. If no span ends at the checkpoint's length, and the last one before it
+lacks its checksum, the file is ignored and `archive-tail` is removed. The latter also happens if a span crosses that length.
+If a stale span ends exactly there, the segments could be the foreign files, so a peer's copy decides, and `archive-tail` stays until the next checkpoint.
+
 ## Rejected
 
 - **Verify the audit log's hash chain at the upgrade.** It locates nothing, and a mismatch in the only backup would make that useless.

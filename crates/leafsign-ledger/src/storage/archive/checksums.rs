@@ -14,7 +14,7 @@ use leafsign_protocol::{decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::frame::get_frame_len;
+use super::frame::{HEADER_LEN, get_frame_len, get_whole_records_len};
 use super::record::{has_placeholder, is_placeholder_frame};
 use super::segments::Segments;
 use crate::storage::{Result, StorageError, read_document, write_document};
@@ -23,6 +23,8 @@ pub const FILE_NAME: &str = "archive-checksums";
 const FORMAT_VERSION: u32 = 1;
 /// A span's records start within one window, so a peer's reply holds it with any last record.
 const MAX_WINDOW_LEN: u64 = 1 << 20;
+/// A window, and a last record whose payload length fills its 24 bits.
+const MAX_SPAN_LEN: u64 = MAX_WINDOW_LEN + HEADER_LEN as u64 + (1 << 24);
 /// Spans end at the lengths of this many checkpoints, to one of which a restart truncates the archive.
 const CHECKPOINT_COUNT: usize = 8;
 /// Covers the concurrent reads of a few copies.
@@ -51,9 +53,16 @@ struct Span {
 }
 
 impl Checksums {
-    /// A missing or damaged file has no spans.
-    pub fn open(segments: Arc<Segments>) -> Result<Self> {
-        let result = read_document(&*segments.file_system, FILE_NAME, FORMAT_VERSION);
+    pub fn new(segments: Arc<Segments>) -> Self {
+        Self { segments, state: Mutex::default(), file_lock: Mutex::default() }
+    }
+
+    /// Loads the spans up to the checkpoint's archive length `len`. A file that is missing, damaged
+    /// or of another history has none. Release 0.3.0 leaves the file when it replaces a history.
+    ///
+    /// Returns false if the file may have been written for other records below `len`.
+    pub fn load_file(&self, len: u64) -> Result<bool> {
+        let result = read_document(&*self.segments.file_system, FILE_NAME, FORMAT_VERSION);
         let bytes = match result.map_err(StorageError::classify_read_error) {
             Err(error) if error.is_corruption() => {
                 tracing::warn!(%error, "computing the archive's checksums again");
@@ -61,10 +70,18 @@ impl Checksums {
             }
             result => result?,
         };
-        let spans: Vec<Span> = bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
-        let spans = spans.into_iter().map(|span| (span.get_end(), span)).collect();
-        let state = Mutex::new(State { spans, ..State::default() });
-        Ok(Self { segments, state, file_lock: Mutex::default() })
+        let mut spans = bytes.and_then(|bytes| decode_spans(&bytes)).unwrap_or_default();
+        let crosses_len = spans.iter().any(|span| span.start < len && len < span.get_end());
+        spans.retain(|span| span.get_end() <= len);
+        // If the file fits the checkpoint, a mismatch can be the segment's, so a peer decides it.
+        if let Some(last) = spans.last().filter(|last| last.get_end() != len)
+            && !self.has_checksum(last)?
+        {
+            tracing::warn!("ignoring {FILE_NAME}: it fits neither the checkpoint nor the records");
+            return Ok(false);
+        }
+        self.state.lock().spans.extend(spans.into_iter().map(|span| (span.get_end(), span)));
+        Ok(!crosses_len)
     }
 
     /// Adds those of the valid `records` at `offset` that no span covers.
@@ -74,8 +91,9 @@ impl Checksums {
             && let Some(first_len) = get_frame_len(rest)
         {
             let next = state.spans.range(start + 1..).next().map(|(_, span)| *span);
-            if let Some(span) = next.filter(|span| span.start <= start) {
-                start = span.get_end();
+            // Only `records` determine where one starts: a span can end inside another history's.
+            if next.is_some_and(|span| span.start <= start) {
+                start += first_len as u64;
                 continue;
             }
             let window_end = (start + 1).next_multiple_of(self.get_window_len());
@@ -100,9 +118,9 @@ impl Checksums {
     pub fn insert_range(&self, range: Range<u64>) -> Result<()> {
         let spans = self.list_spans(range.clone());
         let extend = |end, span: &Span| if span.start <= end { span.get_end() } else { end };
-        let start = spans.iter().fold(range.start, extend);
-        if start < range.end {
-            self.insert_records(start, &self.segments.read_records(start, range.end, usize::MAX)?);
+        if spans.iter().fold(range.start, extend) < range.end {
+            let records = self.segments.read_records(range.start, range.end, usize::MAX)?;
+            self.insert_records(range.start, &records);
         }
         Ok(())
     }
@@ -171,7 +189,8 @@ impl Checksums {
                 Err(error) => return Err(error),
             }
         }
-        Ok(first_start)
+        // The failed reads of later spans may have evicted it.
+        Ok(first_start.inspect(|start| _ = self.segments.report_misplaced(*start)))
     }
 
     pub fn clear_cache(&self) {
@@ -179,7 +198,8 @@ impl Checksums {
     }
 
     /// Writes each differing span that a peer's `records` at `offset` hold with its checksum.
-    /// A checksum that both copies contradict with the same bytes is removed. Does not sync.
+    /// A checksum that both copies contradict with the same bytes is removed. If its span ends inside
+    /// a record, so are all later ones, as no repair could start there. Does not sync.
     pub fn repair_spans(&self, offset: u64, records: &[u8]) -> Result<()> {
         for span in self.list_spans(offset..offset + records.len() as u64) {
             let Some(index) = span.start.checked_sub(offset) else { continue };
@@ -191,7 +211,13 @@ impl Checksums {
                     self.segments.remove_suspects(span.start..span.get_end());
                 }
                 (false, true) if !has_placeholder(received, span.start) => {
-                    self.state.lock().spans.remove(&span.get_end());
+                    let spans = &mut self.state.lock().spans;
+                    spans.remove(&span.get_end());
+                    let prefix_len = (span.get_end() - offset) as usize;
+                    if get_whole_records_len(&records[..prefix_len]) != prefix_len {
+                        spans.split_off(&span.get_end());
+                        break;
+                    }
                 }
                 _ => {}
             }
@@ -203,7 +229,7 @@ impl Checksums {
     /// Returns its start.
     pub fn suspect_span(&self, offset: u64) -> Result<Option<u64>> {
         for span in self.list_spans(offset..offset + 1) {
-            if self.read_span(&span)?.is_none_or(|bytes| crc32fast::hash(&bytes) != span.checksum) {
+            if !self.has_checksum(&span)? {
                 self.segments.report_misplaced(span.start);
                 return Ok(Some(span.start));
             }
@@ -221,6 +247,10 @@ impl Checksums {
         }
         self.segments.verify_records(span.start..span.get_end())?;
         Ok(bytes.is_none_or(|bytes| !has_placeholder(&bytes, span.start)))
+    }
+
+    fn has_checksum(&self, span: &Span) -> Result<bool> {
+        Ok(self.read_span(span)?.is_some_and(|bytes| crc32fast::hash(&bytes) == span.checksum))
     }
 
     /// Returns `None` if `span` is unreadable.
@@ -264,4 +294,14 @@ impl Span {
     fn get_end(&self) -> u64 {
         self.start + self.len
     }
+}
+
+/// Returns `None` unless the spans are ascending and disjoint, and have possible lengths.
+fn decode_spans(bytes: &[u8]) -> Option<Vec<Span>> {
+    let spans: Vec<Span> = decode(bytes).ok()?;
+    spans.iter().try_fold(0, |previous_end, span| {
+        let is_valid = span.start >= previous_end && (1..=MAX_SPAN_LEN).contains(&span.len);
+        span.start.checked_add(span.len).filter(|_| is_valid)
+    })?;
+    Some(spans)
 }

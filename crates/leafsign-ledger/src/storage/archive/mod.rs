@@ -64,7 +64,11 @@ impl Archive {
     ) -> Result<Self> {
         let segments = Arc::new(Segments::new(file_system, options.archive_segment_len));
         migration::migrate_single_file(&segments, len)?;
-        let checksums = Arc::new(Checksums::open(segments.clone())?);
+        let checksums = Arc::new(Checksums::new(segments.clone()));
+        if !checksums.load_file(len)? {
+            // The same checkpoint wrote it. It would give a placeholder another record's request.
+            segments.file_system.remove_file(index::tail::FILE_NAME)?;
+        }
         let writer = Writer::open(segments.clone(), checksums.clone(), options, len)?;
         let catalog = Arc::new(Catalog::new(segments, checksums));
         let index = Mutex::new(RequestIndex::open(catalog.clone(), options, &writer)?);

@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 
 use super::damage::{repair_all, scrub_once};
 use super::*;
-use crate::storage::SearchFilter;
+use crate::storage::{SearchFilter, write_document};
 
 const CHECKSUMS_FILE: &str = "archive-checksums";
 /// Their request IDs have equal lengths, and no blob lies between them.
@@ -210,6 +210,74 @@ fn repairs_a_segment_or_the_checksums_of_another_history() {
         assert!((0..90).all(|number| is_corrupt(find_number(&archive, number))), "{name}");
         repair_all(&archive, &fixture.peer);
         assert!(read_stream(&archive.create_reader()) == read_stream(&fixture.peer));
+        check_bindings(&archive, 90, 1);
+    }
+}
+
+#[test]
+fn ignores_the_checksums_of_a_history_that_release_0_3_replaced() {
+    for stale_numbers in [7..40, 7..80, 7..200, 500..560] {
+        let [(disk, len), (stale_disk, _)] = [0..90, stale_numbers].map(|numbers| {
+            let disk = MemoryFileSystem::new();
+            let len = fill_archive(&mut open_archive(&disk, 0).unwrap(), numbers);
+            (disk, len)
+        });
+        replace_file(&disk, CHECKSUMS_FILE, &read_file(&stale_disk, CHECKSUMS_FILE));
+        let archive = open_archive(&disk, len).unwrap();
+        scrub_once(&archive.create_reader());
+        assert!(!archive.create_reader().has_suspected_damage());
+        check_bindings(&archive, 90, 1);
+    }
+}
+
+#[test]
+fn tail_index_of_a_replaced_history_hides_no_lost_binding() {
+    let options = StorageOptions { archive_segment_len: 1 << 20, ..create_options() };
+    let [(disk, len), (stale_disk, _)] = [401..410, 501..505].map(|numbers| {
+        let disk = MemoryFileSystem::new();
+        let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
+        (disk, fill_archive(&mut archive, numbers))
+    });
+    for name in [CHECKSUMS_FILE, "archive-tail"] {
+        replace_file(&disk, name, &read_file(&stale_disk, name));
+    }
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    let archive = Archive::open(share_disk(&disk), &options, len).unwrap();
+    archive.create_reader().insert_placeholders(0).unwrap();
+    assert!(is_corrupt(find_number(&archive, 401)));
+}
+
+#[test]
+fn recovers_from_checksums_with_arbitrary_spans() {
+    let original = MemoryFileSystem::new();
+    let len = fill_archive(&mut open_archive(&original, 0).unwrap(), 0..90);
+    let peer = open_archive(&original.deep_copy(), len).unwrap().create_reader();
+    let invalid_cases = [[(0, 9), (9, u64::MAX)], [(0, 0), (5, 0)], [(3, len - 3), (1, 50)]];
+    // These end at `len`, and each fits into one reply of `repair_all`, like a real span.
+    let partitions = (1..400).step_by(13).map(|span_len: u64| {
+        let starts = (0..len).step_by(span_len as usize);
+        Vec::from_iter(starts.map(|start| (start, span_len.min(len - start))))
+    });
+    for spans in partitions.chain(invalid_cases.map(Vec::from)) {
+        let fixture = Fixture { disk: original.deep_copy(), peer: peer.clone(), len };
+        let encoded_spans = Vec::from_iter(spans.into_iter().map(|span| (span, 0u32)));
+        write_document(
+            &fixture.disk,
+            CHECKSUMS_FILE,
+            1,
+            &leafsign_protocol::encode(&encoded_spans),
+        )
+        .unwrap();
+        fixture.remove_indexes();
+        let archive = open_archive(&fixture.disk, len).unwrap();
+        let reader = archive.create_reader();
+        scrub_once(&reader);
+        // A replica repairs after each step. A whole pass evicts the first suspects.
+        reader.scrub(&mut Default::default(), 1000).unwrap();
+        if let Some(offset) = reader.list_damage().unwrap().pop_first() {
+            reader.repair(offset, &peer.read_raw(offset, len, 1000).unwrap()).unwrap();
+        }
+        repair_all(&archive, &peer);
         check_bindings(&archive, 90, 1);
     }
 }
