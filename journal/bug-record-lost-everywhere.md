@@ -60,7 +60,9 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
 
 - Requests that are bound in a lost tree get no signature, including those bound just before its skip. No replica can tell a history that certified the seed's root from one that certified a faulty builder's.
 - A replica whose state has diverged may supply no record to a peer, which then reports it as lost. With the third disk empty, 1 of 2,000 seeds with about 29 damaged archive files each did not recover from that.
-- Of 1,500 more such seeds, 3 did not recover, for causes that are not known yet. In two, ready replicas with placeholders signed nothing. In the third, two followers waited for a repair to apply an entry.
+- Of 1,500 more such seeds, 3 did not recover, for two causes. Two had lost a lower tree before cluster version 4, which `SkipTree` needs (`known_issue_signs_past_a_lost_tree_before_version_4`).
+  In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`known_issue_applies_the_rebind_of_a_lost_binding`).
+  They need that record to check the leader's verdict, and to choose the counter of the old leaf. No fix was tried; they could copy a checkpoint of a peer that has applied the entry.
 - The skip needs every replica and cluster version 4.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.

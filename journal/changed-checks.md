@@ -78,6 +78,18 @@ Another model made this review, up to commit adafe44, and wrote none of the chan
 
 The simulator's other exemptions, the other former known issues, `upgrade.py` and the alert's test are as strict, or stricter. Only the unreleased version's golden log changed.
 
+## The changes after adafe44
+
+A third model reviewed 3b0569c, 7798aa8, 13abc52 and 5ca4729 to a976697 by reading, and wrote none of them. No assertion, timeout or exemption was loosened.
+
+| changed check | verdict |
+|---|---|
+| `waits_for_the_absent_replica_after_the_rollback_of_a_retired_store` | It also isolates the other retired stores, which now lead to the current head. It still requires the wait, and caught its mutant in a run. The original fault, with those stores reachable, is no longer part of it. |
+| `moves_a_store_that_fails_during_the_upgrade`, `moves_a_head_between_the_same_stores` | Stricter: the same steps, and also a replay or the advice. |
+| `restore_on_stores` in `forced_moves.rs` | The same store is unreachable in each restore, and must still be unretired before its return. One first restore now also lacks an unused store. |
+| Simulator: a sixth set of stores | Random seeds draw from the same five. |
+| The fixtures of `formats.rs` and `diagnosis_tests.rs` | They only fill new fields. |
+
 ## Checks that earlier releases loosened
 
 | check | verdict |

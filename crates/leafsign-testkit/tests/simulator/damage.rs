@@ -305,6 +305,74 @@ fn known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
     });
 }
 
+#[test]
+#[should_panic(expected = "known issue: a lost tree stops its key before version 4")]
+fn known_issue_signs_past_a_lost_tree_before_version_4() {
+    assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
+        create_key(world, "other", "h10w2/h5w2")?;
+        sign(world, "other")?;
+        world.run_for(2000)?;
+        world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
+        kill(world, vec![NodeId::Signer(0)], 100);
+        let deadline_ms = world.now_ms + 62_000;
+        while !try_sign(world, 0, "other", 3000)? {
+            let is_in_time = world.now_ms < deadline_ms;
+            assert!(is_in_time, "known issue: a lost tree stops its key before version 4");
+            world.run_for(500)?;
+        }
+        Ok(())
+    });
+}
+
+/// Returns whether a follower applies a `Rebind` that it receives late. If `is_binding_lost`, every
+/// replica has lost the replaced binding by then.
+fn try_apply_late_rebind(world: &mut World, is_binding_lost: bool) -> Outcome<bool> {
+    choose_home(world, 0)?;
+    world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+    create_key(world, "other", "h5w2/h5w2")?;
+    let mut requests = Vec::from_iter((0..200).map(|_| world.create_sign_request("other")));
+    let request = loop {
+        let request = requests.pop().expect("no request got a faulty leaf");
+        if let Some(Answer::SigningError(_)) = world.call_signer(0, request.clone(), 5000)? {
+            break request;
+        }
+    };
+    world.run_for(2000)?;
+    let follower = rank_replicas(world)[2];
+    isolate(world, vec![follower], 10_000);
+    // The new leaf can be faulty too.
+    let answer = world.call_signer(0, request.clone(), 3000)?;
+    assert!(matches!(answer, Some(Answer::Signature(..) | Answer::SigningError(_))), "{answer:?}");
+    if is_binding_lost {
+        damage_all_copies(world, &request);
+    }
+    world.end_faults();
+    let list_applied_indexes = |world: &World| {
+        Vec::from_iter(world.list_statuses().map(|status| Some(status.applied?.position.index)))
+    };
+    let rebind_index = list_applied_indexes(world).into_iter().max();
+    world.run_for(OBSERVATION_MS)?;
+    Ok(list_applied_indexes(world).into_iter().min() >= rebind_index)
+}
+
+#[test]
+fn applies_a_late_rebind() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        assert!(try_apply_late_rebind(world, false)?);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rebind of a lost binding stops a replica")]
+fn known_issue_applies_the_rebind_of_a_lost_binding() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let is_applied = try_apply_late_rebind(world, true)?;
+        assert!(is_applied, "known issue: a rebind of a lost binding stops a replica");
+        Ok(())
+    });
+}
+
 fn damage_indexes(world: &mut World, slot: Slot) {
     assert!(world.damage_text(slot, "archive-tail", "leafsign").unwrap());
     world.damage_text(slot, "archive-index", "leafsign").unwrap();
