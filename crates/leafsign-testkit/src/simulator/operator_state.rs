@@ -29,6 +29,8 @@ pub struct Operator {
     pub store_sets: Vec<usize>,
     /// The last move puts the head of each slot this many stores after the default one.
     pub head_store_offset: usize,
+    /// No store answers a request whose URL has one of these query strings.
+    pub revoked_queries: Vec<&'static str>,
     /// Oldest first.
     pub receipts: Vec<Receipt>,
     pub are_teams_suspended: bool,

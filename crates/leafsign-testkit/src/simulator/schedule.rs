@@ -310,6 +310,7 @@ impl Schedule {
                 policy,
                 max_cluster_version: CLUSTER_VERSION.max(world.settings.first_version + 1),
                 head_store_offset,
+                ..Build::default()
             },
         })
     }

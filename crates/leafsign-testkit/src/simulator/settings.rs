@@ -55,6 +55,8 @@ pub struct Build {
     pub max_cluster_version: u32,
     /// Its configuration puts the head of each slot this many stores after the default one.
     pub head_store_offset: usize,
+    /// The query string of each store URL in its configuration, which selects the credentials.
+    pub credentials_query: &'static str,
 }
 
 impl Default for Build {
@@ -63,6 +65,7 @@ impl Default for Build {
             policy: Policy::default(),
             max_cluster_version: CLUSTER_VERSION,
             head_store_offset: 0,
+            credentials_query: "",
         }
     }
 }
@@ -126,6 +129,7 @@ impl Settings {
         config.timing = self.timing;
         (config.policy, config.max_cluster_version) = (build.policy, build.max_cluster_version);
         config.reservation_stores = list_store_urls(store_set);
+        config.reservation_stores.iter_mut().for_each(|url| url.push_str(build.credentials_query));
         let store_count = config.reservation_stores.len();
         config.head_stores = (0..usize::from(self.replica_count))
             .map(|index| (index + build.head_store_offset) % store_count)

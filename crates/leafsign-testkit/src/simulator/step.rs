@@ -18,7 +18,7 @@ use super::network::{NodeId, Packet, Payload};
 use super::report::{Property, Violation, ensure};
 use super::settings::choose;
 use super::signer::SignerEvent;
-use super::store::parse_store_index;
+use super::store::{parse_store_index, split_query};
 use super::store_responses::StoreConnection;
 use super::trace;
 use super::world::World;
@@ -225,6 +225,9 @@ impl World {
             self.route_replica_frame(node, address, priority, frame)?;
         }
         for request in output.store_requests {
+            if self.operator.revoked_queries.contains(&split_query(&request.address.url).1) {
+                continue;
+            }
             let to = NodeId::Store(parse_store_index(&request.address.url));
             let packet =
                 Packet { from: node, to, payload: Payload::StoreRequest { process_id, request } };

@@ -116,5 +116,11 @@ pub fn list_store_urls(store_set: usize) -> Vec<String> {
 }
 
 pub fn parse_store_index(url: &str) -> usize {
-    url.strip_prefix("s3://store-").and_then(|index| index.parse().ok()).expect("a simulated URL")
+    let index = split_query(url).0.strip_prefix("s3://store-");
+    index.and_then(|index| index.parse().ok()).expect("a simulated URL")
+}
+
+/// Splits `url` before the `?` of its query string, which may be empty.
+pub fn split_query(url: &str) -> (&str, &str) {
+    url.split_at(url.find('?').unwrap_or(url.len()))
 }

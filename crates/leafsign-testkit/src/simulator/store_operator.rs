@@ -12,7 +12,7 @@ use super::network::NodeId;
 use super::operator_state::Reply;
 use super::report::Violation;
 use super::settings::Build;
-use super::store::{STORE_SETS, list_store_urls, parse_store_index};
+use super::store::{STORE_SETS, list_store_urls, parse_store_index, split_query};
 use super::world::World;
 
 impl World {
@@ -21,8 +21,8 @@ impl World {
         let urls = list_store_urls(self.get_configured_store_set());
         let has_moved = |status: &ReplicaStatus| {
             let head = status.head.0.as_ref().filter(|head| head.destination_urls.is_none());
-            head.is_some_and(|head| urls.contains(&head.url))
-                && status.stores.iter().map(|store| &store.url).eq(&urls)
+            head.is_some_and(|head| urls.iter().any(|url| url == split_query(&head.url).0))
+                && status.stores.iter().map(|store| split_query(&store.url).0).eq(&urls)
         };
         self.list_statuses().all(has_moved)
     }
@@ -32,6 +32,11 @@ impl World {
         self.operator.store_sets.retain(|earlier| *earlier != store_set);
         self.operator.store_sets.push(store_set);
         self.replicas.values_mut().for_each(|replica| replica.store_set = store_set);
+    }
+
+    /// Makes every store ignore the URLs with this [`Build::credentials_query`].
+    pub fn revoke_store_credentials(&mut self, credentials_query: &'static str) {
+        self.operator.revoked_queries.push(credentials_query);
     }
 
     /// Copies every object to a store that is not in use, as a dump and a restore of it would.

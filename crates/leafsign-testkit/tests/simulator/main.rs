@@ -26,6 +26,7 @@ mod slow_disks;
 mod slow_links;
 mod slowest_request;
 mod stalls;
+mod store_credentials;
 mod store_responses;
 mod team_limits;
 mod time_skips;
