@@ -34,6 +34,7 @@ A backup stores placeholders, lists them in its manifest, says so, and asks for 
 Damaged leaf hashes are computed from the seed, and withheld if they contradict their committed root. Subtree roots are computed from the stored leaf hashes. A certificate is signed again only if those roots also equal the seed's, which gives the same bytes.
 The first version lacked that comparison, and a model-made test of it made **a top leaf sign a second root**, with one misplaced write among records of release 0.3.0.
 `signs_no_misplaced_summary_in_place_of_a_damaged_certificate` fails without it. It costs one build of the tree.
+A model-made test of that found the tree skipped during the build, since a job that could not start its own computation reported a loss. It now reports nothing (`check_has_no_result_while_its_roots_are_being_computed`).
 Roots from the seed are used only if they match the certificate or the public key.
 
 A lost record without a placeholder makes the replica save the index that it has in memory. If the next scrub step still makes none, the status has `unindexed_archive_offset`.

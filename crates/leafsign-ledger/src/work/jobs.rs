@@ -226,6 +226,14 @@ impl Job {
         })
     }
 
+    /// Returns a job without an output if this one met another job's computation of roots.
+    pub(super) fn discard_output_if_busy(self) -> Self {
+        Self::new(self.queue_kind, move |context| {
+            let result = context.computed_summaries.run_check(|| (self.run)(context));
+            result.unwrap_or(Ok(JobOutput::None))
+        })
+    }
+
     pub(super) fn new(
         queue_kind: JobQueueKind,
         run: impl FnOnce(&JobContext) -> Result<JobOutput, ReplicaError> + Send + 'static,

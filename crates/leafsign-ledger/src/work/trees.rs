@@ -82,7 +82,7 @@ impl Applier {
                 tree.read_material(context).map(|_| JobOutput::None)
             })?,
         };
-        Some(job.report_damage_as(JobOutput::TreeLost(tree_id)))
+        Some(job.report_damage_as(JobOutput::TreeLost(tree_id)).discard_output_if_busy())
     }
 
     pub(super) fn read_leaves(
