@@ -33,3 +33,8 @@ With five copies on two busy cores, that wait timed out in all 9 finished runs w
 so the first half's 32,000 came before the frozen ones, at 150 requests a second. The ledger was right.
 
 The scenario already discarded such a freeze and repeated it, but only after that wait. It now does so at once. Of 8 runs with four copies on two cores, 3 met the case, and all passed.
+
+## A flood that was no overload
+
+`refuses_an_overloading_team_at_the_head_while_another_is_served` failed one CI run, waiting for a refusal. The signer answered up to 5,400 requests a second, so the test's 4,000
+met their deadline, unless other processes slowed it down. The test now sends 12,000, with a `queue_capacity` that admits them all. Its assertions are unchanged.

@@ -258,7 +258,8 @@ fn a_burst_of_connections_takes_no_more_descriptors_than_the_limit() {
 
 #[test]
 fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
-    let (cluster, admin) = start_cluster("threads = 1");
+    // The flood stays within its team's share, so only the overload can refuse it.
+    let (cluster, admin) = start_cluster("threads = 1\nqueue_capacity = 32768");
     admin.create_key(json!({"name": "hot", "params": "h5w8", "hash": "shake256"}));
     let [heavy, light] =
         ["heavy", "light"].map(|name| admin.create_team(json!({"name": name, "keys": ["hot"]})));
@@ -266,9 +267,10 @@ fn refuses_an_overloading_team_at_the_head_while_another_is_served() {
         expect_bytes(api.sign("hot", "makes the team known"));
     }
     let runtime = Runtime::new().unwrap();
-    let sender = runtime.block_on(connect_http2(&cluster));
+    let senders = [(); 3].map(|()| runtime.block_on(connect_http2(&cluster)));
     let (problem_sender, problems) = std::sync::mpsc::channel();
-    for _ in 0..4000 {
+    // One core answers one connection's requests within their deadline.
+    for sender in senders.iter().cycle().take(4000 * senders.len()) {
         let (sender, problem_sender) = (sender.clone(), problem_sender.clone());
         // A retry costs as much as a new signature, and needs no further tree.
         let head = http::Request::post(format!("{}/v1/keys/hot/sign", heavy.endpoint))
