@@ -193,32 +193,6 @@ impl Applier {
 }
 
 impl StoredTree {
-    /// Signs the committed root, for the log's first and only certificate of this tree.
-    fn compute_certificate(&self, context: &JobContext) -> Result<Bytes, ReplicaError> {
-        let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
-        self.sign_summary(context, &self.read_summary(context, &secret)?)
-    }
-
-    /// Repeats a lost certificate, or returns `None` unless the stored roots equal the seed's (I5).
-    ///
-    /// With either alone, the top leaf could sign a second root: after a misplaced write, or after a
-    /// faulty build. A tree without stored leaves takes too long to compute.
-    fn recompute_certificate(
-        &self,
-        context: &JobContext,
-        secret: &TreeSecret,
-    ) -> Result<Option<Bytes>, ReplicaError> {
-        if !has_stored_leaves(secret.params()) {
-            return Ok(None);
-        }
-        let nodes = self.read_summary(context, secret)?;
-        let slice_indexes = 0..self.tree.slice_offsets.len() as u32;
-        let computed: Option<Vec<_>> =
-            slice_indexes.map(|index| self.compute_roots(context, secret, index)).collect();
-        let is_proven = computed.is_some_and(|roots| roots.concat() == nodes);
-        is_proven.then(|| self.sign_summary(context, &nodes)).transpose()
-    }
-
     /// Returns a slice's roots from the seed, or `None` while another job computes roots.
     fn compute_roots(
         &self,
@@ -233,16 +207,21 @@ impl StoredTree {
             .get_or_compute(id, || Some(secret.compute_subtree_roots(subtrees)))
     }
 
-    /// Signing is deterministic, so equal `nodes` give the same bytes.
-    fn sign_summary(&self, context: &JobContext, nodes: &[u8]) -> Result<Bytes, ReplicaError> {
+    /// Signs the committed root, for the log's only certificate of this tree.
+    ///
+    /// A lost certificate is never signed again (I5). Neither the stored roots nor the seed prove
+    /// which root it had, after a misplaced write or a faulty build.
+    fn compute_certificate(&self, context: &JobContext) -> Result<Bytes, ReplicaError> {
         let (key, vault) = (&self.key, &context.key_encryption_key);
+        let nodes =
+            self.read_summary(context, &vault.derive_signing_tree(key, self.tree_index)?)?;
         let top_nodes = match context.get_archive().read_blob(key.top_summary_offset) {
             Err(error @ StorageError::DamagedRecord { .. }) => (context.computed_summaries)
                 .get_or_compute((key.public_key.clone(), None), || vault.compute_top_nodes(key))
                 .ok_or(error)?,
             result => result?,
         };
-        vault.certify_tree(key, &top_nodes, self.tree_index, nodes)
+        vault.certify_tree(key, &top_nodes, self.tree_index, &nodes)
     }
 
     fn read_summary(
@@ -339,15 +318,8 @@ impl StoredTree {
 
     fn read_material(&self, context: &JobContext) -> Result<TreeMaterial, ReplicaError> {
         let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
-        let certificate = self.tree.certificate_offset.map(|offset| {
-            match context.get_archive().read_blob(offset) {
-                Err(error @ StorageError::DamagedRecord { .. }) => {
-                    self.recompute_certificate(context, &secret)?.ok_or(ReplicaError::from(error))
-                }
-                result => Ok(result?.into()),
-            }
-        });
-        let certificate = certificate.transpose()?;
+        let read_blob = |offset| context.get_archive().read_blob(offset).map(Bytes::from);
+        let certificate = self.tree.certificate_offset.map(read_blob).transpose()?;
         let summary_nodes = match self.read_summary(context, &secret) {
             Err(error @ StorageError::DamagedRecord { .. }) => {
                 self.compute_summary(context, &secret, certificate.as_deref()).ok_or(error)?

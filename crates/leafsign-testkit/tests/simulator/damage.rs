@@ -196,16 +196,47 @@ fn signs_with_a_summary_that_no_replica_has() {
 }
 
 #[test]
-fn signs_after_the_loss_of_any_two_kinds_of_records_of_a_tree() {
-    use BlobKind::{Certificate, Leaves, Summary};
+fn signs_after_the_loss_of_a_tree_s_summary_and_leaf_hashes() {
+    use BlobKind::{Leaves, Summary};
     let settings = &create_checkpointing_settings();
     assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary, Leaves]));
     assert_passes(settings, |world| assert_signs_without(world, "h5w2/h5w2", &[Summary, Leaves]));
-    assert_passes(settings, |world| {
-        assert_signs_without(world, "h5w2/h5w2", &[Summary, Certificate])
+}
+
+/// Returns whether a retry succeeds after the key has skipped its trees without a certificate.
+fn retry_without_certificate(world: &mut World) -> Outcome<bool> {
+    create_key(world, "other", "h10w2/h5w2")?;
+    let request = world.create_sign_request("other");
+    sign(world, "other")?;
+    assert_signed(world, &request)?;
+    world.run_for(2000)?;
+    world.damage_blobs(&[BlobKind::Certificate]).unwrap();
+    kill(world, vec![NodeId::Signer(0)], 100);
+    world.run_for(2000)?;
+    let deadline_ms = world.now_ms + 60_000;
+    while !try_sign(world, 0, "other", 3000)? {
+        assert!(world.now_ms < deadline_ms, "{:?}", get_key_status(world, "other"));
+        world.run_for(500)?;
+    }
+    let status = get_key_status(world, "other")?;
+    assert!(status.skipped_by_faulty_tree > 0, "a top leaf signed again: {status:?}");
+    Ok(matches!(world.call_signer(0, request, 3000)?, Some(Answer::Signature(..))))
+}
+
+#[test]
+fn skips_a_tree_instead_of_signing_its_lost_certificate_again() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        retry_without_certificate(world).map(drop)
     });
-    assert_passes(settings, |world| {
-        assert_signs_without(world, "h5w2/h5w2", &[Leaves, Certificate])
+}
+
+#[test]
+#[should_panic(expected = "known issue: a retry fails without its tree's certificate")]
+fn known_issue_answers_a_retry_whose_certificate_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let is_signed = retry_without_certificate(world)?;
+        assert!(is_signed, "known issue: a retry fails without its tree's certificate");
+        Ok(())
     });
 }
 
