@@ -40,6 +40,19 @@ A new generation for every skip by time was rejected: its claim would treat inta
 A plain move now ends with placeholders in the old stores. They lead a replica on an old disk to its current head,
 so `waits_for_the_absent_replica_after_the_rollback_of_a_retired_store` cuts them off to reach the stale head. Its assertions and its mutant are unchanged.
 
+## Changed credentials
+
+A model-made test of the retirement changed `credentials_file` as the manual says, deleted the old file, took a backup and restored it on other stores. The old stores were healthy but never retired, and a restore on them reused leaves.
+The log kept the first URLs. A replica substituted its configured URL, but only while its configuration named that store.
+
+The leader now logs its configured URL once that has returned a valid record, and the next write copies it to the records. So a mistyped URL replaces no working one.
+It does so between moves, from cluster version 4 on. Logging it in `move-stores` was rejected, since the manual requires only a rolling restart.
+Each change costs up to three log entries and writes of the record. A replica whose configuration does not name the store follows the logged URL, and needs its files.
+`tests/simulator/store_credentials.rs` has a restore and a refill.
+
+Still open: a backup from before the change has only the revoked URLs, and the new configuration names other stores (`known_issue_restore_retires_stores_whose_credentials_changed_after_the_backup`).
+The plan, not attempted yet, is to list each unretired store with its error in the status, and to let the operator supply a URL for it.
+
 ## Data of release 0.3.0
 
 Cluster version 3 cannot log the stores, so a refill of such data, or a restore without one replica, retired nothing. A cold start that leaves stores now raises the version to 4 without waiting for a missing replica,

@@ -86,6 +86,7 @@ impl Leader {
             store_commands::finish_record_step(entry, summary);
         }
         self.store_commands.advance_command(entry, &mut self.reserving, context);
+        store_commands::record_changed_urls(entry, context);
     }
 
     pub fn record_session_contact(&mut self, session_id: SessionId) {

@@ -199,6 +199,30 @@ impl StoreCommands {
     }
 }
 
+/// Logs each configured URL that differs from the logged URL of the same store, once it has returned
+/// a valid record. A recovery on other stores has only the logged URL with which to retire that store.
+pub fn record_changed_urls(entry: &mut EntryBuilder, context: &Context<'_>) {
+    let state = entry.get_state();
+    let Some(placement) = state.extension.placement.as_deref() else { return };
+    // An earlier release may not know every URL parameter.
+    if !state.header.has_version_4() || placement.pending_move.is_some() {
+        return;
+    }
+    let changed_stores =
+        context.stores.get_records().list_stores().filter(|(store_id, address)| {
+            placement.layout.record_urls.iter().all(|url| **url != *address.url)
+                && context
+                    .stores
+                    .list_valid_records()
+                    .any(|(_, record)| record.store_id == *store_id)
+        });
+    let changed_urls = Vec::from_iter(changed_stores.map(|(_, address)| address.url.to_string()));
+    if !changed_urls.is_empty() {
+        let layout = placement.layout.resolve_urls(&changed_urls);
+        entry.place_stores(StorePlacement { layout, ..placement.clone() });
+    }
+}
+
 /// Logs the heads that have arrived in the destination, and ends the move once all have.
 /// `settled_slots` vote with a head in the store where it belongs.
 pub fn record_moved_heads(
