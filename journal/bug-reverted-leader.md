@@ -34,3 +34,5 @@ A replica now reports its log's end without the entries that conflict with a kno
 a much older disk would then win while the committed fork's replica is absent. The three new tests of `reverted_leader.rs` fail without the change, and the last one also without the heads' part.
 No vote or commit rule changed, so it was not modelled.
 A second such test kept the leader off. Its head is now read from the store (`head_of_an_absent_leader_shows_the_dead_fork`).
+A third kept its store off too. One follower's mark now suffices against entries that no known head has marked (`head_of_one_follower_shows_the_dead_fork_after_the_loss_of_a_region`).
+If both forks have marks, and too few heads answer to decide, the recovery can still choose the dead one; it names the replicas to start first.

@@ -464,10 +464,20 @@ impl Raft {
         let conflicts = |mark: &Mark| {
             mark.position.index >= self.commit_count && self.log.is_on_other_fork(mark)
         };
-        let mut marks =
-            Vec::from_iter(heads.filter_map(|head| Some((head.id, head.mark.filter(conflicts)?))));
-        // Fewer heads may be on the dead fork themselves.
-        if !self.log.get_members().has_quorum(|voter| marks.iter().any(|(id, _)| *id == voter)) {
+        let (mut marks, others): (Vec<_>, Vec<_>) = heads
+            .filter_map(|head| Some((head.id, head.mark?)))
+            .partition(|(_, mark)| conflicts(mark));
+        // A follower marks only a fork that can commit (H12), so its mark outweighs an unmarked entry.
+        let is_unopposed = |(id, mark): &(ReplicaId, Mark)| {
+            *id != mark.position.ballot().leader
+                && !others.iter().any(|(_, other)| {
+                    other.position >= mark.position && self.log.contains(other) == Some(true)
+                })
+        };
+        // Otherwise fewer heads than a quorum may be on the dead fork themselves.
+        if !marks.iter().any(is_unopposed)
+            && !self.log.get_members().has_quorum(|voter| marks.iter().any(|(id, _)| *id == voter))
+        {
             marks.clear();
         }
         let marks = marks.into_iter().map(|(_, mark)| mark).chain(commits.filter(conflicts));

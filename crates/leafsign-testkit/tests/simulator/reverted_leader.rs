@@ -97,15 +97,26 @@ fn restore_starts_from_the_fork_of_most_heads_if_no_node_knows_the_commit() {
     });
 }
 
+/// No node knows the commit, and the leader stays off.
+fn recover_without_leader(world: &mut World, loses_store: bool) -> Outcome {
+    let nodes = fork_followers(world)?;
+    kill(world, vec![nodes[0]], 600_000);
+    if loses_store {
+        isolate(world, vec![get_head_store(nodes[0])], 600_000);
+    }
+    kill(world, nodes[1..].to_vec(), 100);
+    world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+    world.run_for(world.settings.timing.max_pause_ms + 20_000)?;
+    recover_nothing_lost(world)?;
+    sign(world, MAIN_KEY)
+}
+
 #[test]
 fn head_of_an_absent_leader_shows_the_dead_fork() {
-    assert_passes(&create_fork_settings(false), |world| {
-        let nodes = fork_followers(world)?;
-        kill(world, vec![nodes[0]], 600_000);
-        kill(world, nodes[1..].to_vec(), 100);
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
-        world.run_for(world.settings.timing.max_pause_ms + 20_000)?;
-        recover_nothing_lost(world)?;
-        sign(world, MAIN_KEY)
-    });
+    assert_passes(&create_fork_settings(false), |world| recover_without_leader(world, false));
+}
+
+#[test]
+fn head_of_one_follower_shows_the_dead_fork_after_the_loss_of_a_region() {
+    assert_passes(&create_fork_settings(false), |world| recover_without_leader(world, true));
 }
