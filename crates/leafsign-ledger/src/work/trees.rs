@@ -212,6 +212,7 @@ impl StoredTree {
     /// A lost certificate is never signed again (I5). Neither the stored roots nor the seed prove
     /// which root it had, after a misplaced write or a faulty build.
     fn compute_certificate(&self, context: &JobContext) -> Result<Bytes, ReplicaError> {
+        context.get_archive().verify_placement(self.tree.slice_offsets.iter().copied())?;
         let (key, vault) = (&self.key, &context.key_encryption_key);
         let nodes =
             self.read_summary(context, &vault.derive_signing_tree(key, self.tree_index)?)?;

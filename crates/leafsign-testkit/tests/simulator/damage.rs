@@ -534,3 +534,20 @@ fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
         assert_signed(world, &request)
     });
 }
+
+#[test]
+fn certifies_no_misplaced_summary() {
+    let settings =
+        Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
+    assert_passes(&settings, |world| {
+        // The trees that are built ahead get their certificates only on demand.
+        sign(world, MAIN_KEY)?;
+        world.run_for(2000)?;
+        world.misplace_summaries(rank_slots(world)[0]).unwrap();
+        for _ in 0..100 {
+            assert!(try_sign_within(world, 20_000)?);
+        }
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}

@@ -96,6 +96,17 @@ impl ArchiveReader {
         self.catalog.checksums.find_mismatch(range)
     }
 
+    /// Fails with `DamagedRecord` if the span of the record at one of `offsets` is misplaced now.
+    pub fn verify_placement(&self, offsets: impl IntoIterator<Item = u64>) -> Result<()> {
+        self.catalog.checksums.clear_cache();
+        for offset in offsets {
+            if let Some(start) = self.find_misplaced_span(offset..offset + 1)? {
+                return Err(self.catalog.segments.report_misplaced(start));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `len` flushed bytes from `offset`, which need not be the start of a record.
     /// It fails for valid records that were not appended there, which no receiver could detect.
     pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
