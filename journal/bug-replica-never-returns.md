@@ -21,6 +21,8 @@ Reading the code showed two more places where one failed read destroyed data:
 ## Cost
 
 A request to a full ledger takes up to 100 ms longer. Its growth is bounded, not stopped: without those hashes, no mark of that time could reveal a rollback.
+A refusal without an entry would stop it, and was rejected on paper. The entry proves that the refusing leader is current, and its index makes the refusal final across an election ([I11](bug-late-copy-undoes-change.md)).
+Without it, a delayed copy could spend a leaf after its caller got 403, which is worse than the growth. Retries would still need entries. At 7 MB a day, the default `min_free_bytes` lasts 77 days of a constant flood, during which the ledger signs nothing new.
 
 One bad sector in the log or in the archive's last block costs a whole copy. A backup with an unreadable manifest grows, with a warning, until an operator deletes that file.
 
