@@ -132,6 +132,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Each new leader refilled the teams' rate limits](bug-rate-limit-refilled.md).
 - [A record that no replica had stopped catch-ups and restores](bug-record-lost-everywhere.md).
 - [An election and a repair waited for each other](bug-election-waits-for-repair.md).
+- [A candidate never learned a voter's term](bug-late-pre-vote.md).
 - [A refill, a restore or a move did not end](bug-recovery-does-not-end.md).
 - [The status and the runbooks misled the operator](bug-runbook-deviations.md).
 - [An older build reported healthy archives as damaged](bug-older-build-reports-damage.md).

@@ -282,11 +282,15 @@ impl Raft {
 
     pub(super) fn handle_pre_vote(&mut self, now: Duration, from: ReplicaId, vote: Ballot) {
         let (is_intact, election) = (self.is_intact(), &mut self.election);
-        if election.pre_votes.is_empty() || vote.term.epoch > self.vote.term.epoch {
+        if vote.term.epoch > self.vote.term.epoch {
+            return;
+        }
+        // H10 can require a voter whose answer is always too late for the pre-vote's majority.
+        election.highest_pre_vote = election.highest_pre_vote.max(vote).max(self.vote);
+        if election.pre_votes.is_empty() {
             return;
         }
         election.pre_votes.insert(from);
-        election.highest_pre_vote = election.highest_pre_vote.max(vote).max(self.vote);
         // A log that lacks its own head's mark can still hold every commit, as the others' votes show.
         let is_granted = |id| election.pre_votes.contains(&id) && (id != self.id || is_intact);
         if self.log.get_members().has_quorum(is_granted) {

@@ -1,4 +1,4 @@
-use leafsign_protocol::Slot;
+use leafsign_protocol::{Ballot, Slot, Term};
 
 use super::group::{Group, PERMITTED};
 use crate::consensus::{Confirmation, Permissions};
@@ -69,4 +69,23 @@ fn counts_a_delayed_vote_as_unconfirmed_once_a_later_incarnation_is_logged() {
     assert_eq!(classify_vote(&group), Confirmation::Unconfirmed { store_id: 1 });
     group.call_raft(2, |raft, _| raft.compact_log(raft.get_commit_count(), 0));
     assert_eq!(classify_vote(&group), Confirmation::Unconfirmed { store_id: 1 });
+}
+
+#[test]
+fn campaigns_above_the_vote_in_a_late_pre_vote() {
+    let mut group = Group::with_leader();
+    group.propose(0, b"entry");
+    group.run_until_idle(&[0, 1]);
+    group.confirm_processes();
+    (0..2).for_each(|index| group.restart_process(index, group.processes[index].disk.clone()));
+    group.require_confirmation();
+    // 2 has the shortest log, and a term from its clock (R3). H10 requires its vote.
+    group.call_raft(2, |raft, now| {
+        let term = Term { number: 10_000, ..raft.get_vote().term };
+        raft.cast_vote(now, Ballot { term, leader: raft.get_id() })
+    });
+    group.run_until_idle(&[2]);
+    // The pre-vote of 1 arrives first, and starts each campaign.
+    assert!(!group.run_election(0, &[0, 1, 2]));
+    assert!(group.run_election(0, &[0, 1, 2]));
 }
