@@ -50,8 +50,18 @@ It does so between moves, from cluster version 4 on. Logging it in `move-stores`
 Each change costs up to three log entries and writes of the record. A replica whose configuration does not name the store follows the logged URL, and needs its files.
 `tests/simulator/store_credentials.rs` has a restore and a refill.
 
-Still open: a backup from before the change has only the revoked URLs, and the new configuration names other stores (`known_issue_restore_retires_stores_whose_credentials_changed_after_the_backup`).
-The plan, not attempted yet, is to list each unretired store with its error in the status, and to let the operator supply a URL for it.
+That left URLs that are outdated in a backup, before cluster version 4, or during a move. The cause was that a recovery took a store that denies access for lost.
+
+- A cold start with `--stores-lost` now reads every store that its leader would retire, also those that only a record names. It is refused, before any claim, while one denies access.
+- `--old-store` replaces a URL in the epoch's first entry. `--abandon-store` is for a deleted store, whose credentials are usually gone too.
+- An unreachable store cannot be told from a lost one, and can return with other credentials. The status and a metric list it, and `cluster retire-store` logs a URL once that has returned the record.
+
+Only known messages for an absent server, bucket or database count as a loss, so an unknown error refuses. `tests/stores/denials.rs` checks them on PostgreSQL and MinIO.
+An option for every unreachable store was rejected, since `--stores-lost` asserts just that. A forced move has no such check: it commits through the old stores of most heads, with their configured URLs.
+The `retirement` model has the URLs of the log, the backup and each record, and a mutant for each rule. The cold start waits for one failed request to each unreachable store, up to 5 s.
+
+The expected failure required a retirement without valid credentials, which no node can do. `restore_retires_stores_whose_credentials_changed_after_the_backup` requires the refusal, and then the retirement with the supplied URLs.
+The simulator's stores now deny revoked credentials, as real ones do, and no longer ignore them. `recovery_on_other_stores_needs_the_current_urls_of_the_old_ones` runs the commands on MinIO.
 
 ## Data of release 0.3.0
 

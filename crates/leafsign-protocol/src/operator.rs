@@ -58,7 +58,7 @@ pub enum OperatorRequest {
     ReadChunk(ChunkRequest),
     /// Writes the record to the stores that have none; answered with `Done`. Unless a majority
     /// still has one, it needs `are_stores_lost`, and then also starts an epoch if the heads are gone.
-    RefillStores { are_stores_lost: bool },
+    RefillStores { are_stores_lost: bool, old_stores: Appended<OldStores> },
     /// Answered with `Done` once the log holds the move, which the leaders then carry out.
     MoveStores { urls: Vec<String>, options: Appended<MoveOptions> },
     /// Answered with `Done` once the stores have accepted the change. Copies with the same
@@ -66,6 +66,8 @@ pub enum OperatorRequest {
     ChangeAdminTokens { operation_id: u128, change: AdminTokenChange },
     /// Answered with `Links` by the node itself, from wire version 4 on.
     GetLinks,
+    /// Answered with `Done` once the log has `url` for an unretired store. From cluster version 4 on.
+    RetireStore { url: String },
 }
 
 impl OperatorRequest {
@@ -145,6 +147,16 @@ pub struct RestoreRequest {
     pub diverged_at_ms: Appended<Option<u64>>,
     /// Must name every replica that takes no part. The entries that only those hold are lost.
     pub abandoned_replicas: Appended<Vec<String>>,
+    pub old_stores: Box<Appended<OldStores>>,
+}
+
+/// What the operator says of the stores that a cold start must retire.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OldStores {
+    /// Each replaces the logged URL of its store.
+    pub current_urls: Vec<String>,
+    /// Asserts that these stores are deleted or empty, although they deny access.
+    pub abandoned_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -334,6 +346,18 @@ pub struct ReplicaStatus {
     pub ledger_time_ms: Appended<Option<u64>>,
     /// A damaged record that no peer has supplied, and that has no placeholder since its index is lost too.
     pub unindexed_archive_offset: Appended<Option<u64>>,
+    #[serde(default)]
+    pub unretired_stores: Appended<Vec<UnretiredStore>>,
+}
+
+/// A store that the ledger has left, and whose record may still allow a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnretiredStore {
+    pub url: String,
+    /// Of the latest request, which only a leader sends.
+    pub error: Option<String>,
+    /// Whether `error` is a denial, so that the retirement needs another URL.
+    pub is_denied: bool,
 }
 
 /// A stage in which work has waited too long, without any of it finishing.

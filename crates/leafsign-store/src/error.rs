@@ -28,7 +28,40 @@ pub enum StoreError {
     CannotHoldHeads { store: String },
 }
 
+/// Parts of the messages for a missing server, bucket or database. The clients pass errors between
+/// tasks as text, and an unknown message counts as a denial, which is the safe default.
+const ABSENCE_MESSAGES: [&str; 15] = [
+    "error connecting to server",
+    "tcp connect error",
+    "dns error",
+    "failed to lookup address",
+    "connection closed",
+    "connection reset",
+    "broken pipe",
+    "handshake eof",
+    "timed out",
+    "no answer within",
+    "status code: 404",
+    "status code: 502",
+    "status code: 503",
+    "status code: 504",
+    "fatal: database \"",
+];
+
 impl StoreError {
+    /// Returns whether the store may exist, and accept a URL with other credentials or TLS parameters.
+    pub fn is_denial(&self) -> bool {
+        let Self::Request { store, problem } = self else { return true };
+        let problem = problem.to_lowercase();
+        // A host with several addresses has one part for each distinct error.
+        let is_absent = problem
+            .split("; ")
+            .all(|part| ABSENCE_MESSAGES.iter().any(|message| part.contains(message)))
+            && !problem.contains("cannot obtain credentials");
+        // The URL of a directory has no parameters.
+        !(is_absent || store.starts_with("file:"))
+    }
+
     pub(crate) fn from_configuration(url: &impl Display, problem: String) -> Self {
         Self::Configuration { store: url.to_string(), problem }
     }

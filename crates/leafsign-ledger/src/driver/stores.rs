@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossbeam_channel::Sender;
 use leafsign_store::{ObjectName, ReservationStore, StoreError, WriteOutcome};
@@ -65,7 +64,7 @@ impl StoreClients {
                     race_writes([create_write(), create_write()]).await
                 }
                 Ok(client) => client.run_request(request).await,
-                Err(error) => Err(error.to_string()),
+                Err(error) => convert_error(error),
             };
             let _ = inputs.send(Input::Store(StoreResponse { sequence, result }));
         });
@@ -86,20 +85,39 @@ impl Client {
     async fn run_request(&self, request: StoreRequest) -> Result<StoreResult, String> {
         let StoreRequest { address, timeout, operation, .. } = request;
         let check = self.conditions_check.get_or_try_init(|| self.store.check_conditions());
-        check.await.map_err(|error| error.to_string())?;
+        if let Err(error) = check.await {
+            return convert_error(error);
+        }
+        match tokio::time::timeout(timeout, self.run_operation(address.name, operation)).await {
+            Ok(result) => result.or_else(convert_error),
+            Err(_) => Err(format!("no answer within {timeout:.1?}")),
+        }
+    }
+
+    async fn run_operation(
+        &self,
+        name: ObjectName,
+        operation: StoreOperation,
+    ) -> Result<StoreResult, StoreError> {
         Ok(match operation {
             StoreOperation::Read => {
-                let object = run_with_timeout(timeout, self.store.read(address.name)).await?;
+                let object = self.store.read(name).await?;
                 StoreResult::Read(object.map(|object| (object.bytes, object.version)))
             }
             StoreOperation::Write { bytes, expected_version } => {
-                let write = self.store.write(address.name, bytes, expected_version.as_deref());
-                match run_with_timeout(timeout, write).await? {
+                match self.store.write(name, bytes, expected_version.as_deref()).await? {
                     WriteOutcome::Written { version } => StoreResult::Written { version },
                     WriteOutcome::Conflict => StoreResult::Conflict,
                 }
             }
         })
+    }
+}
+
+fn convert_error(error: StoreError) -> Result<StoreResult, String> {
+    match error.is_denial() {
+        true => Ok(StoreResult::Denied(error.to_string())),
+        false => Err(error.to_string()),
     }
 }
 
@@ -119,18 +137,10 @@ async fn race_writes(
     }
 }
 
-async fn run_with_timeout<T>(
-    timeout: Duration,
-    operation: impl Future<Output = Result<T, StoreError>>,
-) -> Result<T, String> {
-    match tokio::time::timeout(timeout, operation).await {
-        Ok(result) => result.map_err(|error| error.to_string()),
-        Err(_) => Err(format!("no answer within {timeout:.1?}")),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// `results` take 1 and 2 s. Returns whether the write succeeds, and after how many seconds.

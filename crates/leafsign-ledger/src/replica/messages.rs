@@ -138,6 +138,11 @@ pub enum Request {
     RevokeCertificates(Box<RevokedCertificates>),
     /// The origin's archive lacks the root of this tree. Since cluster version 4.
     ReportLostTree(TreeId),
+    /// Since cluster version 4. The leader verifies `url`, so a repeated request is harmless.
+    RetireStore {
+        url: String,
+        certificate: CertificateId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -351,6 +356,7 @@ impl Request {
         match self {
             Self::SignerWithIndex { certificate, .. }
             | Self::ChangeAdminTokensAs { certificate, .. }
+            | Self::RetireStore { certificate, .. }
             | Self::ChangeStores { certificate, .. } => Some(certificate),
             _ => None,
         }

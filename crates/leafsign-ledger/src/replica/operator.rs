@@ -96,10 +96,14 @@ impl Replica {
                     && self.propose_for(caller, request)
             }
             // Without a majority of the heads nothing commits, so only a new epoch can go on.
-            OperatorRequest::RefillStores { are_stores_lost: true } if !self.is_committing() => {
-                return self.request_recovery(caller, Recovery::Refill, actions);
+            OperatorRequest::RefillStores { are_stores_lost: true, old_stores }
+                if !self.is_committing() =>
+            {
+                return self.request_recovery(caller, Recovery::Refill(old_stores.0), actions);
             }
-            OperatorRequest::RefillStores { .. } | OperatorRequest::MoveStores { .. }
+            OperatorRequest::RefillStores { .. }
+            | OperatorRequest::MoveStores { .. }
+            | OperatorRequest::RetireStore { .. }
                 if let Some(cause) = self.find_seal_cause() =>
             {
                 let error = OperatorError::Refused(format!("the ledger is sealed: {cause}"));
@@ -111,7 +115,11 @@ impl Replica {
             {
                 false
             }
-            OperatorRequest::RefillStores { are_stores_lost } => self
+            OperatorRequest::RetireStore { url } => {
+                self.summary.header.has_version_4()
+                    && self.propose_for(caller, Request::RetireStore { url, certificate })
+            }
+            OperatorRequest::RefillStores { are_stores_lost, .. } => self
                 .propose_for(caller, self.create_store_request(None, are_stores_lost, certificate)),
             OperatorRequest::MoveStores { urls, options: Appended(options) } => {
                 match self.create_move_request(&urls, &options, certificate) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::operator::{HeadStatus, StoreState, StoreStatus};
+use leafsign_protocol::operator::{HeadStatus, StoreState, StoreStatus, UnretiredStore};
 use leafsign_protocol::{Ballot, Epoch, ReplicaId, Slot};
 
 use super::io::Now;
@@ -336,6 +336,18 @@ impl Stores {
             StoreStatus { url, state, error, written_at_ms, latency_us }
         };
         self.records.list_stores().map(describe_store).collect()
+    }
+
+    /// Only a leader has a current observation of the store at `logged_url`.
+    pub fn describe_unretired_store(&self, logged_url: &str, is_leader: bool) -> UnretiredStore {
+        let url = resolve_url(logged_url, &self.configured.record_urls);
+        let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
+        let object = self.objects.find_object(&address).filter(|_| is_leader);
+        UnretiredStore {
+            url: url.to_owned(),
+            error: object.and_then(Object::get_error).map(str::to_owned),
+            is_denied: object.is_some_and(Object::is_denied),
+        }
     }
 
     pub fn get_head_status(&self) -> HeadStatus {

@@ -64,6 +64,8 @@ pub enum StoreResult {
         version: String,
     },
     Conflict,
+    /// An error for which [`StoreError::is_denial`](leafsign_store::StoreError::is_denial) holds.
+    Denied(String),
 }
 
 #[derive(Clone, Debug)]
@@ -124,6 +126,7 @@ struct Failure {
     failed_at: Duration,
     is_write: bool,
     is_repeated: bool,
+    is_denial: bool,
 }
 
 impl Content {
@@ -245,8 +248,9 @@ impl Objects {
         let (is_write, duration) = (written.is_some(), now.saturating_sub(object.started_at));
         object.durations[usize::from(is_write)] = duration;
         object.needs_read |= is_write;
+        let is_denial = matches!(result, Ok(StoreResult::Denied(_)));
         let (content, bytes, version) = match (result, written) {
-            (Err(cause), _) => {
+            (Err(cause) | Ok(StoreResult::Denied(cause)), _) => {
                 let is_repeated = object.failure.is_some();
                 if !is_repeated {
                     tracing::warn!(object = %address.name, cause, "a reservation store failed");
@@ -259,6 +263,7 @@ impl Objects {
                     failed_at: now,
                     is_write,
                     is_repeated,
+                    is_denial,
                 });
                 return;
             }
@@ -368,6 +373,16 @@ impl Object {
     /// Returns whether it fails, by an operation from `min_sequence` on.
     pub fn has_failed_since(&self, min_sequence: u64) -> bool {
         self.failure.as_ref().is_some_and(|failure| failure.sequence >= min_sequence)
+    }
+
+    /// Returns whether it fails, by an operation that ended at or after `time`.
+    pub fn has_failed_after(&self, time: Duration) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.failed_at >= time)
+    }
+
+    /// Returns whether it fails with [`StoreResult::Denied`].
+    pub fn is_denied(&self) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.is_denial)
     }
 
     /// Returns the time from the first to the last of the failures since the object last worked.

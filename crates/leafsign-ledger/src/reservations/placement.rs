@@ -59,6 +59,13 @@ impl StoreCommandState {
         self.unretired_urls.extend(record_urls.iter().chain(head_urls).chain(abandoned).cloned());
     }
 
+    /// Adds the stores of `urls`. Each URL replaces that store's earlier one.
+    pub fn replace_urls(&mut self, urls: &[String]) {
+        let store_ids = compute_store_ids(urls);
+        self.unretired_urls.retain(|url| !store_ids.contains(&compute_store_id(url)));
+        self.unretired_urls.extend_from_slice(urls);
+    }
+
     /// Returns the [`Record::known_urls`] of a write to the stores of `layout`.
     pub fn list_known_urls(&self, layout: &StoreLayout) -> Vec<String> {
         [&self.unretired_urls[..], &layout.record_urls].concat()

@@ -1,13 +1,15 @@
 //! Which stores a leader retires after any sequence of moves and restores (S9).
 //!
 //! One action writes all records of a set; the `records` model covers interruptions. A store is
-//! unreachable for as long as no action retires it.
+//! unreachable for as long as no action retires it. The log, the backup and each record name a store by
+//! a URL, which a change of its credentials outdates.
 
 use stateright::Property;
 
 use super::{Model, Protocol, list_bits};
 
 pub const NAMED_STORES_RETIRE: &str = "S9: an idle leader has retired every store that was named";
+pub const RESTORE_HAS_ACCESS: &str = "S9: the retirement after a restore needs no further URL";
 
 /// Like every set of stores here, each is a bit set.
 const STORE_SETS: [u8; 4] = [0b0001, 0b0010, 0b0100, 0b1001];
@@ -22,6 +24,7 @@ pub struct Bounds {
     pub restores: u8,
     pub backups: u8,
     pub emptied_stores: u8,
+    pub credential_changes: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -34,6 +37,12 @@ pub enum Mutant {
     IgnoresOwnRecords,
     /// A record of at least the leader's generation counts as retired.
     KeepsLaterGeneration,
+    /// A restore takes a store that denies access for lost.
+    IgnoresDenials,
+    /// A restore checks only the URLs in its log.
+    ChecksOnlyLoggedUrls,
+    /// The operator cannot replace a logged URL while the ledger serves.
+    KeepsLoggedUrls,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -57,6 +66,14 @@ pub enum Action {
         store: usize,
     },
     WriteRecords,
+    /// Revokes every logged and recorded URL of `store`. The configured ones stay current.
+    ChangeCredentials {
+        store: usize,
+    },
+    /// The leader logs a configured URL, or that of `retire-store`.
+    LogCurrentUrl {
+        store: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -65,6 +82,8 @@ struct Record {
     stores: u8,
     generation: u8,
     named_stores: u8,
+    /// Those of `named_stores` whose URL is outdated.
+    outdated_urls: u8,
     /// For the checker only: every store that a writer of this record has known.
     known_stores: u8,
 }
@@ -74,6 +93,8 @@ struct Log {
     stores: u8,
     generation: u8,
     unretired_stores: u8,
+    /// Those of `stores` and `unretired_stores` whose URL is outdated.
+    outdated_urls: u8,
 }
 
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
@@ -85,6 +106,8 @@ pub struct State {
     retired_stores: u8,
     /// The wall clock, which exceeds every generation.
     time: u8,
+    /// For the checker only: whether no move or change of credentials has followed the last restore.
+    is_restored: bool,
     remaining: Bounds,
 }
 
@@ -113,6 +136,9 @@ impl Protocol for State {
                 actions.extend([false, true].map(|is_forced| Action::Move { stores, is_forced }));
             }
         }
+        if self.remaining.credential_changes > 0 {
+            actions.extend((0..STORE_COUNT).map(|store| Action::ChangeCredentials { store }));
+        }
         if self.remaining.emptied_stores > 0 {
             actions.extend((0..STORE_COUNT).map(|store| Action::EmptyStore { store }));
         }
@@ -126,6 +152,7 @@ impl Protocol for State {
             }
             Action::Move { stores, is_forced } => {
                 self.remaining.moves -= 1;
+                self.is_restored = false;
                 for store in list_bits(stores & !self.log.stores) {
                     self.write_record(model, store, 0);
                 }
@@ -138,6 +165,8 @@ impl Protocol for State {
                 self.remaining.restores -= 1;
                 self.log = self.backup;
                 self.log.unretired_stores |= self.log.stores;
+                self.is_restored = true;
+                self.replace_denied_urls(model, stores);
                 let valid_records = self.list_records(stores).filter(|it| it.stores == stores);
                 let generation = valid_records.map(|it| it.generation).max();
                 self.enter_stores(model, stores, generation.unwrap_or(self.time + 1));
@@ -147,7 +176,10 @@ impl Protocol for State {
                 self.records[store] = None;
             }
             Action::LogNames { store } => {
-                self.log.unretired_stores |= self.find_unlogged_stores(store);
+                let stores = self.find_unlogged_stores(store);
+                self.log.unretired_stores |= stores;
+                self.log.outdated_urls |=
+                    stores & self.records[store].unwrap_or_default().outdated_urls;
             }
             Action::RetireRecord { store } => {
                 let is_later =
@@ -159,15 +191,31 @@ impl Protocol for State {
                 self.retired_stores |= 1 << store;
             }
             Action::WriteRecords => self.write_records(model),
+            Action::ChangeCredentials { store } => {
+                self.remaining.credential_changes -= 1;
+                self.is_restored = false;
+                for log in [&mut self.log, &mut self.backup] {
+                    log.outdated_urls |= (log.stores | log.unretired_stores) & 1 << store;
+                }
+                for record in self.records.iter_mut().flatten() {
+                    record.outdated_urls |= record.named_stores & 1 << store;
+                }
+            }
+            Action::LogCurrentUrl { store } => self.log.outdated_urls &= !(1 << store),
         }
     }
 
     fn list_properties() -> Vec<Property<RetirementModel>> {
-        vec![Property::always(NAMED_STORES_RETIRE, |model, state: &Self| {
-            let left_stores = state.find_known_stores() & !state.log.stores;
-            state.list_retirement_actions(model).next().is_some()
-                || state.list_records(left_stores).all(|record| record.stores == 0)
-        })]
+        vec![
+            Property::always(NAMED_STORES_RETIRE, |model, state: &Self| {
+                let left_stores = state.find_known_stores() & !state.log.stores;
+                state.list_retirement_actions(model).next().is_some()
+                    || state.list_records(left_stores).all(|record| record.stores == 0)
+            }),
+            Property::always(RESTORE_HAS_ACCESS, |_, state: &Self| {
+                !state.is_restored || state.log.outdated_urls == 0
+            }),
+        ]
     }
 }
 
@@ -181,11 +229,31 @@ impl State {
         let own_stores = if model.has_mutant(Mutant::IgnoresOwnRecords) { 0 } else { stores };
         list_bits(own_stores | unretired_stores).filter_map(move |store| {
             self.records[store]?;
+            if self.log.outdated_urls >> store & 1 == 1 {
+                let can_replace =
+                    stores >> store & 1 == 1 || !model.has_mutant(Mutant::KeepsLoggedUrls);
+                return can_replace.then_some(Action::LogCurrentUrl { store });
+            }
             match self.find_unlogged_stores(store) {
                 0 => (stores >> store & 1 == 0).then_some(Action::RetireRecord { store }),
                 _ => Some(Action::LogNames { store }),
             }
         })
+    }
+
+    /// Repeats a restore on `stores` with an `--old-store` for each store that its refusal names.
+    fn replace_denied_urls(&mut self, model: &RetirementModel, stores: u8) {
+        if model.has_mutant(Mutant::IgnoresDenials) {
+            return;
+        }
+        self.log.outdated_urls = 0;
+        let mut read_stores = stores | self.log.unretired_stores;
+        for _ in (0..STORE_COUNT).filter(|_| !model.has_mutant(Mutant::ChecksOnlyLoggedUrls)) {
+            for record in Vec::from_iter(self.list_records(read_stores)) {
+                self.log.unretired_stores |= record.outdated_urls;
+                read_stores |= record.named_stores;
+            }
+        }
     }
 
     fn find_unlogged_stores(&self, store: usize) -> u8 {
@@ -203,7 +271,8 @@ impl State {
 
     fn enter_stores(&mut self, model: &RetirementModel, stores: u8, generation: u8) {
         let unretired_stores = self.log.unretired_stores & !stores;
-        self.log = Log { stores, generation, unretired_stores };
+        let outdated_urls = self.log.outdated_urls & unretired_stores;
+        self.log = Log { stores, generation, unretired_stores, outdated_urls };
         self.retired_stores = 0;
         self.time += 1;
         self.write_records(model);
@@ -225,6 +294,9 @@ impl State {
             | omit_for(Mutant::DropsReplacedNames, stored.named_stores & kept_stores);
         let known_stores = log.stores | log.unretired_stores | stored.known_stores & kept_stores;
         let generation = log.generation.max(stored.generation);
-        self.records[store] = Some(Record { stores, generation, named_stores, known_stores });
+        let outdated_urls = named_stores
+            & (log.outdated_urls | stored.outdated_urls & !(log.stores | log.unretired_stores));
+        self.records[store] =
+            Some(Record { stores, generation, named_stores, outdated_urls, known_stores });
     }
 }

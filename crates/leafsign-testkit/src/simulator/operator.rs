@@ -284,7 +284,10 @@ impl World {
         if self.is_live_set_configured() && self.rng.u8(..5) == 0 {
             self.checker.count_event("careless_refills");
             self.checker.causes.has_false_refill = true;
-            let request = OperatorRequest::RefillStores { are_stores_lost: true };
+            let request = OperatorRequest::RefillStores {
+                are_stores_lost: true,
+                old_stores: Default::default(),
+            };
             return self.call_coordinator(request).map(drop);
         }
         let take_over = self.rng.bool();

@@ -157,8 +157,11 @@ impl World {
         let connection = StoreConnection { caller, name: address.name };
         let replayed = store.responses.replay_response(connection, &operation);
         let (is_replayed, degradation) = (replayed.is_some(), store.get_degradation(now_ms));
-        let mut result =
-            replayed.unwrap_or_else(|| store.run_operation(now_ms, address.name, operation));
+        let is_revoked = self.operator.revoked_queries.contains(&split_query(&address.url).1);
+        let mut result = replayed.unwrap_or_else(|| match is_revoked {
+            true => Ok(StoreResult::Denied("the credentials are revoked".into())),
+            false => store.run_operation(now_ms, address.name, operation),
+        });
         store.responses.record_response(connection, self.snapshots.len(), &result);
         if is_replayed {
             self.checker.count_event("replayed_store_responses");
@@ -225,9 +228,6 @@ impl World {
             self.route_replica_frame(node, address, priority, frame)?;
         }
         for request in output.store_requests {
-            if self.operator.revoked_queries.contains(&split_query(&request.address.url).1) {
-                continue;
-            }
             let to = NodeId::Store(parse_store_index(&request.address.url));
             let packet =
                 Packet { from: node, to, payload: Payload::StoreRequest { process_id, request } };

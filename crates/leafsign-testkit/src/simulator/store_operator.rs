@@ -34,7 +34,7 @@ impl World {
         self.replicas.values_mut().for_each(|replica| replica.store_set = store_set);
     }
 
-    /// Makes every store ignore the URLs with this [`Build::credentials_query`].
+    /// Makes every store deny access to the URLs with this [`Build::credentials_query`].
     pub fn revoke_store_credentials(&mut self, credentials_query: &'static str) {
         self.operator.revoked_queries.push(credentials_query);
     }
@@ -63,7 +63,12 @@ impl World {
         if !self.configure_live_stores() {
             return Ok(Err(OperatorError::Unavailable("the replicas restart".into())));
         }
-        Ok(self.call_coordinator(OperatorRequest::RefillStores { are_stores_lost: true })?.1)
+        Ok(self
+            .call_coordinator(OperatorRequest::RefillStores {
+                are_stores_lost: true,
+                old_stores: Default::default(),
+            })?
+            .1)
     }
 
     /// The switch to heads places the stores by the leader's configuration, so it must come first.
@@ -97,7 +102,15 @@ impl World {
                         && entry.map(|it| it.logged_at_ms) <= replica.truth.lost_data_at_ms
                 });
             self.operator.is_asserting = true;
-            if self.call_replica(leader, OperatorRequest::RefillStores { are_stores_lost })?.is_ok()
+            if self
+                .call_replica(
+                    leader,
+                    OperatorRequest::RefillStores {
+                        are_stores_lost,
+                        old_stores: Default::default(),
+                    },
+                )?
+                .is_ok()
             {
                 self.checker.causes.are_stores_lost = false;
                 self.checker.count_event("refills");

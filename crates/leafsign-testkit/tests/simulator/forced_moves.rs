@@ -136,7 +136,8 @@ fn forces_a_move_that_has_stalled_in_its_retirement() {
 }
 
 fn refill_stores(world: &mut World) -> Outcome {
-    let request = OperatorRequest::RefillStores { are_stores_lost: true };
+    let request =
+        OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
     world.call_coordinator(request)?.1.expect("the disks are intact");
     Ok(())
 }
@@ -225,7 +226,7 @@ fn known_issue_restore_retires_a_destination_that_no_store_names() {
     assert!(is_retired, "known issue: nothing names the destination of a lost move");
 }
 
-fn move_stores(world: &mut World, store_set: usize) -> Outcome {
+pub fn move_stores(world: &mut World, store_set: usize) -> Outcome {
     world.inject_fault(Fault::MoveStores(store_set));
     assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not finish");
     Ok(())
@@ -335,7 +336,8 @@ fn cold_start_leaves_no_stores_beside_a_replica_of_an_earlier_release() {
         upgrade_replicas(world, 2, false)?;
         // An upgraded replica has the highest log, and so coordinates.
         world.inject_fault(Fault::EraseDisks(list_replicas(world).split_off(2)));
-        let request = OperatorRequest::RefillStores { are_stores_lost: true };
+        let request =
+            OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
         world.run_for(3000)?;
         assert_refused(world.call_coordinator(request)?.1, "Restart every replica on this release");
         upgrade_replicas(world, 3, false)?;

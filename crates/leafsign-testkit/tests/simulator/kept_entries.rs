@@ -185,7 +185,13 @@ fn advises_repeating_an_interrupted_refill() {
         let count_writes = |world: &World| world.get_counters()["head_writes"];
         let claimed_count = count_writes(world) + 3;
         for slot in world.list_slots() {
-            world.send_to_replica(slot, OperatorRequest::RefillStores { are_stores_lost: true });
+            world.send_to_replica(
+                slot,
+                OperatorRequest::RefillStores {
+                    are_stores_lost: true,
+                    old_stores: Default::default(),
+                },
+            );
         }
         assert!(world.run_until(5000, |world| count_writes(world) >= claimed_count)?);
         refuse_writes(world, vec![2], 8000);

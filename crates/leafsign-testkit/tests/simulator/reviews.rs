@@ -30,7 +30,8 @@ fn assert_refill_is_refused(world: &mut World) -> Outcome {
     world.run_for(8000)?;
     let mut is_refused = false;
     for slot in world.list_slots() {
-        let request = OperatorRequest::RefillStores { are_stores_lost: true };
+        let request =
+            OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
         let reply = world.call_replica(slot, request)?;
         assert!(reply.is_err(), "{slot} resumed a log that was rolled back");
         is_refused |= matches!(reply, Err(OperatorError::Refused(_)));
@@ -170,7 +171,13 @@ fn refills_no_old_ceilings_from_a_resumed_leader() {
             snapshot: 0,
             lag_duration_ms: 60_000,
         });
-        world.send_to_replica(slots[0], OperatorRequest::RefillStores { are_stores_lost: false });
+        world.send_to_replica(
+            slots[0],
+            OperatorRequest::RefillStores {
+                are_stores_lost: false,
+                old_stores: Default::default(),
+            },
+        );
         world.run_for(1000)?;
         world.end_faults();
         isolate(world, vec![first], 40_000);

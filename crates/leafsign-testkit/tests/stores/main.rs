@@ -4,6 +4,7 @@ mod addresses;
 mod bucket;
 mod bucket_access;
 mod contract;
+mod denials;
 mod directory;
 mod google;
 mod postgres;

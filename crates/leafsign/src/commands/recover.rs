@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use crate::GlobalOptions;
 use crate::commands::cluster::status::{ClusterStatus, State};
+use crate::commands::cluster::stores::OldStoreOptions;
 use crate::files::get_parent_directory;
 use crate::operator::{Operator, OperatorOptions, expect_reply};
 use crate::output::{format_table_with_header, print_result, quote_path, read_answer};
@@ -30,7 +31,7 @@ pub struct Args {
     /// Go on after a stop of every node. Refused if the reservation stores show a lost entry.
     /// Asserts that the stores were not restored together with the disks
     #[arg(long, group = "assertion")]
-    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "diverged_at", "abandon_replica", "replace_admin_tokens", "dry_run"])]
+    #[arg(conflicts_with_all = ["stores", "earlier", "receipt_output", "stopped_at", "diverged_at", "abandon_replica", "old_store", "abandon_store", "replace_admin_tokens", "dry_run"])]
     nothing_lost: bool,
     /// Go on from disks or a backup that lack entries. Skips every leaf that the lost history can
     /// have used, and suspends all teams
@@ -80,6 +81,8 @@ pub struct Args {
     /// Accept the skipped leaves without asking
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    old_stores: OldStoreOptions,
     #[command(flatten)]
     operator: OperatorOptions,
 }
@@ -156,6 +159,7 @@ async fn recover_restored(
         new_admin_token_hash: admin_token.as_deref().map(TokenHash::from_token),
         accepted_key_losses: Appended(args.accept_key_loss.clone()),
         abandoned_replicas: Appended(abandoned_replicas),
+        old_stores: args.old_stores.parse_urls()?.into(),
         ..RestoreRequest::default()
     };
     let stamp_request = || RestoreRequest {

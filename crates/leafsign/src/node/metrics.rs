@@ -134,10 +134,25 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     registry.register_collector(Box::new(leafsign_signer::StageCollector(metrics.stages.clone())));
     registry.register_collector(Box::new(LinkCollector::new(&host.links)));
     register_stores(&mut registry, &status.stores);
+    let unretired_stores = Family::<[(&str, String); 2], Gauge>::default();
+    for store in &status.unretired_stores.0 {
+        let labels = [create_store_label(&store.url), ("denied", store.is_denied.to_string())];
+        unretired_stores.get_or_create(&labels).set(1);
+    }
+    registry.register(
+        "store_unretired",
+        "1 for an old store that is not retired yet",
+        unretired_stores,
+    );
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a string cannot fail");
     text
+}
+
+/// Escapes `url`, which the encoder does not.
+fn create_store_label(url: &str) -> (&'static str, String) {
+    ("store", url.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
 }
 
 fn register_stores(registry: &mut Registry, stores: &[StoreStatus]) {
@@ -145,9 +160,7 @@ fn register_stores(registry: &mut Registry, stores: &[StoreStatus]) {
     let [read_times, written_times] =
         [(); 2].map(|()| Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default());
     for store in stores {
-        // The encoder does not escape a label's value.
-        let label =
-            ("store", store.url.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"));
+        let label = create_store_label(&store.url);
         for state in StoreState::ALL {
             let labels = [label.clone(), ("state", state.get_name().into())];
             states.get_or_create(&labels).set((state == store.state).into());

@@ -8,6 +8,7 @@ use leafsign_protocol::operator::{HeadStatus, StoreState};
 use leafsign_testkit::cluster::{ClusterBuilder, Node, Release, expect_failure, wait_until};
 use leafsign_testkit::s3::{FaultProxy, StoreFault};
 
+use crate::operations::read_metric;
 use crate::recovery::STORE_MOVE;
 use crate::recovery_fixture::{RecordedCluster, Runbook, list_directory_stores};
 use crate::recovery_stores::Stores;
@@ -82,6 +83,43 @@ fn refill_of_data_of_release_0_3_retires_the_stores_that_it_leaves() {
     let mut restore = cluster.create_command("recover --restored --stores-intact --yes".split(' '));
     let output = expect_failure(&mut restore, 1);
     assert!(output.contains("moved to other stores"), "{output}");
+}
+
+#[test]
+fn recovery_on_other_stores_needs_the_current_urls_of_the_old_ones() {
+    let (mut stores, directory) = (Stores::start(0), tempfile::tempdir().unwrap());
+    // A `FaultProxy` accepts any credentials.
+    stores.urls = ["a", "b", "c"].map(|prefix| stores.server.get_store_url(prefix)).into();
+    let mut recorded = stores.start_cluster();
+    recorded.copy_all_data("old");
+    recorded.sign_round();
+    let paths = [stores.server.get_credentials_path(), directory.path().join("credentials")];
+    std::fs::copy(&paths[0], &paths[1]).unwrap();
+    stores.server.write_client_credentials("revoked");
+    let [old_path, new_path] = paths.map(|path| path.display().to_string());
+    let urls = Vec::from_iter(stores.urls.iter().map(|url| url.replace(&old_path, &new_path)));
+    restore_with_stores(&recorded, &list_directory_stores(directory.path()));
+
+    let mut command = "leafsign recover --restored --stores-lost --no-earlier-restore --yes --accept-key-loss key".to_owned();
+    for (index, option) in
+        ["--old-store", "--abandon-store", "--abandon-store"].into_iter().enumerate()
+    {
+        recorded.assert_failure(&command, &format!("no access to these: {}", stores.urls[index]));
+        command += &format!(" {option} '{}'", urls[index]);
+    }
+    recorded.run_shell(&command);
+    for (logged_url, url) in stores.urls.iter().zip(&urls).skip(1) {
+        let status =
+            recorded.wait_for_status("", &format!("no access to the old store {logged_url}"));
+        assert!(status.contains(&format!("not yet retired: {logged_url}")), "{status}");
+        let series = format!("leafsign_store_unretired{{store=\"{logged_url}\",denied=\"true\"}}");
+        let ledgers = &recorded.fixture.cluster.ledgers;
+        wait_until(&series, || ledgers.iter().find_map(|node| read_metric(node, &series)));
+        recorded.assert_failure(&format!("leafsign cluster retire-store '{logged_url}'"), "403");
+        recorded.run_shell(&format!("leafsign cluster retire-store '{url}'"));
+    }
+    assert!(!recorded.wait_for_status("ready", "").contains("not yet retired"));
+    assert_restore_refused(&recorded, &urls);
 }
 
 #[test]

@@ -243,6 +243,9 @@ impl Leader {
             | Request::ChangeStores { destination: None, are_stores_lost, .. } => self
                 .store_commands
                 .request_refill(entry, &mut self.reserving, context, origin, are_stores_lost),
+            Request::RetireStore { url, .. } => {
+                self.store_commands.request_retirement(entry, context, origin, url)
+            }
             Request::MoveStores { .. } => {
                 store_commands::refuse_command(entry, origin, UNFINISHED_UPGRADE)
             }

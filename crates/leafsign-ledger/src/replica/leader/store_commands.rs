@@ -1,4 +1,4 @@
-//! The operator's commands on the stores: a refill, and a move to other stores (S9).
+//! The operator's commands on the stores: a refill, a move to other stores, and a retirement (S9).
 //!
 //! A move is a state machine in the log, so any leader continues it. See [`MoveStep`].
 
@@ -12,8 +12,9 @@ use super::entry::EntryBuilder;
 use super::move_destination::prepare_destination;
 use super::reserving::Reserving;
 use crate::reservations::{
-    CreationRule, MoveStep, ObjectAddress, ObjectName, RecordSet, Retirement, RetirementContext,
-    StoreCommandState, StoreLayout, StoreMove, StorePlacement, resolve_url,
+    Content, CreationRule, MoveStep, ObjectAddress, ObjectName, RecordSet, Retirement,
+    RetirementContext, StoreCommandState, StoreLayout, StoreMove, StorePlacement, compute_store_id,
+    compute_store_ids, resolve_url,
 };
 use crate::state::{Answer, Decision, LedgerState, Origin};
 use crate::timing::OPERATOR_TIMEOUT;
@@ -46,6 +47,10 @@ enum CommandKind {
         destination: StoreLayout,
         records: RecordSet,
         are_stores_lost: bool,
+    },
+    /// See [`log_unretired_url`].
+    Retirement {
+        url: String,
     },
 }
 
@@ -103,6 +108,16 @@ impl StoreCommands {
         );
     }
 
+    pub fn request_retirement(
+        &mut self,
+        entry: &EntryBuilder,
+        context: &mut Context<'_>,
+        origin: Origin,
+        url: String,
+    ) {
+        self.start_command(entry, context, origin, CommandKind::Retirement { url });
+    }
+
     pub fn get_refill_rule(&self) -> CreationRule {
         match self.running {
             Some(StoreCommand { kind: CommandKind::Refill, read_sequence, .. }) => {
@@ -122,6 +137,9 @@ impl StoreCommands {
         let result = match &command.kind {
             _ if entry.get_now().monotonic > command.deadline => return reserving.restart_write(),
             CommandKind::Refill => reserving.is_complete().then_some(Ok(())),
+            CommandKind::Retirement { url } => {
+                log_unretired_url(entry, context, url, command.read_sequence)
+            }
             CommandKind::Move { destination, records, are_stores_lost } => {
                 let result = prepare_destination(entry, context, records, command.read_sequence);
                 result
@@ -197,6 +215,42 @@ impl StoreCommands {
         let deadline = entry.get_now().monotonic + OPERATOR_TIMEOUT;
         self.running = Some(StoreCommand { origin, deadline, read_sequence, kind });
     }
+}
+
+/// Logs `url` as unretired once it has returned this cluster's record, so a wrong URL replaces no
+/// working one. Returns `None` until a read from `min_sequence` on has ended.
+fn log_unretired_url(
+    entry: &mut EntryBuilder,
+    context: &mut Context<'_>,
+    url: &str,
+    min_sequence: u64,
+) -> Option<Result<(), String>> {
+    let (state, store_id) = (entry.get_state(), compute_store_id(url));
+    let placement = state.extension.placement.as_deref()?;
+    let has_store = |urls: &[String]| compute_store_ids(urls).contains(&store_id);
+    if has_store(&placement.layout.record_urls) {
+        return Some(Err(format!("the ledger uses the store {url}")));
+    }
+    // A restore can finish a pending move from the old records, but not from placeholders.
+    if placement.pending_move.is_some()
+        && !has_store(&state.extension_4.store_commands.unretired_urls)
+    {
+        return Some(Err(format!("the unfinished move may need the store {url}; finish it first")));
+    }
+    let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
+    let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
+    let object = objects.refresh_object(now, &address, min_sequence, Duration::MAX);
+    let cause = match object.find_content_since(min_sequence) {
+        Some(Content::Record(stored))
+            if (Some(stored.origin), stored.store_id) == (state.header.origin, store_id) =>
+        {
+            update_state(entry, |state| state.replace_urls(&[url.to_owned()]));
+            return Some(Ok(()));
+        }
+        Some(_) => "it holds no record that this cluster wrote there",
+        None => object.get_error().filter(|_| object.has_failed_since(min_sequence))?,
+    };
+    Some(Err(format!("cannot retire {url}: {cause}")))
 }
 
 /// Logs each configured URL that differs from the logged URL of the same store, once it has returned

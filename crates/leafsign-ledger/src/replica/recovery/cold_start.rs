@@ -13,6 +13,7 @@ use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mu
 use super::claims::{Claim, ClaimProgress, ClaimedStores};
 use super::diagnosis::find_loss;
 use super::kept_history::{KeptHistory, count_stored_commits};
+use super::old_stores::OldStoreSearch;
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::consensus::{Log, is_majority};
@@ -222,7 +223,7 @@ impl ColdStart {
         if self.attempt.as_ref().is_some_and(|attempt| !matches!(attempt.step, Step::Prepared(_))) {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
-        let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill));
+        let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill(_)));
         let moved_config = placement.filter(|it| is_refill && self.has_moved_to(it));
         let moved_config =
             moved_config.and_then(|it| replace_stores(config, it.find_refill_layout()?));
@@ -267,7 +268,6 @@ impl ColdStart {
     pub fn advance_attempt(&mut self, mut context: ColdStartContext<'_>) -> Option<ColdStartEvent> {
         let mut attempt = self.attempt.take()?;
         let (caller, slot) = (attempt.caller, self.config.slot);
-        let describe_store = |(url, error)| format!(" {url}: {error}.");
         let error = match self.advance_step(&mut attempt, &mut context) {
             Ok(Some(event)) => {
                 self.attempt =
@@ -312,6 +312,7 @@ impl ColdStart {
             attempt.step = match attempt.step.clone() {
                 Step::Reading(sequence) => {
                     let (report, plan) = self.plan_attempt(attempt, context, sequence, None)?;
+                    self.check_old_stores(attempt, context, sequence, &plan)?;
                     if let Recovery::Restore { is_dry_run: true, .. } = attempt.recovery {
                         let reply = OperatorReply::RecoveryPlan(Box::new(plan.description));
                         return Ok(Some(ColdStartEvent::Answer(attempt.caller, Ok(reply))));
@@ -460,6 +461,31 @@ impl ColdStart {
         Ok(attempt.kept.insert(Arc::new(kept.map_err(AttemptError::Failed)?)).clone())
     }
 
+    /// Refuses `--stores-lost` while a store that it must retire denies access (S9). A recovery that
+    /// trusts its stores continues a history that has already left the others.
+    fn check_old_stores(
+        &self,
+        attempt: &Attempt,
+        context: &mut ColdStartContext<'_>,
+        min_sequence: u64,
+        plan: &Plan,
+    ) -> Result<(), AttemptError> {
+        let old_stores = attempt.recovery.find_old_stores();
+        let Some(old_stores) = old_stores.filter(|_| plan.creates_records) else { return Ok(()) };
+        let search = OldStoreSearch {
+            record: &plan.record,
+            configured_urls: &self.config.reservation_stores,
+            abandoned_urls: &old_stores.abandoned_urls,
+            started_at: attempt.started_at.monotonic,
+            min_sequence,
+        };
+        let denials = search.list_denials(context.now.monotonic, context.objects);
+        let text = String::from_iter(
+            denials.ok_or(AttemptError::Pending)?.into_iter().map(describe_store),
+        );
+        if text.is_empty() { Ok(()) } else { Err(RecoveryError::OldStoresDenyAccess(text).into()) }
+    }
+
     /// Refuses while another copy of the ledger may be running (S7).
     fn check_idle_stores(
         &self,
@@ -555,6 +581,10 @@ fn replace_stores(config: &ReplicaConfig, layout: &StoreLayout) -> Option<Replic
     let indexes = head_urls.iter().map(|url| record_urls.iter().position(|other| other == url));
     let head_stores = indexes.collect::<Option<_>>()?;
     Some(ReplicaConfig { reservation_stores: record_urls, head_stores, ..config.clone() })
+}
+
+fn describe_store((url, error): (String, String)) -> String {
+    format!(" {url}: {error}.")
 }
 
 fn create_own_head_error(slot: Slot) -> AttemptError {

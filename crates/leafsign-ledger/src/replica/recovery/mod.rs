@@ -12,6 +12,7 @@ mod head_claim;
 mod inheritance;
 mod kept_history;
 mod missing_keys;
+mod old_stores;
 mod plan;
 #[cfg(test)]
 mod plan_tests;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::{
-    CertificateId, KeyLoss, RecoveryPlan, RestoreRequest, StoresAssertion,
+    CertificateId, KeyLoss, OldStores, RecoveryPlan, RestoreRequest, StoresAssertion,
 };
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
@@ -39,7 +39,7 @@ pub enum Recovery {
         accepted_key_losses: Vec<String>,
     },
     /// Goes on from intact disks whose stores were lost, and skips nothing.
-    Refill,
+    Refill(OldStores),
     Restore {
         request: RestoreRequest,
         is_dry_run: bool,
@@ -129,6 +129,12 @@ pub enum RecoveryError {
          every replica on this release, and run the command again"
     )]
     RetirementNeedsUpgrade(String),
+    #[error(
+        "this recovery must retire the old stores, since a later restore on them would reuse leaves, but it has \
+         no access to these:{0} Pass each one's current URL with --old-store URL. Only if it is deleted or \
+         empty, pass --abandon-store URL"
+    )]
+    OldStoresDenyAccess(String),
 }
 
 #[derive(Clone, Debug)]
@@ -164,13 +170,21 @@ impl Recovery {
             Self::Upgrade { take_over, .. } => *take_over,
             Self::Restore { request, .. } => request.take_over,
             Self::Bootstrap { .. } => true,
-            Self::Refill => false,
+            Self::Refill(_) => false,
         }
     }
 
     /// Returns whether it must claim the heads that a move has left in the previous stores.
     pub fn needs_previous_stores(&self) -> bool {
         matches!(self, Self::Restore { request, .. } if request.stores != StoresAssertion::Lost)
+    }
+
+    pub fn find_old_stores(&self) -> Option<&OldStores> {
+        match self {
+            Self::Refill(old_stores) => Some(old_stores),
+            Self::Restore { request, .. } => Some(&request.old_stores.0),
+            Self::Bootstrap { .. } | Self::Upgrade { .. } => None,
+        }
     }
 
     /// Returns whether a failed store blocks it. With `trusts_stores` it skips to the ceilings, and
@@ -185,7 +199,7 @@ impl Recovery {
             Self::Upgrade { accepted_key_losses, .. } => Some(accepted_key_losses),
             Self::Restore { is_dry_run: true, .. } => None,
             Self::Restore { request, .. } => Some(&request.accepted_key_losses.0),
-            Self::Bootstrap { .. } | Self::Refill => Some(&[]),
+            Self::Bootstrap { .. } | Self::Refill(_) => Some(&[]),
         }
     }
 }
@@ -201,7 +215,7 @@ pub fn plan_recovery(
     let state = &kept.state;
     let (header, ClusterReport { nodes, stores }) = (&state.header, report);
     let trusts_stores = check_recovery(report, state, recovery)?;
-    if let Recovery::Refill = recovery {
+    if let Recovery::Refill(_) = recovery {
         check_placement(stores, state, config)?;
     }
     let restore = match recovery {
@@ -227,13 +241,14 @@ pub fn plan_recovery(
     let (layout, earlier) = (config.get_store_layout(), state.extension.placement.as_deref());
     let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
     earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
+    store_commands.replace_urls(recovery.find_old_stores().map_or(&[], |it| &it.current_urls));
     store_commands.enter_stores(&layout);
     let version = choose_version(nodes, state, recovery, &store_commands.unretired_urls, config)?;
 
     let mut record = collect_ceilings(report, state);
     record.known_urls = store_commands.list_known_urls(&layout);
     let bounds = match recovery {
-        Recovery::Refill => Vec::new(),
+        Recovery::Refill(_) => Vec::new(),
         _ => compute_bounds(state, &record, restore.is_some(), time_skip.as_ref()),
     };
     let absent_keys = add_state_keys(&mut record, state, &bounds);
@@ -266,7 +281,7 @@ pub fn plan_recovery(
 
     let (cause, action) = describe_cause(recovery, &description, is_time_skip, config);
     let covered_time_ms = match recovery {
-        Recovery::Refill => 0,
+        Recovery::Refill(_) => 0,
         _ if trusts_stores => description.record_time_ms.unwrap_or(0),
         _ => restore.map_or(nodes.wall_time_ms, |request| compute_stop_time_ms(report, request)),
     };
@@ -398,7 +413,7 @@ fn check_recovery(
         // Release 0.1.0 signs without the stores, and may have run at any time.
         _ if header.is_provisional() => false,
         Recovery::Upgrade { .. } => true,
-        Recovery::Refill => false,
+        Recovery::Refill(_) => false,
         Recovery::Restore { request, .. } => request.stores != StoresAssertion::Lost,
     };
     check_stores(report, state, trusts_stores, recovery.needs_all_stores(trusts_stores))?;
@@ -433,8 +448,10 @@ fn check_recovery(
             let (eligible_count, replica_count) = (eligible_count as u8, nodes.replica_count);
             return Err(SealCause::TooFewDisks { eligible_count, replica_count }.into());
         }
-        Recovery::Refill if !header.has_heads() => return Err(SealCause::StoresRolledBack.into()),
-        Recovery::Refill if !nodes.has_continuous_uptime => {
+        Recovery::Refill(_) if !header.has_heads() => {
+            return Err(SealCause::StoresRolledBack.into());
+        }
+        Recovery::Refill(_) if !nodes.has_continuous_uptime => {
             return Err(RecoveryError::NeedsContinuousUptime);
         }
         _ => {}
@@ -687,7 +704,7 @@ fn describe_cause(
             )
         }
         Recovery::Upgrade { .. } => (EpochCause::NothingLost, "recover --nothing-lost"),
-        Recovery::Refill => (EpochCause::NothingLost, "cluster refill-stores --stores-lost"),
+        Recovery::Refill(_) => (EpochCause::NothingLost, "cluster refill-stores --stores-lost"),
         Recovery::Restore { request, .. } => {
             let cause = EpochCause::Restored {
                 receipt: description.receipt.clone().expect("a restore has a receipt"),

@@ -346,7 +346,7 @@ fn refuses_every_recovery_on_retired_or_silent_stores() {
     for stores in [None, Some(StoresAssertion::Intact), Some(StoresAssertion::Lost)] {
         let plan_recovery = |report| match stores {
             Some(stores) => plan_restore(report, &log, create_request(report, stores, None)),
-            None => plan_start(report, &log, Recovery::Refill),
+            None => plan_start(report, &log, Recovery::Refill(Default::default())),
         };
         let error = plan_recovery(&retired).unwrap_err();
         assert!(
@@ -363,7 +363,7 @@ fn refill_skips_nothing_and_needs_intact_disks_a_survivor_and_every_store() {
     let mut report = create_report(log.wall_time_ms, None);
     report.nodes.has_continuous_uptime = true;
     report.nodes.participants[0].is_quorum_eligible = false;
-    let plan = plan_start(&report, &log, Recovery::Refill).unwrap();
+    let plan = plan_start(&report, &log, Recovery::Refill(Default::default())).unwrap();
     assert!(get_start(&plan).bounds.is_empty() && plan.creates_records && plan.needs_all_stores);
     assert_eq!(plan.record.keys[0].ceiling, 100);
 
@@ -380,7 +380,7 @@ fn refill_skips_nothing_and_needs_intact_disks_a_survivor_and_every_store() {
     for (edit_report, expected) in cases {
         let mut report = report.clone();
         edit_report(&mut report);
-        let error = plan_start(&report, &log, Recovery::Refill).unwrap_err();
+        let error = plan_start(&report, &log, Recovery::Refill(Default::default())).unwrap_err();
         assert_eq!(error.to_string(), expected.to_string());
     }
 }

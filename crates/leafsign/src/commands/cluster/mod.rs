@@ -9,7 +9,7 @@ mod links;
 mod receipt;
 mod restore;
 pub mod status;
-mod stores;
+pub mod stores;
 mod verify_backup;
 
 use std::process::ExitCode;
@@ -47,6 +47,8 @@ enum Command {
     RefillStores(stores::RefillArgs),
     /// Move the ledger's record and heads to the reservation stores of an edited spec
     MoveStores(stores::MoveArgs),
+    /// Retire an old reservation store whose logged URL is outdated or missing
+    RetireStore(stores::RetireArgs),
 }
 
 pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
@@ -65,6 +67,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
             Command::Receipt(args) => receipt::run(args, options).await,
             Command::RefillStores(args) => stores::run_refill(args, options).await,
             Command::MoveStores(args) => stores::run_move(args, options).await,
+            Command::RetireStore(args) => stores::run_retire(args, options).await,
         }?;
         Ok(ExitCode::SUCCESS)
     })

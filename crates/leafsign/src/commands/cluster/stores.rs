@@ -1,10 +1,14 @@
-//! `leafsign cluster refill-stores` and `leafsign cluster move-stores` (S9).
+//! `leafsign cluster refill-stores`, `move-stores` and `retire-store` (S9).
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use leafsign_ledger::reservations::compute_store_id;
+use leafsign_ledger::state::EXTENSION_4_VERSION;
 use leafsign_protocol::Appended;
-use leafsign_protocol::operator::{MoveOptions, OperatorRequest, ReplicaStatus, StoreState};
+use leafsign_protocol::operator::{
+    MoveOptions, OldStores, OperatorRequest, ReplicaStatus, StoreState,
+};
 use leafsign_store::StoreUrl;
 
 use super::status::ClusterStatus;
@@ -19,6 +23,40 @@ pub struct RefillArgs {
     /// copy of this ledger has run since
     #[arg(long)]
     stores_lost: bool,
+    #[command(flatten)]
+    old_stores: OldStoreOptions,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+#[derive(clap::Args)]
+pub struct OldStoreOptions {
+    /// The current URL of an old store that denies access to its logged URL; the command names it first
+    #[arg(long, value_name = "URL", requires = "stores_lost")]
+    old_store: Vec<String>,
+    /// Assert that this old store, which denies access, is deleted or empty. Otherwise a later
+    /// restore on it reuses leaves
+    #[arg(long, value_name = "URL", requires = "stores_lost")]
+    abandon_store: Vec<String>,
+}
+
+impl OldStoreOptions {
+    /// A `value_parser` would print a refused URL, which may contain a secret.
+    pub fn parse_urls(&self) -> anyhow::Result<Appended<OldStores>> {
+        let parse_urls = |urls: &[String]| -> anyhow::Result<_> {
+            urls.iter().map(|url| Ok(StoreUrl::parse(url)?.to_string())).collect()
+        };
+        Ok(Appended(OldStores {
+            current_urls: parse_urls(&self.old_store).context("--old-store")?,
+            abandoned_urls: parse_urls(&self.abandon_store).context("--abandon-store")?,
+        }))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RetireArgs {
+    /// The old store's current URL; every replica needs the files that it names
+    url: String,
     #[command(flatten)]
     operator: OperatorOptions,
 }
@@ -37,10 +75,43 @@ pub struct MoveArgs {
 }
 
 pub async fn run_refill(args: RefillArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+    let (are_stores_lost, old_stores) = (args.stores_lost, args.old_stores.parse_urls()?);
     let operator = args.operator.connect().await?;
-    let are_stores_lost = args.stores_lost;
-    operator.call_cluster(|| OperatorRequest::RefillStores { are_stores_lost }).await?;
+    let create_request =
+        || OperatorRequest::RefillStores { are_stores_lost, old_stores: old_stores.clone() };
+    operator.call_cluster(create_request).await?;
     print_stores(&operator, "", options).await
+}
+
+pub async fn run_retire(args: RetireArgs, options: &GlobalOptions) -> anyhow::Result<()> {
+    let url = StoreUrl::parse(&args.url)?.to_string();
+    let operator = args.operator.connect().await?;
+    let version = ClusterStatus::collect(&operator).await.cluster_version;
+    ensure!(
+        version.is_none_or(|version| version >= EXTENSION_4_VERSION),
+        "retire-store needs cluster version {EXTENSION_4_VERSION}; finish the upgrade"
+    );
+    let (slot, _) =
+        operator.call_cluster(|| OperatorRequest::RetireStore { url: url.clone() }).await?;
+    // Only `slot` is known to have applied the command.
+    let is_retired = |status: &ClusterStatus| {
+        let status = status.replicas[usize::from(slot.0)].status.as_ref();
+        status.is_some_and(|it| {
+            it.unretired_stores
+                .0
+                .iter()
+                .all(|store| compute_store_id(&store.url) != compute_store_id(&url))
+        })
+    };
+    let status = ClusterStatus::wait_until(&operator, operator.timeout, is_retired).await;
+    ensure!(
+        is_retired(&status),
+        "{url} is not retired after {:?}; the ledger keeps trying\n{status}",
+        operator.timeout
+    );
+    let document = serde_json::json!({ "retired_store": url });
+    print_result(options, &document, |_| format!("{url} is retired; keep its record."))?;
+    Ok(())
 }
 
 /// The leaders carry the move out, so running the command again only waits for it.

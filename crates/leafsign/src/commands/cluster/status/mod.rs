@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use leafsign_protocol::Slot;
-use leafsign_protocol::operator::{ReplicaStatus, SignerStatus, StoreState, StoreStatus};
+use leafsign_protocol::operator::{
+    ReplicaStatus, SignerStatus, StoreState, StoreStatus, UnretiredStore,
+};
 use leafsign_transport::VERSION_MISMATCH;
 use serde::Serialize;
 
@@ -44,6 +46,8 @@ pub struct ClusterStatus {
     pub signers: Vec<SignerStatus>,
     /// The reservation stores, each as the replica with the worst view of it reports it.
     pub stores: Vec<StoreStatus>,
+    /// As the most advanced replica reports them.
+    pub unretired_stores: Vec<UnretiredStore>,
     /// Keys of which two histories may have used a leaf.
     pub suspect_keys: Vec<String>,
     /// Findings that need attention, whatever the state is.
@@ -164,6 +168,10 @@ impl ClusterStatus {
                 .iter()
                 .filter_map(|status| status.last_backup_time_ms)
                 .max(),
+            unretired_stores: statuses
+                .first()
+                .map(|it| it.unretired_stores.0.clone())
+                .unwrap_or_default(),
             suspect_keys,
             stores,
             signers,
@@ -247,6 +255,7 @@ mod tests {
             acknowledged: Default::default(),
             ledger_time_ms: Default::default(),
             unindexed_archive_offset: Default::default(),
+            unretired_stores: Default::default(),
         };
         edit(&mut status);
         ReplicaRow {

@@ -50,6 +50,11 @@ impl fmt::Display for ClusterStatus {
         let stores =
             self.stores.iter().map(|store| [format!("store {}", store.url), describe_store(store)]);
         write!(formatter, "{}", format_table(stores))?;
+        for store in &self.unretired_stores {
+            let error = store.error.iter().map(|error| format!(" ({error})"));
+            let error = String::from_iter(error).replace(char::is_control, " ");
+            writeln!(formatter, "not yet retired: {}{error}", store.url)?;
+        }
         for status in self.replicas.iter().flat_map(|row| &row.status) {
             for KeyBuildStatus { name, percent_built } in &status.key_builds {
                 write!(formatter, "\n{} is creating key {name}: {percent_built}%", status.id.slot)?;

@@ -53,6 +53,13 @@ pub fn list_warnings(
                  `leafsign cluster init`, and restart it."
             ));
         }
+        for store in status.unretired_stores.0.iter().filter(|store| store.is_denied) {
+            warnings.push(format!(
+                "{slot} has no access to the old store {}, and a restore on it can reuse leaves. Unless it is \
+                 deleted or empty, run `leafsign cluster retire-store` with its current URL.",
+                store.url
+            ));
+        }
         if status.is_diverged {
             warnings.push(format!(
                 "the state of {slot} differs from another replica's, so it does not answer."

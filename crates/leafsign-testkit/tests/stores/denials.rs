@@ -1,0 +1,45 @@
+//! Which errors of real servers are denials, and which a lost store causes too.
+
+use leafsign_store::ReservationStore;
+use leafsign_testkit::postgres::PostgresServer;
+use leafsign_testkit::s3::{S3Server, format_store_url, write_credentials};
+
+async fn assert_denial(url: &str, is_denial: bool) {
+    let check = async { ReservationStore::open(url)?.check_conditions().await };
+    let error = check.await.unwrap_err();
+    assert_eq!(error.is_denial(), is_denial, "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinguishes_a_denial_from_a_missing_database() {
+    let server = PostgresServer::start();
+    let url = server.create_store("store");
+    for (query, is_denial) in [
+        ("passfile=$/absent", true),
+        ("passfile=$/passwords&user=dropped", true),
+        ("passfile=$/passwords&sslmode=disable", true),
+        ("passfile=$/passwords&sslrootcert=system", true),
+        ("passfile=$/passwords&sslrootcert=$/absent.crt", true),
+        ("passfile=$/passwords&dbname=absent", false),
+    ] {
+        let query = query.replace('$', server.get_path("").to_str().unwrap());
+        assert_denial(&format!("postgres://store@{}/store?{query}", server.address), is_denial)
+            .await;
+    }
+    server.run_sql("store", &["REVOKE ALL ON leafsign_objects FROM store"]);
+    assert_denial(&url, true).await;
+    server.kill();
+    assert_denial(&url, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinguishes_a_denial_from_a_missing_bucket() {
+    let server = S3Server::start();
+    let (url, path) = (server.get_store_url("store"), server.get_credentials_path());
+    assert_denial(&url.replace("s3://", "s3://absent-"), false).await;
+    assert_denial(&format_store_url("127.0.0.1:1".parse().unwrap(), &path, "store"), false).await;
+    write_credentials(&path, "revoked");
+    assert_denial(&url, true).await;
+    std::fs::remove_file(&path).unwrap();
+    assert_denial(&url, true).await;
+}
