@@ -50,6 +50,20 @@ A revocation that a restore repeats no longer has its call's ID, which confirmed
 A client that sends its own clock's time can get 503 for up to a minute after a restore; 26 s with the default timing.
 The tests are `answered_unfreeze_is_not_applied_again_after_a_restore` and its two neighbours. The simulator checks the rule on every seed, and its clients now read the signers' time.
 
+## While a signer still runs 0.3.0
+
+A model-made test of the clients lost an upgraded signer's reply. The retry reached a signer of 0.3.0, which ignores the identity, so an applied creation got 409, and a revocation 404.
+The client had taken one signer's `/v1/time` as proof that all are upgraded.
+
+After reading the time, the client now uses the `Authorization` scheme `Leafsign-Operation`, which earlier signers refuse before they submit anything, and retries until an upgraded signer answers.
+An echo of the header was rejected: it misses a first attempt that an earlier signer applied, and a load balancer hides which signer that was. Another path would evade gateways' access rules.
+
+If no upgraded signer's reply ever arrives, the outcome is unknown. `token create` then still succeeds if the list has its token, whose secret no other call knows. Other changes cannot:
+0.3.0 shows the same state whether this call's attempt or a concurrent call with the same token made the change, and guessing was part of the original bug.
+
+**Cost.** Gateways must pass the scheme. If the only upgraded signer stops during a call, that call times out; the next one uses the earlier signers.
+The tests are `confirms_a_change_behind_a_load_balancer_with_signers_of_two_releases` and `returns_a_created_token_although_every_successful_reply_is_lost`.
+
 ## What no signer can fix
 
 Take two histories. In one, a proxy holds an attempt to sign, its retry gets 409, an admin unfreezes the key, and the proxy delivers the attempt.

@@ -106,10 +106,19 @@ impl Client {
         let path = format_path("team", team, "/tokens")?;
         let purpose = (self.token_hash, "token", team, role, expires_in_seconds);
         let secret = derive_secret(&rand::random(), &purpose);
-        let id = TokenHash::from_token(&format_token(&secret)).to_token_id();
+        let token = format_token(&secret);
+        let id = TokenHash::from_token(&token).to_token_id();
         let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role };
         let request = create_json_request(Method::POST, path, &body);
         let exchange = self.send_identified(request, ADMIN_TIME).await?;
+        // A signer of release 0.3.0 cannot repeat a lost reply, but only this call knows `secret`.
+        if matches!(exchange.result, Err(Error::Unavailable { .. }))
+            && exchange.has_refused_attempt()
+            && let Ok(tokens) = self.list_tokens(team).await
+            && let Some(status) = tokens.iter().find(|status| status.id == id)
+        {
+            return Ok(NewToken { id, token, expires_at_ms: status.expires_at_ms });
+        }
         parse_reply(exchange).map_err(|mut error| {
             if let Error::Unavailable { cause, .. } = &mut error {
                 *cause += &format!(

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use http::HeaderValue;
+use http::{HeaderValue, header};
 use leafsign_protocol::ErrorCode;
-use leafsign_protocol::http::{LedgerTime, OPERATION_HEADER};
+use leafsign_protocol::http::{LedgerTime, OPERATION_HEADER, OPERATION_SCHEME};
 use leafsign_protocol::operation::{CallIdentity, derive_id};
 
 use crate::connection::Request;
@@ -29,7 +29,14 @@ impl Client {
         let nonce = format!("{:032x}", derive_id(&(rand::random::<u128>(), local_time)));
         let identity = HeaderValue::try_from(CallIdentity { started_at_ms, nonce }.to_string());
         request.headers.insert(OPERATION_HEADER, identity.expect("the identity is visible ASCII"));
-        if ledger_time_ms.is_none() {
+        if ledger_time_ms.is_some() {
+            // Another signer may still run release 0.3.0, and must not apply an attempt.
+            let credentials = &self.authorization.as_bytes()["Bearer".len()..];
+            let value = HeaderValue::try_from([OPERATION_SCHEME.as_bytes(), credentials].concat());
+            request
+                .headers
+                .insert(header::AUTHORIZATION, value.expect("the token is visible ASCII"));
+        } else {
             // Each attempt would start the work anew, so one attempt gets all of the time.
             extra_time += std::mem::take(&mut request.max_processing_time);
         }

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http::{Response, header};
 use leafsign_protocol::ErrorCode;
-use leafsign_protocol::http::Problem;
+use leafsign_protocol::http::{OPERATION_SCHEME, Problem, UNKNOWN_SCHEME_DETAIL};
 
 use crate::connection::Request;
 use crate::endpoints::EndpointPool;
@@ -21,6 +21,8 @@ use crate::{Client, Error};
 
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
 const GATEWAY_NOTE: &str = " from a gateway or proxy, not from a signer";
+const EARLIER_RELEASE_NOTE: &str =
+    " from a signer that is not upgraded yet, or whose gateway removes the Authorization header";
 
 /// One transmission of a request to one endpoint.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +59,8 @@ struct RunningCall<'a> {
     pool: &'a EndpointPool,
     call: Call,
     reply_kind: ReplyKind,
+    /// Whether only an upgraded signer accepts the request.
+    uses_operation_scheme: bool,
     attempts: Vec<Attempt>,
     /// By attempt index.
     progresses: Vec<Progress>,
@@ -69,12 +73,20 @@ struct RunningCall<'a> {
 }
 
 impl Exchange {
-    /// Returns whether an attempt other than the answered one may have taken effect.
+    /// Returns whether an attempt of a failed call may have taken effect.
     pub fn has_ambiguous_attempt(&self) -> bool {
         self.attempts.iter().any(|attempt| match attempt.outcome {
-            AttemptOutcome::Replied { status, .. } => status >= 500,
+            // A gateway's 2xx can replace a signer's reply.
+            AttemptOutcome::Replied { status, .. } => matches!(status, 200..300 | 500..),
             AttemptOutcome::ConnectFailed => false,
             AttemptOutcome::ConnectionLost | AttemptOutcome::Abandoned => true,
+        })
+    }
+
+    /// Returns whether a signer has answered an attempt with a 4xx status.
+    pub fn has_refused_attempt(&self) -> bool {
+        self.attempts.iter().any(|attempt| {
+            matches!(attempt.outcome, AttemptOutcome::Replied { status: 400..500, code: Some(_) })
         })
     }
 }
@@ -87,7 +99,7 @@ impl Client {
         mut request: Request,
         extra_time: Duration,
     ) -> Exchange {
-        request.headers.insert(header::AUTHORIZATION, self.authorization.clone());
+        request.headers.entry(header::AUTHORIZATION).or_insert_with(|| self.authorization.clone());
         let (pool, started_at) = (&self.pool, Instant::now());
         let options = CallOptions {
             timeout: self.timeout,
@@ -95,7 +107,7 @@ impl Client {
             max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
         };
-        let mut call = RunningCall::new(pool, options, request.reply_kind);
+        let mut call = RunningCall::new(pool, options, &request);
         let mut replies = FuturesUnordered::new();
         let result = loop {
             call.record_progress();
@@ -147,10 +159,12 @@ impl Client {
 }
 
 impl<'a> RunningCall<'a> {
-    fn new(pool: &'a EndpointPool, options: CallOptions, reply_kind: ReplyKind) -> Self {
+    fn new(pool: &'a EndpointPool, options: CallOptions, request: &Request) -> Self {
+        let authorization = request.headers[header::AUTHORIZATION].as_bytes();
         Self {
             pool,
-            reply_kind,
+            reply_kind: request.reply_kind,
+            uses_operation_scheme: authorization.starts_with(OPERATION_SCHEME.as_bytes()),
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
             progresses: Vec::new(),
@@ -228,6 +242,13 @@ impl<'a> RunningCall<'a> {
             (Some(_), 500..) => Reply::ServerError { retry_after },
             (Some(_), 429) if code != Some(ErrorCode::QuotaExceeded) => {
                 Reply::RateLimited { retry_after }
+            }
+            (Some(problem), 401)
+                if problem.detail == UNKNOWN_SCHEME_DETAIL && self.uses_operation_scheme =>
+            {
+                self.failed_endpoints.insert(endpoint_index);
+                self.last_cause.get_or_insert(cause + EARLIER_RELEASE_NOTE);
+                return (Reply::ServerError { retry_after }, None);
             }
             (Some(problem), _) => {
                 return (Reply::Definite, Some(Err(Error::Refused(problem.clone()))));

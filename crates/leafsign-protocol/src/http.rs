@@ -24,6 +24,13 @@ pub const ANNOTATIONS_HEADER: &str = "leafsign-annotations";
 /// The header of a change that holds its [`CallIdentity`](crate::operation::CallIdentity).
 pub const OPERATION_HEADER: &str = "leafsign-operation";
 
+/// An `Authorization` scheme that equals `Bearer`, but requires [`OPERATION_HEADER`]. Signers up to
+/// release 0.3.0, which ignore that header, refuse it with [`UNKNOWN_SCHEME_DETAIL`].
+pub const OPERATION_SCHEME: &str = "Leafsign-Operation";
+
+/// The `detail` of the 401 for a request without a known `Authorization` scheme, in every release.
+pub const UNKNOWN_SCHEME_DETAIL: &str = "send the header `Authorization: Bearer TOKEN`";
+
 /// The ledger's clock, as a signer knows it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LedgerTime {

@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Version};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TokenRole};
-use leafsign_protocol::http::{Problem, decode_secret};
+use leafsign_protocol::http::{Problem, UNKNOWN_SCHEME_DETAIL, decode_secret};
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::{ADMIN_TEAM, ErrorCode, TokenHash, derive_secret, encode, format_token};
 use serde::Serialize;
@@ -71,12 +71,8 @@ impl Caller {
             core.check_accepting().map(|()| token_hash.and_then(|hash| core.find_client(&hash)))
         })?;
         connection.set_client(known_client);
-        let token_hash = token_hash.ok_or_else(|| {
-            Problem::new(
-                ErrorCode::Unauthenticated,
-                "send the header `Authorization: Bearer TOKEN`",
-            )
-        })?;
+        let token_hash = token_hash
+            .ok_or_else(|| Problem::new(ErrorCode::Unauthenticated, UNKNOWN_SCHEME_DETAIL))?;
         check_headers(headers)?;
         let client = known_client.unwrap_or(Client::Connection(connection.number, 0));
         let is_http2 = version == Version::HTTP_2;

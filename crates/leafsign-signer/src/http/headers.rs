@@ -6,7 +6,9 @@ use axum::http::header::{
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use leafsign_protocol::http::{ANNOTATIONS_HEADER, OPERATION_HEADER, PUBLIC_KEY_HEADER};
+use leafsign_protocol::http::{
+    ANNOTATIONS_HEADER, OPERATION_HEADER, OPERATION_SCHEME, PUBLIC_KEY_HEADER,
+};
 use leafsign_protocol::operation::CallIdentity;
 use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, ExpectedKey, MessageDigest};
@@ -41,8 +43,12 @@ pub(super) fn check_headers(headers: &HeaderMap) -> ApiResult<()> {
 }
 
 pub(super) fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    find_token(headers, "Bearer").or_else(|| find_token(headers, OPERATION_SCHEME))
+}
+
+fn find_token<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+    scheme.eq_ignore_ascii_case(expected_scheme).then(|| token.trim())
 }
 
 /// Returns the `sha-256` of a `Content-Digest` header (RFC 9530).
@@ -81,8 +87,14 @@ pub(super) fn find_request_id(headers: &HeaderMap) -> ApiResult<Option<&str>> {
 }
 
 pub(super) fn find_call_identity(headers: &HeaderMap) -> ApiResult<Option<CallIdentity>> {
-    let Some(value) = find_single_header(headers, OPERATION_HEADER)? else { return Ok(None) };
-    Ok(Some(String::from_utf8_lossy(value).parse()?))
+    match find_single_header(headers, OPERATION_HEADER)? {
+        Some(value) => Ok(Some(String::from_utf8_lossy(value).parse()?)),
+        None if find_token(headers, OPERATION_SCHEME).is_none() => Ok(None),
+        None => Err(create_invalid_request_error(
+            "the Authorization scheme requires the header Leafsign-Operation; a gateway or proxy \
+             may have removed it",
+        )),
+    }
 }
 
 pub(super) fn find_expected_key(headers: &HeaderMap) -> ApiResult<ExpectedKey> {
@@ -140,6 +152,16 @@ fn create_encoded_body_error(name: &HeaderName, value: &HeaderValue) -> ApiError
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn operation_scheme_requires_the_operation_header() {
+        let authorization = HeaderValue::from_static("Leafsign-Operation token");
+        let mut headers = HeaderMap::from_iter([(AUTHORIZATION, authorization)]);
+        assert_eq!(find_bearer_token(&headers), Some("token"));
+        assert_eq!(find_call_identity(&headers).unwrap_err().0.status, 400);
+        headers.insert(OPERATION_HEADER, HeaderValue::from_static("1:nonce"));
+        assert_eq!(find_call_identity(&headers).unwrap().unwrap().nonce, "nonce");
+    }
 
     #[test]
     fn chooses_the_reply_type_by_weight_and_then_by_order() {
