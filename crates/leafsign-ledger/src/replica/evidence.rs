@@ -6,9 +6,10 @@
 use leafsign_protocol::Priority;
 
 use super::leader::Suspicion;
-use super::marks::Relation;
+use super::marks::{Marks, Relation};
 use super::messages::{AnsweredMark, DiskReport, PeerMessage};
 use super::{Action, Phase, Replica};
+use crate::consensus::Log;
 use crate::state::{Header, Seal};
 
 impl Replica {
@@ -35,9 +36,10 @@ impl Replica {
         let mut disputing_ids = Vec::new();
         for report in &reports {
             let Some(kept) = report.kept else { continue };
+            let Some(is_replaced) = self.is_history_replaced(&header, report) else { continue };
             match self.marks.classify(self.raft.get_log(), &kept) {
                 Relation::Contained | Relation::Pending => {}
-                Relation::Missing if !self.is_history_replaced(&header, report) => {
+                Relation::Missing if !is_replaced => {
                     disputing_ids.extend(
                         (kept.position.ballot() <= self.raft.get_vote()).then_some(report.id),
                     );
@@ -84,19 +86,56 @@ impl Replica {
         evidence.filter_map(|evidence| evidence.answered).collect()
     }
 
-    /// Returns whether the history of `header` has taken the place of the different one of `report`.
-    pub(super) fn is_history_replaced(&mut self, header: &Header, report: &DiskReport) -> bool {
-        // A history that sealed itself on meeting this one has answered nothing since they parted.
-        let has_yielded = match report.seal {
-            Some(Seal::MissingMark(mark)) => {
-                self.marks.classify(self.raft.get_log(), &mark) != Relation::Missing
-            }
-            Some(Seal::HigherOwner(epoch)) => epoch <= header.epoch,
-            Some(Seal::HigherBallot(ballot)) => ballot <= self.raft.get_log().get_last_ballot(),
-            None => false,
-        };
-        has_yielded
-            || report.is_provisional
-            || report.kept.is_some_and(|kept| header.supersedes(kept.epoch()))
+    /// Returns whether the history of `header` has taken the place of the different one of `report`,
+    /// or `None` while a mark is being looked up.
+    pub(super) fn is_history_replaced(
+        &mut self,
+        header: &Header,
+        report: &DiskReport,
+    ) -> Option<bool> {
+        if report.is_provisional || report.kept.is_some_and(|kept| header.supersedes(kept.epoch()))
+        {
+            return Some(true);
+        }
+        has_history_yielded(&mut self.marks, self.raft.get_log(), header, report.seal)
+    }
+}
+
+/// A history that sealed itself on meeting that of `log` has answered nothing since they parted.
+fn has_history_yielded(
+    marks: &mut Marks,
+    log: &Log,
+    header: &Header,
+    seal: Option<Seal>,
+) -> Option<bool> {
+    match seal {
+        Some(Seal::MissingMark(mark)) => match marks.classify(log, &mark) {
+            Relation::Pending => None,
+            relation => Some(relation != Relation::Missing),
+        },
+        Some(Seal::HigherOwner(epoch)) => Some(epoch <= header.epoch),
+        Some(Seal::HigherBallot(ballot)) => Some(ballot <= log.get_last_ballot()),
+        None => Some(false),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::{LogPosition, Mark};
+
+    use super::*;
+
+    #[test]
+    fn history_that_met_a_third_one_never_counts_as_yielded() {
+        let create_mark =
+            |index| Mark { position: LogPosition { index, ..Default::default() }, hash: [1; 16] };
+        let (log, old_mark) = (Log::new(Some(create_mark(9)), Default::default()), create_mark(5));
+        let seal = Some(Seal::MissingMark(old_mark));
+        for is_contained in [false, true] {
+            let (mut marks, header) = (Marks::default(), Header::default());
+            assert_eq!(has_history_yielded(&mut marks, &log, &header, seal), None);
+            marks.record_result(old_mark, Some(is_contained));
+            assert_eq!(has_history_yielded(&mut marks, &log, &header, seal), Some(is_contained));
+        }
     }
 }

@@ -413,12 +413,10 @@ impl Replica {
         let mut marks: Vec<_> =
             answered.map(|answered| (answered.mark, Some(answered.wall_time_ms))).collect();
         for report in &reports {
-            marks.extend(
-                report
-                    .kept
-                    .filter(|_| !self.is_history_replaced(&header, report))
-                    .map(|mark| (mark, None)),
-            );
+            let Some(kept) = report.kept else { continue };
+            if !self.is_history_replaced(&header, report)? {
+                marks.push((kept, None));
+            }
         }
         marks.retain(|(mark, _)| Some(mark.epoch()) >= header.origin);
         // An epoch in the log's tail has judged the earlier histories already.

@@ -56,8 +56,16 @@ impl History {
         let Some((first_index, offset)) = self.blocks[..block_count].last() else {
             return Ok(None);
         };
-        let block = records.read_blob(*offset)?;
-        Ok(Some(block.as_chunks().0.get((index - first_index) as usize) == Some(&expected)))
+        let position = (index - first_index) as usize * expected.len();
+        match records.read_blob(*offset) {
+            // Damage cannot produce the hash, so a match needs no checksum. A mismatch proves nothing.
+            Err(StorageError::DamagedRecord { .. })
+                if records.has_unverified_blob_bytes(*offset, position, &expected) =>
+            {
+                Ok(Some(true))
+            }
+            block => Ok(Some(block?.get(position..).is_some_and(|it| it.starts_with(&expected)))),
+        }
     }
 
     pub(super) fn append_mark(

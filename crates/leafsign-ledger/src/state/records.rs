@@ -96,6 +96,16 @@ impl Records<'_> {
         }
     }
 
+    pub(super) fn has_unverified_blob_bytes(
+        &self,
+        offset: u64,
+        position: usize,
+        expected: &[u8],
+    ) -> bool {
+        let Self::Archive(archive) = self else { return false };
+        archive.create_reader().has_unverified_blob_bytes(offset, position, expected)
+    }
+
     /// Visits the bindings of the earlier entries from `offset` on.
     pub(super) fn visit_bindings(
         &self,

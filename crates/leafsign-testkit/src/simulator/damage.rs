@@ -112,7 +112,8 @@ impl World {
         self.flip_archive_bit(&self.list_slots(), offset);
     }
 
-    fn flip_archive_bit(&mut self, slots: &[Slot], offset: u64) {
+    /// As [`Self::damage_archive_byte`], but only on the replicas of `slots`.
+    pub fn flip_archive_bit(&mut self, slots: &[Slot], offset: u64) {
         self.checker.causes.has_damaged_segment = true;
         for replica in self.replicas.values_mut().filter(|replica| slots.contains(&replica.slot)) {
             let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();

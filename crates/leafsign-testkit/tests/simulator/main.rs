@@ -5,6 +5,7 @@ mod client;
 mod damage;
 mod delayed_copies;
 mod divergence;
+mod entry_hashes;
 mod failover;
 mod forced_moves;
 mod interrupted_moves;

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::index::Catalog;
-use super::record::{BLOB_OVERHEAD_LENS, Record, describe_damage, parse_records_at};
+use super::record::{
+    BLOB_OVERHEAD_LENS, BLOB_PREFIX_LEN, Record, describe_damage, parse_records_at,
+};
 use super::segments::PLACEHOLDER_DETAIL;
 use crate::storage::{Result, StorageError};
 
@@ -48,6 +50,13 @@ impl ArchiveReader {
     /// Returns the bytes of the blob that `append_blob` put at `offset`.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
         extract_blob(&self.read_raw(offset, self.get_flushed_len(), 0)?, offset)
+    }
+
+    /// Returns whether the files have `expected` at `position` of the blob at `offset`, even if that
+    /// record is damaged, or has an overlay.
+    pub fn has_unverified_blob_bytes(&self, offset: u64, position: usize, expected: &[u8]) -> bool {
+        let start = offset + (BLOB_PREFIX_LEN + position) as u64;
+        self.catalog.segments.read_renamed("", start, expected.len()).as_deref() == Some(expected)
     }
 
     /// Returns the concatenated bytes of blobs `indices` of a run of `blob_len` bytes each, which

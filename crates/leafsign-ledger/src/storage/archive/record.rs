@@ -20,8 +20,10 @@ pub const MAX_ATTRIBUTION_LEN: usize = 4096;
 pub const EVENT_BLOB_KIND: u8 = 3;
 /// Payload bytes of a binding before its request ID.
 pub const BINDING_FIELDS_LEN: usize = 60;
+/// The bytes of a record before its blob: the frame's header and the blob's kind.
+pub const BLOB_PREFIX_LEN: usize = HEADER_LEN + 1;
 /// The bytes that a record adds to its blob, with and without an anchor.
-pub const BLOB_OVERHEAD_LENS: [usize; 2] = [ANCHORED_OVERHEAD_LEN + 1, HEADER_LEN + 1];
+pub const BLOB_OVERHEAD_LENS: [usize; 2] = [ANCHORED_OVERHEAD_LEN + 1, BLOB_PREFIX_LEN];
 
 const BINDING_TAG: u8 = 1;
 const BLOB_TAG: u8 = 2;
