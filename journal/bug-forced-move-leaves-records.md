@@ -63,6 +63,15 @@ The `retirement` model has the URLs of the log, the backup and each record, and 
 The expected failure required a retirement without valid credentials, which no node can do. `restore_retires_stores_whose_credentials_changed_after_the_backup` requires the refusal, and then the retirement with the supplied URLs.
 The simulator's stores now deny revoked credentials, as real ones do, and no longer ignore them. `recovery_on_other_stores_needs_the_current_urls_of_the_old_ones` runs the commands on MinIO.
 
+## Heads in retired stores
+
+A model-made test noticed that old disks on retired stores elect a leader before they seal. A cold start on other stores claimed no old head, and the retirement wrote only the records.
+A leader reads those every 4 s, and commits without them. So replicas that resumed with the old heads' last entry committed until that read, and could bind their leased leaves, which the new epoch had used.
+
+The retirement now writes the leader's ballot to every head of an earlier epoch in that store, which is the claim of H6. Only then does the store count as retired.
+A move needs no claim, since most old heads hold its entry. A read of the records at each election was rejected: a resumed snapshot needs no election.
+`resumed_snapshot_commits_nothing_on_retired_stores` forks the history with the mutant `KeepsRetiredHeads`. Each retirement takes up to two more round trips.
+
 ## Data of release 0.3.0
 
 Cluster version 3 cannot log the stores, so a refill of such data, or a restore without one replica, retired nothing. A cold start that leaves stores now raises the version to 4 without waiting for a missing replica,

@@ -7,7 +7,8 @@ Found by the simulator's random runs, and by model-made tests of the connectors,
 | A coordinator resumed from a snapshot, and claimed the stores after the restore had finished | Its attempt went on, and drew an epoch above all that it then read | An attempt ends if the stores show an epoch that they had not shown before its request. Its own epoch has the request's time, so a claim on older reads loses too. |
 | `refill-stores --stores-lost` was refused between a move and its rolling restart | A cold start used the configured stores, which were retired | If those are retired in favour of the log's stores, a refill uses the log's |
 | The same refill failed after two moves, or after a move that replaced a failed store. If that store was empty, it undid the move. | That fix needed a retired record that named exactly the log's stores | A process that has served since it read its configuration follows the log. After a restart, any retired record suffices. A record of a later move forbids both. |
-| The same refill failed, or undid the move, while that move waited for a replica (found by a model-made test of the previous fix) | It followed only a finished move | It uses the destination once most heads are there (`refill_follows_an_unfinished_move`). Before that, it uses the configured stores. |
+| The same refill failed, or undid the move, while that move waited for a replica (found by a model-made test of the previous fix) | It followed only a finished move | It uses the destination (`refill_follows_an_unfinished_move`) |
+| It still did so until most heads had moved (a recorded limit of that fix, then shown by a model-made test) | A refill of the destination could have missed every head, so it used the configured stores | It uses the destination in every step, searches the heads from where the log has them, and waits unless most of those stores answer. Records that the fill would replace count as empty. The replicas also read the destination's records, to find their claimed heads. |
 | `refill-stores --stores-lost` took 20 to 26 s directly after the emptying | The replica still proposed it, and waited for the proposal's timeout | It declines the proposal once nothing commits, so the retry starts an epoch |
 | The status said "not voting" directly after a refill | The command did not wait for the peers' reports | It does |
 | Refills of one store after another sealed the ledger | The command returned before the emptied store had a voting head, or before its replica had noticed the loss | It waits until every running replica is confirmed, and its head holds the command's entry |
@@ -20,12 +21,14 @@ Dropping the attempt at a clock gap was rejected, since a short revert shows non
 
 A restore that races with another one must be repeated, which the command does. A refill exits with 1 while a running replica cannot vote.
 A replica that restarts with an outdated configuration, and finds no retired record, still refills the configured stores: the runbook for lost stores looks the same.
+If a move's destination is lost too, the refill needs a restart with other stores in the configuration.
 A restore without one head waits up to 4.5 s for the peers to adopt theirs, since it could not confirm them afterwards.
 A restore must be repeated if its coordinator has no head, and stops before another replica has the first entry. A new store that is emptied during the fill needs `refill-stores`.
 
 ## Tests
 
 `resumed_coordinator_does_not_claim_the_stores_again`, `refill_works_between_a_move_and_its_rolling_restart`, `refills_one_store_after_another_without_a_pause` and `refill_returns_only_once_the_new_head_is_confirmed`.
+`tests/simulator/refills_during_moves.rs` refills in each step of a move to each kind of destination.
 The three `refill_follows_*` tests refill without a pause after the emptying.
 `resumed_coordinator_does_not_overtake_the_restore_of_another_replica` scripts seed 60044805.
 `restore_finishes_with_any_two_stores_of_three` and `restores_while_the_coordinator_s_store_is_down`; the `heads` model never required the coordinator's own claim.

@@ -82,6 +82,8 @@ pub enum Mutant {
     IgnoresSurvivors,
     /// S9: a move does not retire the old stores.
     SkipsRetirement,
+    /// The retirement of a store does not claim its heads.
+    KeepsRetiredHeads,
     /// The copy of an answered move or refill takes effect (S9).
     RepeatsStoreCommand,
     /// A restore trusts a majority of records, although another one has a later generation (S9).

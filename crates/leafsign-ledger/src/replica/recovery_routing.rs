@@ -203,7 +203,7 @@ impl Replica {
                 self.now,
                 self.stores.get_objects(),
                 &self.config,
-                self.summary.placement.as_deref(),
+                &self.summary,
                 caller,
                 recovery,
             ),

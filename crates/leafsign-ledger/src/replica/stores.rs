@@ -30,8 +30,8 @@ pub struct Stores {
     has_other_configuration: bool,
     objects: Objects,
     records: RecordSet,
-    /// Those of a replaced placement. The later epoch may have claimed these, or the configured ones.
-    replaced_records: Option<RecordSet>,
+    /// Those of a replaced placement and of its move. The later epoch may have claimed these, or the configured ones.
+    replaced_records: Option<[RecordSet; 2]>,
     /// Every record must be observed from this sequence on.
     requested_sequence: u64,
     mover: HeadMover,
@@ -104,9 +104,9 @@ impl Stores {
         self.select_placement(placement.filter(|_| !is_replaced));
         self.replaced_records = placement.filter(|_| is_replaced).map(|placement| {
             self.replaced_records.take().unwrap_or_else(|| {
-                RecordSet::new(
-                    &placement.layout.resolve_urls(&self.configured.record_urls).record_urls,
-                )
+                [&placement.layout, placement.get_final_layout()].map(|layout| {
+                    RecordSet::new(&layout.resolve_urls(&self.configured.record_urls).record_urls)
+                })
             })
         });
     }
@@ -168,7 +168,7 @@ impl Stores {
             }
         }
         let objects = &mut self.objects;
-        for records in self.replaced_records.iter().chain([&self.records]) {
+        for records in self.replaced_records.iter().flatten().chain([&self.records]) {
             records.refresh_records(now.monotonic, objects, self.requested_sequence, max_age);
         }
         let update = update.filter(|_| !is_release_due);
@@ -415,7 +415,7 @@ impl Stores {
 
     /// Returns where the latest record has this slot's head, or else the configuration.
     fn find_recorded_address(&self) -> ObjectAddress {
-        let sets = self.replaced_records.iter().chain([&self.records]);
+        let sets = self.replaced_records.iter().flatten().chain([&self.records]);
         let objects = sets.flat_map(|records| records.list_objects(&self.objects));
         let records =
             objects.filter_map(|(store_id, object)| match self.classify_record(store_id, object) {

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::objects::ObjectAddress;
 use super::record::Record;
 use super::store_id::{compute_store_id, compute_store_ids};
-use crate::quorum::is_majority;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct StoreLayout {
@@ -104,12 +103,9 @@ impl StorePlacement {
         }
     }
 
-    /// Returns the result of [`Self::find_head_layout`] if most heads are there already. Otherwise a
-    /// refill of that layout could miss every head that holds a commit.
-    pub fn find_refill_layout(&self) -> Option<&StoreLayout> {
-        let head_count = self.layout.head_urls.len();
-        let moved_count = head_count - self.list_unmoved_slots().count();
-        self.find_head_layout().filter(|_| is_majority(moved_count, head_count))
+    /// Returns the destination of the pending move, or else the layout.
+    pub fn get_final_layout(&self) -> &StoreLayout {
+        self.pending_move.as_ref().map_or(&self.layout, |pending| &pending.destination)
     }
 
     /// Returns the slots whose head `layout` does not have in the destination of the move yet.

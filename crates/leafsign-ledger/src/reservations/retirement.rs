@@ -2,13 +2,15 @@
 //!
 //! Nothing can wait for those stores. So each record that answers becomes a placeholder of a later
 //! generation, which alone refuses a restore, and the others are tried again without a time limit.
+//! A history commits without reading the records, so the heads of earlier epochs are claimed too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use leafsign_protocol::Epoch;
+use leafsign_protocol::{Ballot, Epoch};
 use leafsign_store::ObjectName;
 
+use super::head::Head;
 use super::objects::{Content, Object, ObjectAddress, Objects};
 use super::placement::StorePlacement;
 use super::store_id::compute_store_id;
@@ -38,7 +40,8 @@ struct Attempt {
 pub struct RetirementContext<'a> {
     pub placement: &'a StorePlacement,
     pub origin: Epoch,
-    pub owner: Epoch,
+    /// The leader's, of which an entry is committed.
+    pub ballot: Ballot,
     /// See [`Record::lost_epoch`](super::Record::lost_epoch).
     pub lost_epoch: Option<Epoch>,
     /// The unretired stores.
@@ -79,7 +82,7 @@ impl Retirement {
         urls.filter(is_unknown).cloned().collect()
     }
 
-    /// Starts the read or the write that is due, and returns whether the record at `url` is retired.
+    /// Starts the read or the write that is due, and returns whether the store at `url` is retired.
     pub fn retire_record(
         &mut self,
         now: Duration,
@@ -87,8 +90,8 @@ impl Retirement {
         url: &str,
         context: RetirementContext<'_>,
     ) -> bool {
-        let RetirementContext { placement, origin, owner, lost_epoch, logged_urls } = context;
-        let generation = placement.generation;
+        let RetirementContext { placement, origin, ballot, lost_epoch, logged_urls } = context;
+        let (generation, owner) = (placement.generation, ballot.term.epoch);
         let min_sequence = objects.get_next_sequence();
         let new_attempt = Attempt { due_at: now, min_sequence, is_first: true };
         let attempt = self.attempts.entry(url.to_owned()).or_insert(new_attempt);
@@ -96,24 +99,39 @@ impl Retirement {
             return false;
         }
         let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
-        let has_failed = objects
-            .find_object(&address)
-            .is_some_and(|object| object.has_failed_since(attempt.min_sequence));
+        let head_addresses = (0..placement.layout.head_urls.len() as u8)
+            .map(|slot| ObjectAddress { name: ObjectName::Head(slot), ..address.clone() });
+        let has_failed = head_addresses.clone().chain([address.clone()]).any(|address| {
+            objects
+                .find_object(&address)
+                .is_some_and(|it| it.has_failed_since(attempt.min_sequence))
+        });
         if !has_failed {
+            let store_id = compute_store_id(url);
             let object = objects.refresh_object(now, &address, attempt.min_sequence, Duration::MAX);
             match object.find_content_since(attempt.min_sequence) {
                 None => return false,
                 Some(Content::Record(stored))
                     if stored.origin == origin
                         && stored.owner <= owner
-                        && stored.store_id == compute_store_id(url) =>
+                        && stored.store_id == store_id =>
                 {
                     // A skip by time replaces every earlier history, whatever its generation.
                     let is_superseded =
                         !stored.store_ids.is_empty() && Some(stored.owner) < lost_epoch;
                     if stored.generation >= generation && !is_superseded {
-                        self.retired_ids.insert(stored.store_id);
-                        return true;
+                        let mut is_retired = true;
+                        for address in head_addresses {
+                            is_retired &= claim_earlier_head(
+                                now,
+                                objects,
+                                &address,
+                                attempt.min_sequence,
+                                context,
+                            );
+                        }
+                        self.retired_ids.extend(is_retired.then_some(store_id));
+                        return is_retired;
                     }
                     let mut record = placement.create_placeholder(stored, owner);
                     record.generation = generation.max(stored.generation + 1);
@@ -133,5 +151,31 @@ impl Retirement {
     /// Returns whether an attempt on `url` has ended without a retired record.
     pub fn has_failed(&self, url: &str) -> bool {
         self.attempts.get(url).is_some_and(|attempt| !attempt.is_first)
+    }
+}
+
+/// Starts the read or the write that is due, and returns whether no earlier epoch can use the head at `address`.
+fn claim_earlier_head(
+    now: Duration,
+    objects: &mut Objects,
+    address: &ObjectAddress,
+    min_sequence: u64,
+    RetirementContext { origin, ballot, .. }: RetirementContext<'_>,
+) -> bool {
+    let object = objects.refresh_object(now, address, min_sequence, Duration::MAX);
+    match object.find_content_since(min_sequence) {
+        Some(&Content::Head(head))
+            if !leafsign_protocol::is_mutant!(KeepsRetiredHeads)
+                && head.origin == origin
+                && head.vote.term.epoch < ballot.term.epoch =>
+        {
+            objects.write_head(
+                now,
+                address,
+                Head { vote: ballot, counter: head.counter + 1, ..head },
+            );
+            false
+        }
+        content => content.is_some(),
     }
 }

@@ -348,3 +348,29 @@ fn cold_start_leaves_no_stores_beside_a_replica_of_an_earlier_release() {
 fn assert_retires_older_stores(start_epoch: Scenario) {
     assert_retires_stores(Settings { first_version: 3, ..create_settings() }, start_epoch);
 }
+
+/// The snapshot has the last entry of the old heads, and has not read the retired records.
+#[test]
+fn resumed_snapshot_commits_nothing_on_retired_stores() {
+    let mut settings = create_settings();
+    settings.timing.session_timeout_ms = 60_000;
+    assert_caught(Mutant::KeepsRetiredHeads, Property::Consensus, settings, |world| {
+        sign(world, MAIN_KEY)?;
+        world.run_for(500)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
+        world.configure_stores(2);
+        kill(world, list_replicas(world), 0);
+        world.run_for(8000)?;
+        refill_stores(world)?;
+        world.end_faults();
+        world.run_for(12_000)?;
+        sign(world, MAIN_KEY)?;
+        assert!((0..3).all(|store_index| world.is_record_retired(store_index)));
+        drop_frames_in_flight(world)?;
+        let nodes = world.list_nodes();
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 10_000 });
+        assert!(!try_sign_within(world, 5000)?, "the old history has signed");
+        Ok(())
+    });
+}

@@ -84,7 +84,7 @@ impl StoreCommands {
             return refuse_command(entry, origin, UNFINISHED_UPGRADE);
         };
         let pending_move = placement.pending_move.as_ref();
-        let goal = pending_move.map_or(&placement.layout, |pending| &pending.destination);
+        let goal = placement.get_final_layout();
         let is_retiring = pending_move.is_some_and(|pending| pending.step == MoveStep::Retiring);
         if goal.is_equivalent(&destination) && !(are_stores_lost && is_retiring) {
             return answer_command(entry, origin, Ok(()));
@@ -161,8 +161,8 @@ impl StoreCommands {
         retirement.select_generation(placement.generation);
         let (now, objects) = (entry.get_now().monotonic, context.stores.get_objects());
         let logged_urls = &store_commands.unretired_urls;
-        let (owner, lost_epoch) = (header.epoch, header.stores_lost_epoch);
-        let applied = RetirementContext { placement, origin, owner, lost_epoch, logged_urls };
+        let (ballot, lost_epoch) = (context.raft.get_vote(), header.stores_lost_epoch);
+        let applied = RetirementContext { placement, origin, ballot, lost_epoch, logged_urls };
         let mut is_settled = true;
         for logged_url in logged_urls {
             let url = resolve_url(logged_url, &context.config.reservation_stores);

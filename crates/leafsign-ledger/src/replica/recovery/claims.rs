@@ -13,8 +13,8 @@ use super::inheritance::{Inheritance, replace_earlier_record};
 use super::report::{StoresReport, classify_for_claim};
 use crate::consensus::is_majority;
 use crate::reservations::{
-    Content, Head, HeadSearch, ObjectAddress, Objects, Record, RecordSet, RecordState, StoreLayout,
-    compute_store_id, resolve_url,
+    Content, Head, HeadSearch, MoveStep, ObjectAddress, Objects, Record, RecordSet, RecordState,
+    StoreLayout, StorePlacement, compute_store_id, resolve_url,
 };
 
 /// The configured stores, as a cold start reads and writes them.
@@ -28,6 +28,25 @@ pub struct ClaimedStores {
     replaced: BTreeMap<u64, Content>,
     /// Whether a slot is unavailable while the previous store of its head fails.
     pub needs_previous_stores: bool,
+    pub unfinished_move: Option<UnfinishedMove>,
+}
+
+/// The log's move to the configured stores, which a refill finishes.
+#[derive(Clone, Debug)]
+pub struct UnfinishedMove {
+    pub epoch: Epoch,
+    pub placement: StorePlacement,
+}
+
+impl UnfinishedMove {
+    /// Returns whether the move's fill would overwrite `content`.
+    fn replaces_record(&self, content: &Content, origin: Option<Epoch>) -> bool {
+        let StorePlacement { generation, pending_move, .. } = &self.placement;
+        let is_retiring = pending_move.as_ref().is_some_and(|it| it.step == MoveStep::Retiring);
+        matches!(content, Content::Record(record) if Some(record.origin) == origin
+            && record.owner <= self.epoch
+            && record.generation < generation + u64::from(is_retiring))
+    }
 }
 
 /// What a cold start writes.
@@ -85,6 +104,7 @@ impl ClaimedStores {
             heads: slots.map(|slot| layout.get_head_address(slot)).collect(),
             replaced: BTreeMap::new(),
             needs_previous_stores: false,
+            unfinished_move: None,
         }
     }
 
@@ -136,7 +156,11 @@ impl ClaimedStores {
                     Some(_) => return None,
                     None => replace_earlier_record(store_id, content, inherited_record.as_ref()),
                 };
-                Some((store_id, content))
+                let is_unfilled = self
+                    .unfinished_move
+                    .as_ref()
+                    .is_some_and(|it| it.replaces_record(&content, origin));
+                Some((store_id, if is_unfilled { Content::Missing } else { content }))
             }));
         let previous_records = self.list_previous_records(objects);
         let slot_heads = self.locate_heads(objects, origin, min_sequence);
@@ -165,6 +189,7 @@ impl ClaimedStores {
         let generation = claim.map(|claim| claim.record.generation).or(report.generation);
         StoresReport {
             heads: heads.collect(),
+            unreachable_head_count: slot_heads.iter().filter(|it| it.is_source_unreachable).count(),
             generation,
             latest_record,
             inherited_record,
@@ -335,7 +360,7 @@ impl ClaimedStores {
         })
     }
 
-    /// Searches each slot's head from where the latest record has it.
+    /// Searches each slot's head from where the latest record has it, or else the unfinished move.
     fn locate_heads(
         &self,
         objects: &Objects,
@@ -350,20 +375,22 @@ impl ClaimedStores {
         }));
         let contents = contents.iter().map(|(id, content)| (*id, content));
         let records = StoresReport::new(&self.records, origin, contents).records;
-        let list_starts = |record: &Record| {
+        let list_starts = |head_urls: &[String]| {
             let create_address = |(url, configured): (&String, &ObjectAddress)| ObjectAddress {
                 name: configured.name,
                 url: resolve_url(url, &self.urls).into(),
             };
-            Vec::from_iter(record.head_urls.iter().zip(&self.heads).map(create_address))
+            Vec::from_iter(head_urls.iter().zip(&self.heads).map(create_address))
         };
         // A move ends with every head in the set, so the record with fewer outside it is the later.
         let count_inside = |starts: &[ObjectAddress]| {
             starts.iter().filter(|start| self.urls.iter().any(|url| **url == *start.url)).count()
         };
-        let starts = records.iter().map(|record| (record.owner, list_starts(record)));
+        let starts = records.iter().map(|record| (record.owner, list_starts(&record.head_urls)));
         let latest = starts.max_by_key(|(owner, starts)| (*owner, count_inside(starts)));
-        let starts = latest.map(|(_, starts)| starts).unwrap_or_default();
+        let logged =
+            self.unfinished_move.as_ref().map(|it| list_starts(&it.placement.layout.head_urls));
+        let starts = latest.map(|(_, starts)| starts).or(logged).unwrap_or_default();
         let search = HeadSearch { origin, min_sequence, configured_urls: &self.urls };
         let locate_head = |(index, configured)| {
             let start = starts.get::<usize>(index).unwrap_or(configured);

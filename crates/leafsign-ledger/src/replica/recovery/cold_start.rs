@@ -10,7 +10,7 @@ use std::time::Duration;
 use leafsign_protocol::operator::{OperatorError, OperatorReply};
 use leafsign_protocol::{Ballot, Epoch, LogPosition, Mark, ReplicaId, Slot, is_mutant};
 
-use super::claims::{Claim, ClaimProgress, ClaimedStores};
+use super::claims::{Claim, ClaimProgress, ClaimedStores, UnfinishedMove};
 use super::diagnosis::find_loss;
 use super::kept_history::{KeptHistory, count_stored_commits};
 use super::old_stores::OldStoreSearch;
@@ -27,7 +27,7 @@ use crate::state::{Decision, LedgerState};
 use crate::timing::{
     HEAD_IDLE_TIMEOUT, HEAD_READ_INTERVAL, NODE_TIMEOUT, OPERATOR_TIMEOUT, STEP_TIMEOUT,
 };
-use crate::work::Caller;
+use crate::work::{AppliedSummary, Caller};
 use crate::{ReplicaConfig, ReplicaError};
 
 /// Exists while no group commits.
@@ -99,6 +99,8 @@ struct Attempt {
     started_at: Now,
     /// The highest epoch that the stores had shown before the request, if they had been read.
     known_epoch: Option<Epoch>,
+    /// Whether it uses the log's stores in place of the configured ones.
+    has_other_stores: bool,
     kept: Option<Arc<KeptHistory>>,
     step: Step,
     deadline: Duration,
@@ -215,7 +217,7 @@ impl ColdStart {
         started_at: Now,
         objects: &Objects,
         config: &ReplicaConfig,
-        placement: Option<&StorePlacement>,
+        summary: &AppliedSummary,
         caller: Caller,
         recovery: Recovery,
     ) -> Result<(), OperatorError> {
@@ -224,20 +226,39 @@ impl ColdStart {
             return Err(OperatorError::Unavailable("another cold start is in progress".into()));
         }
         let (now, is_refill) = (started_at.monotonic, matches!(recovery, Recovery::Refill(_)));
+        let placement = summary.placement.as_deref();
         let moved_config = placement.filter(|it| is_refill && self.has_moved_to(it));
         let moved_config =
-            moved_config.and_then(|it| replace_stores(config, it.find_refill_layout()?));
+            moved_config.and_then(|it| replace_stores(config, it.get_final_layout()));
         let follows_log = self.follows_log || moved_config.is_some();
+        let has_other_stores = moved_config
+            .as_ref()
+            .is_some_and(|it| !it.get_store_layout().is_equivalent(&config.get_store_layout()));
         let config = moved_config.unwrap_or_else(|| config.clone());
         if config.get_store_layout() != self.config.get_store_layout() {
             *self = Self { lost_since: self.lost_since, ..Self::new(now, &config, follows_log) };
         }
         self.stores.needs_previous_stores = recovery.needs_previous_stores();
+        let moving = placement.filter(|it| {
+            is_refill
+                && it.pending_move.is_some()
+                && it.get_final_layout().is_equivalent(&config.get_store_layout())
+        });
+        self.stores.unfinished_move =
+            moving.map(|it| UnfinishedMove { epoch: summary.header.epoch, placement: it.clone() });
         let (step, deadline) = (Step::Reading(objects.get_next_sequence()), now + STEP_TIMEOUT);
         let known_epoch =
             self.stored_mark.map(|_| self.stores_report.find_highest_epoch().unwrap_or_default());
-        self.attempt =
-            Some(Attempt { recovery, caller, started_at, known_epoch, kept: None, step, deadline });
+        self.attempt = Some(Attempt {
+            recovery,
+            caller,
+            started_at,
+            known_epoch,
+            has_other_stores,
+            kept: None,
+            step,
+            deadline,
+        });
         self.snapshot = None;
         Ok(())
     }
@@ -422,6 +443,10 @@ impl ColdStart {
         stores.loss = find_stored_loss(&stores, &kept.state, context)?;
         stores.conflicting_mark = find_conflicting_mark(&stores, &kept, context)?;
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
+        // Only an operator who configures other stores asserts that the unreachable ones are lost.
+        if attempt.has_other_stores && !report.has_located_most_heads() {
+            return Err(RecoveryError::NeedsAllStores.into());
+        }
         let epoch = claim.map_or_else(
             || choose_epoch(attempt.started_at, &report, &attempt.recovery),
             Claim::get_epoch,

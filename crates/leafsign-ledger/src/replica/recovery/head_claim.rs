@@ -20,6 +20,8 @@ pub struct SlotHeads<'a> {
     state: LocationState,
     /// Where the records and the redirects lead, unless that is `configured` or no head.
     source: Option<HeadLocation>,
+    /// Whether the search has ended at another store that fails.
+    pub is_source_unreachable: bool,
     min_sequence: u64,
 }
 
@@ -37,7 +39,14 @@ impl<'a> SlotHeads<'a> {
             .map(|head| ObjectAddress { name: ObjectName::Record, url: head.url.clone() });
         if location.address == *configured {
             let (state, min_sequence) = (location.state, location.min_sequence);
-            return Self { configured, record_addresses, state, source: None, min_sequence };
+            return Self {
+                configured,
+                record_addresses,
+                state,
+                source: None,
+                is_source_unreachable: false,
+                min_sequence,
+            };
         }
         let object = objects.find_object(configured);
         let state = match object.and_then(|object| object.find_content_since(min_sequence)) {
@@ -49,14 +58,16 @@ impl<'a> SlotHeads<'a> {
                 head.map_or(LocationState::Foreign, LocationState::Stored)
             }
         };
+        let is_source_unreachable = objects.find_error(&location.address).is_some();
         // A head that is damaged, or is another cluster's, is no voter.
         let is_ignored = matches!(location.state, LocationState::Vacant | LocationState::Foreign)
-            || (!needs_source && objects.find_error(&location.address).is_some());
+            || (!needs_source && is_source_unreachable);
         Self {
             configured,
             record_addresses,
             state,
             source: Some(location).filter(|_| !is_ignored),
+            is_source_unreachable,
             min_sequence,
         }
     }

@@ -15,7 +15,7 @@ use super::missing_keys::{
     create_freeze, format_missing_keys, list_missing_keys, list_seed_sharing_keys,
 };
 use super::receipt::{TimeSkip, TimeSkipError, create_receipt};
-use super::report::{ClusterReport, HeadsAssessment, NodeReport, StoresReport};
+use super::report::{ClusterReport, HeadsAssessment, NodeReport};
 use crate::ReplicaConfig;
 use crate::consensus::is_majority;
 use crate::replica::seal_cause::{Loss, SealCause};
@@ -216,7 +216,7 @@ pub fn plan_recovery(
     let (header, ClusterReport { nodes, stores }) = (&state.header, report);
     let trusts_stores = check_recovery(report, state, recovery)?;
     if let Recovery::Refill(_) = recovery {
-        check_placement(stores, state, config)?;
+        check_placement(report, state, config)?;
     }
     let restore = match recovery {
         Recovery::Restore { request, .. } => Some(request),
@@ -476,14 +476,15 @@ fn check_replicas(nodes: &NodeReport, request: &RestoreRequest) -> Result<(), Re
 /// A missing head passes any log, so a refill beside intact records must look for the heads where
 /// the log has them. During a move, the records lead to those that have not moved yet.
 fn check_placement(
-    stores: &StoresReport,
+    report @ ClusterReport { stores, .. }: &ClusterReport,
     state: &LedgerState,
     config: &ReplicaConfig,
 ) -> Result<(), RecoveryError> {
     let Some(placement) = &state.extension.placement else { return Ok(()) };
     // An interrupted refill has passed this check before it wrote its records.
     let mut records = stores.records.iter().filter(|record| record.resumed_epoch.is_none());
-    let mut layouts = [&placement.layout].into_iter().chain(placement.find_refill_layout());
+    let destination = report.has_located_most_heads().then(|| placement.get_final_layout());
+    let mut layouts = [&placement.layout].into_iter().chain(destination);
     let has_other_layout = stores.is_majority(records.clone().count())
         && !layouts.any(|layout| layout.is_equivalent(&config.get_store_layout()));
     match has_other_layout || records.any(|record| record.generation > placement.generation) {

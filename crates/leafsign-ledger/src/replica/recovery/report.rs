@@ -67,6 +67,8 @@ pub struct StoresReport {
     pub inherited_record: Option<Record>,
     /// For each slot whose store answers, its head unless that is missing.
     pub heads: Vec<Option<Head>>,
+    /// The count of slots whose head may be in a previous store that fails.
+    pub unreachable_head_count: usize,
     /// A mark in a head or a record that the log lacks.
     pub loss: Option<Loss>,
     /// A mark in the lineage that the kept entries lack, although they go beyond its position.
@@ -81,6 +83,14 @@ pub enum HeadsAssessment {
     Current,
     /// A majority lacks an entry that a majority has held, so the stores were rolled back.
     Behind,
+}
+
+impl ClusterReport {
+    /// Returns whether the heads in unreachable previous stores are too few to hide a commit.
+    pub fn has_located_most_heads(&self) -> bool {
+        let replica_count = self.nodes.replica_count;
+        is_majority(usize::from(replica_count) - self.stores.unreachable_head_count, replica_count)
+    }
 }
 
 impl NodeReport {

@@ -1,0 +1,64 @@
+//! A refill during any step of a move finishes that move (S9).
+
+use leafsign_protocol::operator::{OperatorError, OperatorReply, OperatorRequest};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
+
+use crate::script::*;
+
+/// Runs `scenario` at the start of each step of a move to each kind of destination.
+fn run_in_each_step(scenario: Scenario) {
+    let mut violations = Vec::new();
+    for step in ["move.Retiring", "move.Filling", "move.MovingHeads"] {
+        // Three new stores, one replaced store, and a single store.
+        for store_set in [2, 3, 4] {
+            let report = run_scenario(0, create_settings(), |world| {
+                sign(world, MAIN_KEY)?;
+                world.inject_fault(Fault::MoveStores(store_set));
+                assert!(world.run_until(5000, |world| world.get_counters().contains_key(step))?);
+                scenario(world)
+            });
+            violations.extend(report.violation.map(|violation| (step, store_set, violation)));
+        }
+    }
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
+fn refill_stores(world: &mut World) -> Outcome<Result<OperatorReply, OperatorError>> {
+    world.run_for(8000)?;
+    let request =
+        OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
+    Ok(world.call_coordinator(request)?.1)
+}
+
+fn assert_refill_finishes_move(world: &mut World, emptied_count: usize) -> Outcome {
+    world.inject_fault(Fault::EraseDisks((0..emptied_count).map(NodeId::Store).collect()));
+    refill_stores(world)?.expect("the disks are intact");
+    assert!(world.run_until(5000, World::is_move_finished)?, "the refill undid the move");
+    world.run_for(UNSEAL_NOTICE_MS)?;
+    sign(world, MAIN_KEY)
+}
+
+#[test]
+fn refill_finishes_a_move_whose_old_stores_were_emptied() {
+    run_in_each_step(|world| assert_refill_finishes_move(world, 3));
+}
+
+#[test]
+fn refill_finishes_a_move_beside_one_intact_old_store() {
+    run_in_each_step(|world| assert_refill_finishes_move(world, 2));
+}
+
+#[test]
+fn refill_does_not_follow_a_move_without_reading_most_heads() {
+    run_in_each_step(|world| {
+        isolate(world, vec![NodeId::Store(1), NodeId::Store(2)], 60_000);
+        let reply = refill_stores(world)?;
+        assert!(
+            matches!(reply, Err(OperatorError::Unavailable(_) | OperatorError::Redirect(_))),
+            "{reply:?}"
+        );
+        world.end_faults();
+        assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not continue");
+        Ok(())
+    });
+}
