@@ -81,6 +81,8 @@ pub enum Fault {
     MoveStores(usize),
     /// Like `MoveStores`, with `--stores-lost` on the first command, whether or not they are.
     ForceMove(usize),
+    /// Gives each replica's next process the configuration from before the latest move.
+    RevertConfiguration,
     /// Copies the disk and the memory of every node, and every store.
     TakeSnapshot,
     /// Restarts the nodes on their disks of a snapshot, and rolls the stores among them back.

@@ -86,6 +86,7 @@ impl World {
             }
             Fault::MoveStores(store_set) => self.start_move(store_set, false),
             Fault::ForceMove(store_set) => self.start_move(store_set, true),
+            Fault::RevertConfiguration => self.revert_configuration(),
             Fault::TakeSnapshot => self.take_snapshot(),
             Fault::RestoreDisks { nodes, snapshot } => {
                 nodes.into_iter().for_each(|node| self.restore_disk(node, snapshot))

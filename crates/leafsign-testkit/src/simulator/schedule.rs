@@ -130,6 +130,7 @@ const COPY_KINDS: &[Kind] = &[
     }),
     (15, |schedule, world| schedule.generate_revert(world, world.list_nodes())),
     (20, Schedule::generate_drill),
+    (20, Schedule::generate_restore_on_old_stores),
     (25, Schedule::generate_clones),
     (15, |schedule, world| {
         let source = CopySource::DiskWithOldClock(schedule.choose_snapshot(world)?);
@@ -246,6 +247,23 @@ impl Schedule {
             end_ms: period_ms.end,
             rng,
         }
+    }
+
+    /// A move, and then a return of every node to its disk and its configuration from before it (S9).
+    fn generate_restore_on_old_stores(&mut self, world: &World) -> Option<Fault> {
+        let (store_set, snapshot) =
+            (self.rng.usize(..RANDOM_STORE_SET_COUNT), world.snapshots.len());
+        let create_move = if self.rng.u8(..4) > 0 { Fault::ForceMove } else { Fault::MoveStores };
+        let (now_ms, delay_ms) = (world.now_ms, self.rng.u64(..3000));
+        let replicas = world.list_slots().into_iter().map(NodeId::Replica);
+        let nodes = replicas.chain((0..world.signers.len()).map(NodeId::Signer)).collect();
+        self.queued_faults.extend([
+            (now_ms, Fault::TakeSnapshot),
+            (now_ms, create_move(store_set)),
+            (now_ms + delay_ms, Fault::RevertConfiguration),
+            (now_ms + delay_ms, Fault::RestoreDisks { nodes, snapshot }),
+        ]);
+        None
     }
 
     fn generate_stop(&mut self, nodes: Vec<NodeId>) -> Fault {

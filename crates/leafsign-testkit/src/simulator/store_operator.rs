@@ -34,6 +34,12 @@ impl World {
         self.replicas.values_mut().for_each(|replica| replica.store_set = store_set);
     }
 
+    pub(super) fn revert_configuration(&mut self) {
+        if let [.., store_set, _] = self.operator.store_sets[..] {
+            self.replicas.values_mut().for_each(|replica| replica.store_set = store_set);
+        }
+    }
+
     /// Makes every store deny access to the URLs with this [`Build::credentials_query`].
     pub fn revoke_store_credentials(&mut self, credentials_query: &'static str) {
         self.operator.revoked_queries.push(credentials_query);
