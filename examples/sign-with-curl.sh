@@ -8,6 +8,11 @@
 set -euo pipefail
 key=${1:?usage: sign-with-curl.sh KEY FILE} file=${2:?usage: sign-with-curl.sh KEY FILE}
 : "${LEAFSIGN_URL:?}" "${LEAFSIGN_CA_FILE:?}" "${LEAFSIGN_TOKEN:?}"
+if [[ ! $LEAFSIGN_TOKEN =~ ^[[:space:]]*([[:graph:]]+)[[:space:]]*$ ]]; then
+    echo "LEAFSIGN_TOKEN must contain only visible ASCII" >&2
+    exit 1
+fi
+token=${BASH_REMATCH[1]}
 
 directory=$(mktemp -d)
 trap 'rm -rf -- "$directory"' EXIT
@@ -19,9 +24,9 @@ openssl dgst -sha256 -binary <"$file" >"$directory/digest"
 # Any other status or type than a signer's comes from a gateway, such as a redirect to a login page.
 if ! outcome=$(curl --silent --show-error --fail-with-body --max-time 10 --retry 5 --retry-connrefused \
     --cacert "$LEAFSIGN_CA_FILE" \
-    --header @<(printf 'Authorization: Bearer %s\n' "$LEAFSIGN_TOKEN") \
+    --header @<(printf 'Authorization: Bearer %s\n' "$token") \
     --data-binary @"$directory/digest" --output "$directory/reply" --write-out '%{http_code} %{content_type}' \
-    "$LEAFSIGN_URL/v1/keys/$key/sign") ||
+    "${LEAFSIGN_URL%/}/v1/keys/$key/sign") ||
     [ "$outcome" != "200 application/octet-stream" ] || [ ! -s "$directory/reply" ]; then
     echo "the reply is no signature (HTTP $outcome)" >&2
     cat -- "$directory/reply" >&2

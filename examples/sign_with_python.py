@@ -9,6 +9,7 @@ import email.message
 import hashlib
 import http.client
 import os
+import re
 import ssl
 import sys
 import time
@@ -43,12 +44,15 @@ def request_signature(config_path: Path, key: str, message: bytes) -> bytes:
     config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
     ca_file = config_path.parent / config["ca_file"] if "ca_file" in config else None
     context = ssl.create_default_context(cafile=ca_file)
-    token = os.environ.get("LEAFSIGN_TOKEN") or config["token"]
+    token = (os.environ.get("LEAFSIGN_TOKEN") or config.get("token", "")).strip()
+    # The exception of `http.client` for an invalid header value would quote the token.
+    if not re.fullmatch("[!-~]+", token):
+        sys.exit("LEAFSIGN_TOKEN or the client file's `token` must be set, and contain only visible ASCII")
     last_error = ""
     for _ in range(ROUND_COUNT):
         retry_after_seconds = 1
         for endpoint in config["endpoints"]:
-            url = f"{endpoint}/v1/keys/{urllib.parse.quote(key, safe='')}/sign"
+            url = f"{endpoint.rstrip('/')}/v1/keys/{urllib.parse.quote(key, safe='')}/sign"
             try:
                 status, headers, body = post_message(url, message, token, context)
             except (OSError, http.client.HTTPException) as error:

@@ -122,3 +122,35 @@ fn examples_take_no_reply_of_a_gateway_for_a_signature() {
         ));
     }
 }
+
+#[test]
+fn examples_accept_a_line_ending_and_a_trailing_slash_and_print_no_token() {
+    let fixture = Fixture::start("h5w4");
+    let config = fixture.load_config();
+    let (token, ca_file) = (&config.token, &config.ca_file);
+    fixture.run_shell("echo image > image; leafsign key public key --output key.pub");
+    for example in [
+        format!(
+            "python3 '{EXAMPLES}/sign_with_python.py' --config example.toml --public-key key.pub --key"
+        ),
+        format!("'{EXAMPLES}/sign-with-curl.sh'"),
+    ] {
+        let create_script = |token_suffix: &str, url_suffix: &str| {
+            let url = format!("{}{url_suffix}", config.endpoints[0]);
+            fixture.write_file(
+                "example.toml",
+                format!("endpoints = [{url:?}]\nca_file = {ca_file:?}"),
+            );
+            format!(
+                "export LEAFSIGN_URL={url} LEAFSIGN_CA_FILE={ca_file:?} LEAFSIGN_TOKEN='{token}{token_suffix}'
+                {example} key image
+                leafsign verify --public-key key.pub --prehash sha256 image; rm image.sig"
+            )
+        };
+        for (token_suffix, url_suffix) in [("", "/"), ("\n", ""), ("\r", ""), ("\r\n", "")] {
+            fixture.run_shell(&create_script(token_suffix, url_suffix));
+        }
+        let error = fixture.find_error(&create_script("\nsecond-line", "")).unwrap();
+        assert!(error.contains("visible ASCII") && !error.contains(token), "{error}");
+    }
+}
