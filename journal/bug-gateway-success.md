@@ -15,3 +15,9 @@ The examples check the status and the type, and the curl example hashes before i
 
 **Tests.** `fails_over_after_an_empty_success`, `reports_no_deletion_that_only_a_gateway_has_answered`, `examples_take_no_reply_of_a_gateway_for_a_signature`, `curl_example_signs_digest`.
 Scripted signers that had returned an empty signature now return nine bytes.
+
+## A gateway's JSON object
+
+A model-made test of that fix had a gateway answer 200 with `{"message": "maintenance"}`, which ended each call although another endpoint worked.
+The retry loop checked only the type and the first byte. It now decodes each reply itself, once, and a reply that lacks the route's fields is a gateway's.
+A signer whose reply cannot be decoded now costs the call's timeout. The test is `fails_over_after_a_json_object_of_a_gateway`.

@@ -12,8 +12,8 @@ use leafsign_protocol::{ErrorCode, Refusal, TokenHash, derive_secret, format_tok
 use serde::de::DeserializeOwned;
 
 use crate::connection::Request;
-use crate::encoding::{append_query, create_json_request, format_path, parse_reply};
-use crate::reply_kind::check_deletion;
+use crate::encoding::{append_query, create_json_request, format_path};
+use crate::reply_kind::{check_deletion, decode_json, decode_no_content};
 use crate::{Client, Error};
 
 /// Time beyond a small request for a change or a page of results.
@@ -28,7 +28,7 @@ impl Client {
     pub async fn create_key(&self, body: &CreateKeyBody) -> Result<KeyStatus, Error> {
         let mut request = create_json_request(Method::POST, "/v1/keys".into(), body);
         request.max_processing_time = KEY_CREATION_TIME;
-        parse_reply(self.send_identified(request, KEY_CREATION_HEDGE_TIME).await?)
+        self.send_identified(request, KEY_CREATION_HEDGE_TIME, decode_json).await?.result
     }
 
     pub async fn get_key(&self, key: &str) -> Result<KeyStatus, Error> {
@@ -110,7 +110,7 @@ impl Client {
         let id = TokenHash::from_token(&token).to_token_id();
         let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role };
         let request = create_json_request(Method::POST, path, &body);
-        let exchange = self.send_identified(request, ADMIN_TIME).await?;
+        let exchange = self.send_identified(request, ADMIN_TIME, decode_json).await?;
         // A signer of release 0.3.0 cannot repeat a lost reply, but only this call knows `secret`.
         if matches!(exchange.result, Err(Error::Unavailable { .. }))
             && exchange.has_refused_attempt()
@@ -119,7 +119,7 @@ impl Client {
         {
             return Ok(NewToken { id, token, expires_at_ms: status.expires_at_ms });
         }
-        parse_reply(exchange).map_err(|mut error| {
+        exchange.result.map_err(|mut error| {
             if let Error::Unavailable { cause, .. } = &mut error {
                 *cause += &format!(
                     "; if `leafsign token list {team}` shows token {id}, nobody holds its secret: \
@@ -146,7 +146,7 @@ impl Client {
         let request =
             Request::new(Method::DELETE, format_path("team", team, &format!("/tokens/{id}"))?);
         let is_own_token = id == self.token_hash.to_token_id();
-        self.send_identified(request, ADMIN_TIME).await?.result?;
+        self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
         match self.list_tokens(team).await {
             Err(error) if is_own_token && error.get_code() == Some(ErrorCode::Unauthenticated) => {
                 Ok(())
@@ -183,13 +183,15 @@ impl Client {
         path: String,
         extra_time: Duration,
     ) -> Result<T, Error> {
-        parse_reply(self.send_with_retries(Request::new(Method::GET, path), extra_time).await)
+        self.send_with_retries(Request::new(Method::GET, path), extra_time, decode_json)
+            .await
+            .result
     }
 
     pub(crate) async fn send_change<T: DeserializeOwned>(
         &self,
         request: Request,
     ) -> Result<T, Error> {
-        parse_reply(self.send_identified(request, ADMIN_TIME).await?)
+        self.send_identified(request, ADMIN_TIME, decode_json).await?.result
     }
 }

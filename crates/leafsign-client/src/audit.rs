@@ -1,14 +1,16 @@
 //! Searches of the audit log.
 
 use bytes::Bytes;
-use http::Method;
+use http::{Method, Response};
 use leafsign_protocol::audit::{AuditPage, AuditQuery};
 use leafsign_protocol::limits::MAX_AUDIT_PAGE_ITEM_COUNT;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::admin::ADMIN_TIME;
 use crate::connection::Request;
 use crate::encoding::{append_query, parse_json};
+use crate::reply_kind::decode_json;
 use crate::{Client, Error};
 
 const AUDIT_PATH: &str = "/v1/audit";
@@ -46,17 +48,13 @@ impl AuditPages<'_> {
     /// Like [`fetch_page`](Self::fetch_page), but another thread can decode the page while the
     /// next one is fetched.
     pub async fn fetch_encoded_page(&mut self) -> Result<Option<EncodedAuditPage>, Error> {
-        #[derive(Deserialize)]
-        struct Continuation {
-            next_cursor: Option<u64>,
-        }
-
         let Some(query) = &mut self.next_query else { return Ok(None) };
         let request = Request::new(Method::GET, append_query(AUDIT_PATH, query));
-        let body = self.client.send_with_retries(request, ADMIN_TIME).await.result?;
-        query.cursor = parse_json::<Continuation>(&body)?.next_cursor;
+        let (page, next_cursor) =
+            self.client.send_with_retries(request, ADMIN_TIME, decode_next_cursor).await.result?;
+        query.cursor = next_cursor;
         self.next_query.take_if(|query| query.cursor.is_none());
-        Ok(Some(EncodedAuditPage(body)))
+        Ok(Some(page))
     }
 }
 
@@ -64,4 +62,20 @@ impl EncodedAuditPage {
     pub fn decode(&self) -> Result<AuditPage, Error> {
         parse_json(&self.0)
     }
+}
+
+/// Returns the page in `response` and its `next_cursor`, and decodes no record.
+fn decode_next_cursor(
+    response: &Response<Bytes>,
+) -> Result<(EncodedAuditPage, Option<u64>), String> {
+    #[derive(Deserialize)]
+    struct Continuation {
+        /// Required, so that a gateway's JSON object is not taken for the last page.
+        #[serde(rename = "records")]
+        _records: IgnoredAny,
+        next_cursor: Option<u64>,
+    }
+
+    let Continuation { next_cursor, .. } = decode_json(response)?;
+    Ok((EncodedAuditPage(response.body().clone()), next_cursor))
 }

@@ -8,16 +8,18 @@ use leafsign_protocol::http::{LedgerTime, OPERATION_HEADER, OPERATION_SCHEME};
 use leafsign_protocol::operation::{CallIdentity, derive_id};
 
 use crate::connection::Request;
+use crate::reply_kind::ReplyDecoder;
 use crate::retry::Exchange;
 use crate::{Client, Error};
 
 impl Client {
     /// Like [`Self::send_with_retries`]. After an `Err`, `request` was not sent.
-    pub(crate) async fn send_identified(
+    pub(crate) async fn send_identified<T>(
         &self,
         mut request: Request,
         mut extra_time: Duration,
-    ) -> Result<Exchange, Error> {
+        decode_reply: ReplyDecoder<T>,
+    ) -> Result<Exchange<T>, Error> {
         let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let ledger_time_ms = match self.get_json("/v1/time".into(), Duration::ZERO).await {
             Ok(LedgerTime { time_ms }) => Some(time_ms),
@@ -41,7 +43,7 @@ impl Client {
             extra_time += std::mem::take(&mut request.max_processing_time);
         }
         let start = Instant::now();
-        let mut exchange = self.send_with_retries(request, extra_time).await;
+        let mut exchange = self.send_with_retries(request, extra_time, decode_reply).await;
         // A token that has ended can get 401 even for a change that it has made.
         if let Err(Error::Refused(problem)) = &exchange.result
             && (ledger_time_ms.is_none() || problem.code == ErrorCode::Unauthenticated)

@@ -24,7 +24,6 @@ use crate::error::TransportError;
 use crate::message::{FRAME_LEN, RequestBody};
 use crate::ping_timer::PingTimer;
 use crate::progress::Progress;
-use crate::reply_kind::ReplyKind;
 
 /// Above the 5 s after which a resolver asks its next name server. Calls fail over much earlier.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +43,6 @@ pub(crate) struct Request {
     pub path: PathAndQuery,
     pub headers: HeaderMap,
     pub body: Message,
-    pub reply_kind: ReplyKind,
     /// See [`CallOptions`](crate::policy::CallOptions).
     pub max_processing_time: Duration,
 }
@@ -76,10 +74,8 @@ struct Http1Pool {
 impl Request {
     pub fn new(method: Method, path: String) -> Self {
         let path = path.try_into().expect("path segments are checked and queries are escaped");
-        let reply_kind =
-            if method == Method::DELETE { ReplyKind::NoContent } else { ReplyKind::JsonObject };
         let (headers, body) = (HeaderMap::new(), Bytes::new().into());
-        Self { method, path, headers, body, reply_kind, max_processing_time: Duration::ZERO }
+        Self { method, path, headers, body, max_processing_time: Duration::ZERO }
     }
 
     /// An upload stops once `attempt` is dropped.

@@ -7,7 +7,6 @@ use serde::de::DeserializeOwned;
 
 use crate::Error;
 use crate::connection::Request;
-use crate::retry::Exchange;
 
 /// Returns `/v1/{kind}s/{name}{suffix}`; `kind` is "key", "team" or "login-rule".
 pub(crate) fn format_path(kind: &str, name: &str, suffix: &str) -> Result<String, Error> {
@@ -31,10 +30,6 @@ pub(crate) fn create_json_header(value: &impl Serialize) -> HeaderValue {
     };
     let text: String = json.encode_utf16().map(escape).collect();
     text.try_into().expect("escaped JSON has no control character")
-}
-
-pub(crate) fn parse_reply<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {
-    parse_json(&exchange.result?)
 }
 
 pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {

@@ -8,7 +8,7 @@ use leafsign_protocol::login::LoginRule;
 use crate::admin::ADMIN_TIME;
 use crate::connection::Request;
 use crate::encoding::{create_json_request, format_path};
-use crate::reply_kind::check_deletion;
+use crate::reply_kind::{check_deletion, decode_no_content};
 use crate::{Client, Error};
 
 impl Client {
@@ -32,7 +32,7 @@ impl Client {
     /// Also ends the tokens that the rule has issued.
     pub async fn delete_login_rule(&self, name: &str) -> Result<(), Error> {
         let request = Request::new(Method::DELETE, format_path("login-rule", name, "")?);
-        self.send_identified(request, ADMIN_TIME).await?.result?;
+        self.send_identified(request, ADMIN_TIME, decode_no_content).await?.result?;
         check_deletion(
             self.list_login_rules().await?.iter().any(|rule| rule.name == name),
             "login rule",

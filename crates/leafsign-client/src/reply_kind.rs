@@ -2,31 +2,39 @@
 
 use bytes::Bytes;
 use http::{Response, StatusCode, header};
+use serde::de::DeserializeOwned;
 
 use crate::Error;
 
-/// The form of a signer's successful reply to a request.
-#[derive(Clone, Copy)]
-pub(crate) enum ReplyKind {
-    JsonObject,
-    Binary,
-    NoContent,
+/// Decodes a 2xx response, or returns why it cannot be a signer's reply to the request.
+pub(crate) type ReplyDecoder<T> = fn(&Response<Bytes>) -> Result<T, String>;
+
+pub(crate) fn decode_json<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<T, String> {
+    check_content_type(response, "application/json")?;
+    serde_json::from_slice(response.body()).map_err(|error| error.to_string())
 }
 
-impl ReplyKind {
-    /// A load balancer may remove `Content-Type`, so only another value rules a reply out.
-    pub fn matches_response(self, response: &Response<Bytes>) -> bool {
-        let allows_type = |expected: &str| {
-            let value = response.headers().get(header::CONTENT_TYPE);
-            value.is_none_or(|value| value.as_bytes().starts_with(expected.as_bytes()))
-        };
-        let body = response.body();
-        match self {
-            _ if !response.status().is_success() => false,
-            Self::JsonObject => allows_type("application/json") && body.starts_with(b"{"),
-            Self::Binary => allows_type("application/octet-stream") && !body.is_empty(),
-            Self::NoContent => response.status() == StatusCode::NO_CONTENT,
-        }
+pub(crate) fn decode_binary(response: &Response<Bytes>) -> Result<Bytes, String> {
+    check_content_type(response, "application/octet-stream")?;
+    match response.body().is_empty() {
+        true => Err("the body is empty".into()),
+        false => Ok(response.body().clone()),
+    }
+}
+
+pub(crate) fn decode_no_content(response: &Response<Bytes>) -> Result<(), String> {
+    match response.status() {
+        StatusCode::NO_CONTENT => Ok(()),
+        _ => Err("expected status 204".into()),
+    }
+}
+
+/// A load balancer may remove `Content-Type`, so only another value rules a reply out.
+fn check_content_type(response: &Response<Bytes>, expected_type: &str) -> Result<(), String> {
+    let value = response.headers().get(header::CONTENT_TYPE);
+    match value.is_none_or(|value| value.as_bytes().starts_with(expected_type.as_bytes())) {
+        true => Ok(()),
+        false => Err(format!("expected Content-Type {expected_type}")),
     }
 }
 

@@ -16,7 +16,7 @@ use crate::endpoints::EndpointPool;
 use crate::error::TransportError;
 use crate::policy::{Call, CallOptions, Reply, Step};
 use crate::progress::Progress;
-use crate::reply_kind::ReplyKind;
+use crate::reply_kind::ReplyDecoder;
 use crate::{Client, Error};
 
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
@@ -49,16 +49,16 @@ pub enum AttemptOutcome {
 }
 
 /// The result of a call, with its attempts in order of their start.
-pub(crate) struct Exchange {
-    pub result: Result<Bytes, Error>,
+pub(crate) struct Exchange<T> {
+    pub result: Result<T, Error>,
     pub attempts: Vec<Attempt>,
 }
 
 /// A call, whose attempts count as in flight until this is dropped.
-struct RunningCall<'a> {
+struct RunningCall<'a, T> {
     pool: &'a EndpointPool,
     call: Call,
-    reply_kind: ReplyKind,
+    decode_reply: ReplyDecoder<T>,
     /// Whether only an upgraded signer accepts the request.
     uses_operation_scheme: bool,
     attempts: Vec<Attempt>,
@@ -72,7 +72,7 @@ struct RunningCall<'a> {
     last_problem: Option<Problem>,
 }
 
-impl Exchange {
+impl<T> Exchange<T> {
     /// Returns whether an attempt of a failed call may have taken effect.
     pub fn has_ambiguous_attempt(&self) -> bool {
         self.attempts.iter().any(|attempt| match attempt.outcome {
@@ -94,11 +94,12 @@ impl Exchange {
 impl Client {
     /// Sends `request` until it gets a definite answer or the deadline passes. `extra_time` is
     /// what one attempt may need beyond a small request.
-    pub(crate) async fn send_with_retries(
+    pub(crate) async fn send_with_retries<T>(
         &self,
         mut request: Request,
         extra_time: Duration,
-    ) -> Exchange {
+        decode_reply: ReplyDecoder<T>,
+    ) -> Exchange<T> {
         request.headers.entry(header::AUTHORIZATION).or_insert_with(|| self.authorization.clone());
         let (pool, started_at) = (&self.pool, Instant::now());
         let options = CallOptions {
@@ -107,7 +108,7 @@ impl Client {
             max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
         };
-        let mut call = RunningCall::new(pool, options, &request);
+        let mut call = RunningCall::new(pool, options, &request, decode_reply);
         let mut replies = FuturesUnordered::new();
         let result = loop {
             call.record_progress();
@@ -158,12 +159,17 @@ impl Client {
     }
 }
 
-impl<'a> RunningCall<'a> {
-    fn new(pool: &'a EndpointPool, options: CallOptions, request: &Request) -> Self {
+impl<'a, T> RunningCall<'a, T> {
+    fn new(
+        pool: &'a EndpointPool,
+        options: CallOptions,
+        request: &Request,
+        decode_reply: ReplyDecoder<T>,
+    ) -> Self {
         let authorization = request.headers[header::AUTHORIZATION].as_bytes();
         Self {
             pool,
-            reply_kind: request.reply_kind,
+            decode_reply,
             uses_operation_scheme: authorization.starts_with(OPERATION_SCHEME.as_bytes()),
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
@@ -207,7 +213,7 @@ impl<'a> RunningCall<'a> {
         &mut self,
         attempt_index: usize,
         result: Result<Response<Bytes>, TransportError>,
-    ) -> Option<Result<Bytes, Error>> {
+    ) -> Option<Result<T, Error>> {
         self.attempts[attempt_index].end = Instant::now();
         let (reply, result) = match result {
             Ok(response) => self.handle_response(attempt_index, response),
@@ -226,16 +232,17 @@ impl<'a> RunningCall<'a> {
         &mut self,
         attempt_index: usize,
         response: Response<Bytes>,
-    ) -> (Reply, Option<Result<Bytes, Error>>) {
+    ) -> (Reply, Option<Result<T, Error>>) {
         let (status, attempt) = (response.status(), &mut self.attempts[attempt_index]);
         let parse_problem = || serde_json::from_slice::<Problem>(response.body()).ok();
         let problem = if status.is_success() { None } else { parse_problem() };
         let code = problem.as_ref().map(|problem| problem.code);
         attempt.outcome = AttemptOutcome::Replied { status: status.as_u16(), code };
         let endpoint_index = attempt.endpoint_index;
-        if self.reply_kind.matches_response(&response) {
-            return (Reply::Definite, Some(Ok(response.into_body())));
-        }
+        let decode_error = match status.is_success().then(|| (self.decode_reply)(&response)) {
+            Some(Ok(value)) => return (Reply::Definite, Some(Ok(value))),
+            result => result.and_then(Result::err),
+        };
         let mut cause = format!("{}: HTTP {status}", self.pool.format_endpoint(endpoint_index));
         let retry_after = parse_retry_after(&response);
         let reply = match (&problem, status.as_u16()) {
@@ -256,6 +263,7 @@ impl<'a> RunningCall<'a> {
             // A gateway without a route or a back end, or with a rate limit, may recover.
             (None, 200..300 | 404 | 408 | 421 | 429 | 500..) => {
                 cause += GATEWAY_NOTE;
+                cause.extend(decode_error.map(|error| format!(" ({error:.200})")));
                 self.failed_endpoints.insert(endpoint_index);
                 Reply::ServerError { retry_after }
             }
@@ -276,7 +284,7 @@ impl<'a> RunningCall<'a> {
         &mut self,
         attempt_index: usize,
         error: &TransportError,
-    ) -> (Reply, Option<Result<Bytes, Error>>) {
+    ) -> (Reply, Option<Result<T, Error>>) {
         let attempt = &mut self.attempts[attempt_index];
         attempt.outcome = match error {
             TransportError::Lost(_) => AttemptOutcome::ConnectionLost,
@@ -300,7 +308,7 @@ impl<'a> RunningCall<'a> {
         endpoint_index: usize,
         cause: String,
         create_error: fn(String) -> Error,
-    ) -> (Reply, Option<Result<Bytes, Error>>) {
+    ) -> (Reply, Option<Result<T, Error>>) {
         self.last_cause = Some(cause.clone());
         self.unusable_endpoints.insert(endpoint_index);
         let is_last = self.unusable_endpoints.len() == self.pool.get_endpoint_count();
@@ -324,7 +332,7 @@ impl<'a> RunningCall<'a> {
     }
 }
 
-impl Drop for RunningCall<'_> {
+impl<T> Drop for RunningCall<'_, T> {
     fn drop(&mut self) {
         self.pool.policy.lock().end_call(&self.call);
     }

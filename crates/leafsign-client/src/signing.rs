@@ -16,9 +16,9 @@ use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, KeyLeafIndex, Refusal};
 
 use crate::connection::Request;
-use crate::encoding::{create_json_header, create_json_request, format_path, parse_reply};
+use crate::encoding::{create_json_header, create_json_request, format_path};
 use crate::message::run_blocking;
-use crate::reply_kind::ReplyKind;
+use crate::reply_kind::{ReplyDecoder, decode_binary, decode_json};
 use crate::retry::Exchange;
 use crate::{Attempt, AttemptOutcome, Client, Error, Message};
 
@@ -68,14 +68,13 @@ impl Client {
         let message = message.into();
         let mut request = create_sign_request(key, request_id, message.clone())?;
         request.headers.insert(header::ACCEPT, HeaderValue::from_static("application/json"));
-        request.reply_kind = ReplyKind::JsonObject;
         if !self.public_keys.lock().contains_key(key) {
             request.headers.insert(INCLUDE_PUBLIC_KEY_HEADER, HeaderValue::from_static("true"));
         }
-        let exchange = self.send_upload(key, request, Duration::ZERO).await;
-        let attempts = exchange.attempts.clone();
+        let Exchange { result, attempts } =
+            self.send_upload(key, request, Duration::ZERO, decode_json).await;
         let mut body: SignatureBody =
-            parse_reply(exchange).map_err(|error| check_refusal_is_final(error, &attempts))?;
+            result.map_err(|error| check_refusal_is_final(error, &attempts))?;
         // A signer of release 0.2.0 sends no public key, so `get_public_key` fetches it.
         if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
             self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
@@ -125,7 +124,7 @@ impl Client {
         match create_sign_request(key, request_id, message.into()) {
             Ok(request) => {
                 let Exchange { result, attempts } =
-                    self.send_upload(key, request, Duration::ZERO).await;
+                    self.send_upload(key, request, Duration::ZERO, decode_binary).await;
                 UnverifiedReply { result, attempts }
             }
             Err(error) => UnverifiedReply { result: Err(error), attempts: Vec::new() },
@@ -151,11 +150,11 @@ impl Client {
             Ok(request) => request,
             Err(error) => return UnverifiedReply { result: Err(error), attempts: Vec::new() },
         };
-        let exchange =
-            self.send_upload(key, request, BATCH_TIME_PER_REQUEST * requests.len() as u32).await;
-        let attempts = exchange.attempts.clone();
+        let extra_time = BATCH_TIME_PER_REQUEST * requests.len() as u32;
+        let Exchange { result, attempts } =
+            self.send_upload(key, request, extra_time, decode_json).await;
         UnverifiedReply {
-            result: parse_reply(exchange).and_then(|reply| decode_batch(reply, requests.len())),
+            result: result.and_then(|reply| decode_batch(reply, requests.len())),
             attempts,
         }
     }
@@ -165,9 +164,9 @@ impl Client {
         if let Some(public_key) = self.public_keys.lock().get(key) {
             return Ok(public_key.clone());
         }
-        let mut request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
-        request.reply_kind = ReplyKind::Binary;
-        let public_key = self.send_with_retries(request, Duration::ZERO).await.result?;
+        let request = Request::new(Method::GET, format_path("key", key, "/public-key")?);
+        let public_key =
+            self.send_with_retries(request, Duration::ZERO, decode_binary).await.result?;
         Ok(self.public_keys.lock().entry(key.into()).or_insert(public_key).clone())
     }
 
@@ -177,7 +176,13 @@ impl Client {
         self.public_keys.lock().insert(key.into(), public_key.into());
     }
 
-    async fn send_upload(&self, key: &str, mut request: Request, extra_time: Duration) -> Exchange {
+    async fn send_upload<T>(
+        &self,
+        key: &str,
+        mut request: Request,
+        extra_time: Duration,
+        decode_reply: ReplyDecoder<T>,
+    ) -> Exchange<T> {
         let expected_key = match self.expects_hss_key {
             true => Some(Bytes::from_static(ANY_HSS_KEY)),
             false => self.public_keys.lock().get(key).cloned(),
@@ -193,7 +198,8 @@ impl Client {
         let buffered_len = len.min(MAX_BUFFERED_LEN);
         let upload_seconds =
             buffered_len as f64 / MIN_UPLOAD_RATE + (len - buffered_len) as f64 / MIN_HASH_RATE;
-        self.send_with_retries(request, extra_time + Duration::from_secs_f64(upload_seconds)).await
+        let extra_time = extra_time + Duration::from_secs_f64(upload_seconds);
+        self.send_with_retries(request, extra_time, decode_reply).await
     }
 
     async fn complete_batch(
@@ -240,7 +246,6 @@ fn create_sign_request(
     message: Message,
 ) -> Result<Request, Error> {
     let mut request = Request::new(Method::POST, format_path("key", key, "/sign")?);
-    request.reply_kind = ReplyKind::Binary;
     if let Some(request_id) = request_id {
         check_id_text(request_id)?;
         let mut value = HeaderValue::from_str(request_id).expect("the request ID is visible ASCII");

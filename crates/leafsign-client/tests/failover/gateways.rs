@@ -1,6 +1,7 @@
 //! Replies that come from a gateway or a load balancer, not from a signer.
 
 use http::Method;
+use leafsign_protocol::ErrorCode;
 use serde_json::json;
 
 use crate::mock::{Action, MockSigners};
@@ -79,5 +80,28 @@ async fn reports_no_deletion_that_only_a_gateway_has_answered() {
         for error in [results.0.unwrap_err(), results.1.unwrap_err()] {
             assert!(error.to_string().contains("a gateway or proxy"), "HTTP {status}: {error}");
         }
+    }
+}
+
+#[tokio::test]
+async fn fails_over_after_a_json_object_of_a_gateway() {
+    let mocks = MockSigners::start(1, |request| match request.path.as_str() {
+        _ if request.repeat_count == 0 => reply_with_json(json!({ "message": "maintenance" })),
+        "/v1/time" => reply_with_json(json!({ "time_ms": 1 })),
+        "/v1/login" => reply_with_json(json!({ "id": "00aa", "token": "token" })),
+        "/v1/login-rules" => reply_with_json(json!({ "rules": [] })),
+        "/v1/audit" => reply_with_json(json!({ "records": [], "next_cursor": 7 })),
+        _ => Action::Refuse(ErrorCode::KeyExhausted),
+    })
+    .await;
+    let client = create_client(&mocks);
+    assert_eq!(client.list_login_rules().await.unwrap(), []);
+    assert_eq!(client.log_in(None).await.unwrap().id, "00aa");
+    let page = client.list_audit_pages(Default::default()).fetch_page().await.unwrap();
+    assert_eq!(page.unwrap().next_cursor, Some(7));
+    let sign_error = client.sign("key", None, vec![0]).await.unwrap_err();
+    let batch_error = client.sign_batch_unverified("key", &[]).await.result.unwrap_err();
+    for error in [sign_error, batch_error] {
+        assert_eq!(error.get_code(), Some(ErrorCode::KeyExhausted), "{error}");
     }
 }
