@@ -1,7 +1,27 @@
 //! The parts of the OpenAPI document that its derive macros do not produce.
 
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Components, Ref, RefOr, Schema};
+use utoipa::openapi::{Components, Object, Paths, Ref, RefOr, Required, Schema, Type};
+
+/// Adds the header `Leafsign-Operation` to each change in `paths`.
+pub(super) fn declare_operation_header(paths: &mut Paths) {
+    let parameter = ParameterBuilder::new()
+        .name("Leafsign-Operation")
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some(
+            "`TIME_MS:NONCE`, with the time of `GET /v1/time` and a random nonce; attempts with \
+             the same value take effect at most once",
+        ))
+        .schema(Some(Object::with_type(Type::String)))
+        .build();
+    for item in paths.paths.values_mut() {
+        for operation in [&mut item.post, &mut item.patch, &mut item.delete].into_iter().flatten() {
+            operation.parameters.get_or_insert_default().push(parameter.clone().into());
+        }
+    }
+}
 
 pub(super) fn complete_components(components: &mut Components) {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

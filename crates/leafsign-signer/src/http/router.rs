@@ -31,11 +31,12 @@ use crate::core::{Core, create_unavailable_problem};
 struct ApiDocument;
 
 pub(super) fn create_router(api: Arc<Api>) -> Router {
+    let mut admin_routes =
+        keys::create_routes().merge(teams::create_routes()).merge(login::create_routes());
+    openapi::declare_operation_header(&mut admin_routes.get_openapi_mut().paths);
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(signatures::create_routes())
-        .merge(keys::create_routes())
-        .merge(teams::create_routes())
-        .merge(login::create_routes())
+        .merge(admin_routes)
         .routes(routes!(get_time))
         .routes(routes!(check_health))
         .routes(routes!(check_readiness))

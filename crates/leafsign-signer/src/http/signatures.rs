@@ -84,6 +84,8 @@ struct SignQuery {
             description = "`true` adds `public_key` to a JSON reply"),
         ("Leafsign-Annotations" = Option<String>, Header, nullable = false,
             description = "A JSON object of strings for the audit record, such as the file name"),
+        ("Content-Digest" = Option<String>, Header, nullable = false,
+            description = "`sha-256=:BASE64:` of the body (RFC 9530); another body is not signed"),
         SignQuery,
     ),
     request_body(content = Binary, content_type = "application/octet-stream"),

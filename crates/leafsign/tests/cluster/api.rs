@@ -305,6 +305,13 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
             };
             let needs_token = path.starts_with("/v1") && path != "/v1/time";
             expect_status(request.body(body), if needs_token { 401 } else { 200 });
+            let parameters = operations[method]["parameters"].to_string();
+            let is_change = method != "get" && !path.contains("/sign");
+            assert_eq!(
+                parameters.contains(r#""Leafsign-Operation""#),
+                is_change,
+                "{method} {path}"
+            );
             operation_count += 1;
         }
     }

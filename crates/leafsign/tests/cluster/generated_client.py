@@ -35,6 +35,8 @@ def main(url: str, ca_file: str, token: str) -> None:
 
     signature = call_operation("sign_message", "new", body=File(io.BytesIO(b"message")), idempotency_key="build-1")
     assert public_key.verify(b"message", signature.payload.read())
+    digest = f"sha-256=:{base64.b64encode(bytes(32)).decode()}:"
+    call_operation("sign_message", "new", body=File(io.BytesIO(b"other")), content_digest=digest, expected_status=400)
     items = [models.SignBatchItem(message=message) for message in (base64.b64encode(b"other").decode(), "!")]
     signed, failed = call_operation("sign_batch", "new", body=models.SignBatchBody(requests=items)).results
     assert public_key.verify(b"other", base64.b64decode(signed.signature))
@@ -43,7 +45,10 @@ def main(url: str, ca_file: str, token: str) -> None:
     assert call_operation("get_key", "absent", expected_status=404).code == models.ErrorCode.NOT_FOUND
     assert call_operation("freeze_key", "new").state == models.KeyState.FROZEN
 
-    call_operation("create_team", body=models.TeamSpec(name="team"), expected_status=201)
+    identity = f"{call_operation('get_time').time_ms}:nonce"
+    for _ in range(2):
+        team = models.TeamSpec(name="team")
+        call_operation("create_team", body=team, leafsign_operation=identity, expected_status=201)
     assert call_operation("update_team", "team", body=models.TeamUpdate(grant_keys=["new"])).keys == ["new"]
     new_token = call_operation("create_token", "team", body=models.CreateTokenBody(), expected_status=201)
     assert [token.id for token in call_operation("list_tokens", "team").tokens] == [new_token.id]
