@@ -51,11 +51,19 @@ fn find_token<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a s
     scheme.eq_ignore_ascii_case(expected_scheme).then(|| token.trim())
 }
 
-/// Returns the `sha-256` of a `Content-Digest` header (RFC 9530).
+/// Returns the `sha-256` of a `Content-Digest` header (RFC 9530). A header without exactly one such
+/// value is refused, since its sender relies on a check that the signer cannot make.
 pub(super) fn find_content_digest(headers: &HeaderMap) -> ApiResult<Option<MessageDigest>> {
-    let mut items = headers.get_all("content-digest").iter().flat_map(split_list);
-    let Some(text) = items.find_map(|item| item.strip_prefix("sha-256=")) else { return Ok(None) };
-    let digest = BASE64.decode(text.trim_matches(':')).ok().and_then(|bytes| bytes.try_into().ok());
+    if !headers.contains_key("content-digest") {
+        return Ok(None);
+    }
+    let items = headers.get_all("content-digest").iter().flat_map(split_list);
+    let mut values = items.filter_map(|item| {
+        let (algorithm, value) = item.split_once('=')?;
+        algorithm.eq_ignore_ascii_case("sha-256").then(|| value.trim_matches(':'))
+    });
+    let value = values.next().filter(|first| values.all(|other| other == *first));
+    let digest = value.and_then(|value| BASE64.decode(value).ok()?.try_into().ok());
     let error = || create_invalid_request_error("Content-Digest is invalid: use sha-256=:BASE64:");
     Ok(Some(MessageDigest(digest.ok_or_else(error)?)))
 }

@@ -164,12 +164,19 @@ fn refuses_a_body_that_is_not_the_plain_message() {
         for (name, value, expected) in [
             ("authorization", "Bearer other".into(), "several authorization headers"),
             ("content-digest", format_digest("other"), "Content-Digest"),
+            ("content-digest", format_digest("other").replace("sha-", "SHA-"), "differs"),
+            ("content-digest", format_digest("other").replace("sha-", "sha"), "invalid"),
+            ("content-digest", format_digest("other").replace("sha-256", "sha-512"), "invalid"),
+            ("content-digest", ["refused", "other"].map(format_digest).join(", "), "invalid"),
+            ("content-digest", String::new(), "invalid"),
         ] {
             let request = api.sign("k", "refused").header(name, value);
             assert!(expect_problem(request, 400, "invalid_request").contains(expected));
         }
         let request = api.sign("k", "plain").header("content-encoding", "Identity");
         expect_bytes(request.header("content-digest", format_digest("plain")));
+        let digests = format!("sha-512=:AA==:, {}", format_digest("plain").replace("sha-", "SHA-"));
+        expect_bytes(api.sign("k", "plain").header("content-digest", digests));
     }
     let api = Api::connect(&cluster, Version::HTTP_11);
     let request = api.sign("k", "refused").header("transfer-encoding", "gzip, chunked");
