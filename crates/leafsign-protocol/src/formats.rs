@@ -190,6 +190,16 @@ mod tests {
         assert!(decode_public_key(pem.repeat(2).as_bytes()).is_err());
     }
 
+    #[test]
+    fn reads_pem_with_blank_lines() {
+        let public_key = create_public_key("000000020000000700000004", 60);
+        let pem = encode_public_key(&public_key, PublicKeyFormat::Pem).unwrap();
+        for separator in ["\n\n", "\r\n\r\n", "\n \n\n"] {
+            let text = str::from_utf8(&pem).unwrap().replace('\n', separator);
+            assert_eq!(decode_public_key(text.as_bytes()), Ok(public_key.clone()), "{separator:?}");
+        }
+    }
+
     fn list_text_encodings(bytes: &[u8], pem_label: &str, json_member: &str) -> Vec<Vec<u8>> {
         use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 

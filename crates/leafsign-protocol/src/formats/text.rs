@@ -74,7 +74,11 @@ fn find_json_value<'a>(document: &'a Value, content: &Content) -> Result<&'a str
 }
 
 fn decode_pem(text: &str, label_suffix: &str) -> Result<Vec<u8>, FormatError> {
-    let blocks = pem::parse_many(text).map_err(|error| FormatError::Pem(error.to_string()))?;
+    // The parser takes everything before a blank line for headers, so blank lines are kept only
+    // if the block is no Base64 without them.
+    let lines: Vec<_> = text.lines().filter(|line| !line.trim().is_empty()).collect();
+    let blocks = (pem::parse_many(lines.join("\n")).or_else(|_| pem::parse_many(text)))
+        .map_err(|error| FormatError::Pem(error.to_string()))?;
     let matches: Vec<_> =
         blocks.iter().filter(|block| block.tag().ends_with(label_suffix)).collect();
     match matches.as_slice() {
