@@ -10,3 +10,14 @@
 Request IDs, annotations and login rules are stored as sent, since the caller asks for that. The signer logs no path or header.
 
 **Tests.** `refusal_of_a_revocation_does_not_quote_a_token`, `logged_refusals_do_not_quote_a_token_that_is_sent_as_a_name`.
+
+## Clients' errors
+
+A model-made test of the clients found live tokens in error messages, which CI logs keep.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| The Python example printed a token that ended in a newline. | The exception of `http.client` quotes an invalid header. | Both examples trim and check the token. | `examples_accept_a_line_ending_and_a_trailing_slash_and_print_no_token` |
+| `token list TOKEN` printed 56 of its digits, and a usage error all. | Only logged refusals were redacted. | So are invalid names, 403 and 404. The CLI removes every token on its command line from its error. | `errors_do_not_quote_a_token_that_is_passed_as_another_argument` |
+
+A secret without its prefix is still quoted as a file name or in a usage error, where it looks like a digest.

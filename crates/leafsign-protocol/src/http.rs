@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 use crate::admin::{TeamStatus, TokenRole, TokenStatus};
 use crate::login::LoginRule;
 pub use crate::profile::{ANY_HSS_KEY, DEFAULT_PARAMS};
+use crate::refusal::redact_secrets;
 use crate::{Attributes, DeviceProfile, ErrorCode, Refusal};
 
 /// The header of a signing request that names the public key which the caller expects.
@@ -60,7 +61,12 @@ impl Problem {
 
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
-        Self::new(refusal.get_code(), refusal.to_string())
+        let detail = match refusal {
+            // These quote a name from the request, and a token's secret is a valid name.
+            Refusal::NotFound(_) | Refusal::Forbidden(_) => redact_secrets(&refusal.to_string()),
+            _ => refusal.to_string(),
+        };
+        Self::new(refusal.get_code(), detail)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Refusal;
+use crate::refusal::redact_secrets;
 
 /// How long a caller waits for a small request on an open connection before it tries another signer.
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -40,7 +41,7 @@ pub fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {
     Err(Refusal::InvalidRequest(format!(
         "{kind} name {:?} is invalid: use 1 to {MAX_NAME_LEN} ASCII letters, digits, '.', '_' or '-', \
          starting with a letter or a digit",
-        name.chars().take(MAX_NAME_LEN + 1).collect::<String>()
+        redact_secrets(&name.chars().take(MAX_NAME_LEN + 1).collect::<String>())
     )))
 }
 

@@ -78,8 +78,18 @@ pub enum ErrorCode {
 }
 
 /// Above the 40 digits of a commit's ID, and below what a refusal quotes of an overlong name.
-const MIN_SECRET_DIGIT_COUNT: usize = 48;
+pub const MIN_SECRET_DIGIT_COUNT: usize = 48;
 const MAX_LOGGED_TEXT_BYTES: usize = 2048;
+
+/// Replaces each run of hexadecimal digits in `text` that may be a token's secret.
+pub(crate) fn redact_secrets(text: &str) -> String {
+    let runs = text.as_bytes().chunk_by(|a, b| a.is_ascii_hexdigit() == b.is_ascii_hexdigit());
+    let runs = runs.map(|run| match run[0].is_ascii_hexdigit() {
+        true if run.len() >= MIN_SECRET_DIGIT_COUNT => "[redacted]".into(),
+        _ => String::from_utf8_lossy(run),
+    });
+    runs.collect()
+}
 
 impl Refusal {
     /// Shortens the text, and removes what may be a token or its secret, which a caller has sent in
@@ -90,13 +100,7 @@ impl Refusal {
         | Self::NotFound(text)
         | Self::AlreadyExists(text) = &mut self
         {
-            let runs =
-                text.as_bytes().chunk_by(|a, b| a.is_ascii_hexdigit() == b.is_ascii_hexdigit());
-            let runs = runs.map(|run| match run[0].is_ascii_hexdigit() {
-                true if run.len() >= MIN_SECRET_DIGIT_COUNT => "[redacted]".into(),
-                _ => String::from_utf8_lossy(run),
-            });
-            *text = runs.collect();
+            *text = redact_secrets(text);
             if text.len() > MAX_LOGGED_TEXT_BYTES {
                 text.replace_range(
                     text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES)..,

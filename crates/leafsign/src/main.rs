@@ -31,7 +31,9 @@ use std::sync::LazyLock;
 
 use clap::Parser;
 use leafsign_ledger::state::CLUSTER_VERSION;
-use leafsign_protocol::{MIN_WIRE_VERSION, RELEASE, WIRE_VERSION};
+use leafsign_protocol::{
+    MIN_SECRET_DIGIT_COUNT, MIN_WIRE_VERSION, RELEASE, TOKEN_PREFIX, WIRE_VERSION,
+};
 
 /// A replica frees most memory on another thread than the one that allocated it, which costs the
 /// system's allocator a quarter of the leader's loop (journal/capacity.md).
@@ -73,21 +75,41 @@ pub struct UsageError(pub String);
 
 fn main() {
     let Cli { options, command } = Cli::try_parse().unwrap_or_else(|error| {
+        let original_text = error.render().to_string();
+        let text = redact_token_arguments(original_text.clone());
         // The parser stops at its first error, which may precede the option.
         let mut options = std::env::args_os().take_while(|argument| argument != "--");
         if error.use_stderr() && options.any(|option| option == "--json") {
-            let text = error.render().to_string();
             let cause = text.split("\n\n").next().unwrap_or_default();
             output::print_error_document(cause.trim_start_matches("error: "), None);
         }
-        error.exit()
+        if text == original_text {
+            error.exit()
+        }
+        eprintln!("{}", text.trim_end());
+        exit::exit_process(ExitCode::from(2))
     });
     let exit_code = command.run(&options).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        let text = redact_token_arguments(format!("{error:#}"));
+        eprintln!("error: {text}");
         if options.json {
-            output::print_error_document(&format!("{error:#}"), user::find_error_code(&error));
+            output::print_error_document(&text, user::find_error_code(&error));
         }
         ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
     });
     exit::exit_process(exit_code)
+}
+
+/// Removes from `text` each token that is on the command line. Other tokens stay: the error of a
+/// restore can hold the only copy of the new admin token.
+fn redact_token_arguments(mut text: String) -> String {
+    for argument in std::env::args_os() {
+        for suffix in argument.to_string_lossy().split(TOKEN_PREFIX).skip(1) {
+            let digit_count = suffix.bytes().take_while(u8::is_ascii_hexdigit).count();
+            if digit_count >= MIN_SECRET_DIGIT_COUNT {
+                text = text.replace(&suffix[..digit_count], "[redacted]");
+            }
+        }
+    }
+    text
 }

@@ -119,3 +119,37 @@ fn exits_without_the_destructors_that_race_with_running_threads() {
     assert_eq!(output.status.code(), Some(2));
     assert!(log.contains("calling init") && !log.contains("calling fini"), "{log}");
 }
+
+#[test]
+fn errors_do_not_quote_a_token_that_is_passed_as_another_argument() {
+    let fixture = Fixture::start("h5w4");
+    let token = fixture.load_config().token;
+    let secret = token.strip_prefix("leafsign_").unwrap();
+    let leaking_commands = Vec::from_iter(
+        [
+            "token list $TOKEN",
+            "token list $SECRET",
+            "token list $SECRET/",
+            "token create $TOKEN",
+            "token create $SECRET",
+            "token revoke $TOKEN admin",
+            "token revoke $TOKEN 00aa",
+            "key status $TOKEN",
+            "key status $SECRET",
+            "team status $SECRET",
+            "team create team --key $TOKEN",
+            "key list $TOKEN",
+            "key list --config $TOKEN",
+            "audit search --limit $TOKEN",
+            "sign --key $TOKEN \"$LEAFSIGN_CONFIG\"",
+            "sign --key $SECRET \"$LEAFSIGN_CONFIG\"",
+            "sign --key key $TOKEN",
+        ]
+        .into_iter()
+        .filter(|command| {
+            let script = format!("TOKEN={token} SECRET={secret}; leafsign --json {command} >&2");
+            fixture.find_error(&script).expect(command).contains(&secret[..16])
+        }),
+    );
+    assert!(leaking_commands.is_empty(), "{leaking_commands:?}");
+}
