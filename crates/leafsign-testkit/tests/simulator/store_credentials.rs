@@ -6,7 +6,7 @@ use leafsign_protocol::Appended;
 use leafsign_protocol::operator::{
     OldStores, OperatorError, OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion,
 };
-use leafsign_testkit::simulator::{Build, Fault, NodeId, Settings, World};
+use leafsign_testkit::simulator::{Build, Fault, NodeId, Settings, World, run_scenario};
 
 use crate::forced_moves::move_stores;
 use crate::script::*;
@@ -194,4 +194,21 @@ fn retire_after_restore(world: &mut World, old_stores: OldStores) -> Outcome {
         |world: &World| world.list_statuses().all(|it| it.unretired_stores.0.is_empty());
     assert!(world.run_until(15_000, is_list_empty)? && are_first_stores_retired(world));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: no node has the returning stores' credentials")]
+fn known_issue_retires_stores_that_return_with_other_credentials() {
+    let mut is_retired = false;
+    let report = run_scenario(0, create_settings(), |world| {
+        restore_after_credentials_change(world)?;
+        isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
+        world.run_for(1000)?;
+        skip_by_time(world, OldStores::default())?.expect("the old stores are unreachable");
+        world.end_faults();
+        is_retired = world.run_until(20_000, are_first_stores_retired)?;
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    assert!(is_retired, "known issue: no node has the returning stores' credentials");
 }
