@@ -62,7 +62,21 @@ The expected failure was wrong: its lost history had no entry, so no seal was du
 
 **What remains.** If memory, clocks and stores go back together, no replica has an input that differs, so both histories have the same positions. After a restore that keeps neither, only the hash tells a lost mark from a covered one.
 A node may hold any of the n covered marks, their hashes are random, and a test of membership among n random values needs space in proportion to n. So the stores would have to keep the log's hashes for ever.
-For the same reason a bounded record forgets some restart. Release 0.3.0 removes the lineage when it writes a record.
+A restart on release 0.3.0 raises the term by one and records no range, so it leaves the same heads and records as a failover.
+
+## A missing range
+
+A bounded record evicts old ranges, and release 0.3.0 removes the lineage when it writes a record. A restore covered every position outside the remaining ranges, so 64 restarts after a rollback hid its lost mark.
+
+The terms themselves show that a range is missing: a restart raises the term by more than 32, and a cold start changes the epoch. A restore now covers no position before such a step if the lineage lacks its range, but has a later one.
+Each leader also writes the ranges of the earlier elections in its log, whose leaders may have failed before their write.
+
+Rejected: covering only the ballots whose end a range records. If all replicas stop during a failover, the signers' marks would seal the restored ledger, with intact stores.
+Applying the rule after the last range too was tried, and sealed `reports_the_loss_of_a_record_and_its_index_until_a_restore`, in which no store goes back. A restart whose leader wrote no record leaves
+the same stores with or without a rollback before it. That case is open, as `known_issue_passes_no_position_before_an_unrecorded_restart`; a range in each head could close it.
+
+`seals_after_restarts_have_evicted_the_range_of_the_rollback` fails without the fix. The cost: a node that was offline since before such a step seals a ledger that is restored from still older data, even if no store went back.
+A refill of the stores is such a step, and so are more than 32 failovers without a range.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::{Ballot, LogPosition, Mark};
+use leafsign_protocol::{Ballot, LogPosition, Mark, Term};
 use serde::{Deserialize, Serialize};
 
 /// Of marks, of ranges of failovers, and of other ranges. Forgetting one loses evidence, and never creates any.
@@ -73,8 +73,12 @@ impl Lineage {
         marks.rfind(|mark| mark.epoch() == position.term.epoch && mark.position <= position)
     }
 
-    /// Returns the parts of the positions after `kept` and up to `highest` that were not skipped,
+    /// Returns the parts of the positions after `kept` and up to `highest` that the stores have passed,
     /// in the same form.
+    ///
+    /// Before a recorded range, a part that spans a restart or a cold start has lost the range of it.
+    /// A lost history can have any position before that step, so the part starts after it. The part that
+    /// ends at `highest` is exempt, since its leaders may not have written a record yet.
     pub fn list_passed_ranges(
         &self,
         kept: LogPosition,
@@ -84,6 +88,11 @@ impl Lineage {
         skipped_ranges.sort_by_key(|range| range.previous);
         let (mut passed_ranges, mut start) = (Vec::new(), kept);
         for SkippedRange { ballot, previous, .. } in skipped_ranges {
+            if *ballot <= highest.ballot() {
+                let number = previous.term.number.saturating_sub(MAX_FAILOVER_TERM_COUNT);
+                let term = Term { number, ..previous.term };
+                start = start.max(LogPosition { term, ..LogPosition::default() });
+            }
             passed_ranges.push((start, highest.min(*previous)));
             // Only a bootstrap has index 0.
             start = start.max(LogPosition { term: ballot.term, leader: ballot.leader, index: 0 });
@@ -96,7 +105,6 @@ impl Lineage {
 
 #[cfg(test)]
 mod tests {
-    use leafsign_protocol::Term;
     use proptest::prelude::*;
 
     use super::*;
@@ -128,18 +136,41 @@ mod tests {
         assert_eq!(lineage.ranges.len(), MAX_ITEM_COUNT + 1);
     }
 
+    fn is_passed(lineage: &Lineage, position: LogPosition, highest: LogPosition) -> bool {
+        let ranges = lineage.list_passed_ranges(create_position((0, 1)), highest);
+        ranges.iter().any(|(start, end)| *start < position && position <= *end)
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: later restarts evict the range of a rollback")]
-    fn known_issue_keeps_the_range_of_every_restart() {
-        let mut lineage = Lineage::default();
-        let mut range = create_range((0, 1), 100);
-        for _ in 0..=MAX_ITEM_COUNT {
-            lineage.add_range(range);
-            range.previous.term.number += 100;
-            range.ballot.term.number += 100;
+    fn passes_no_position_in_an_evicted_or_erased_range() {
+        for (epoch_step, term_step) in [(0, 100), (1, 0)] {
+            let (mut lineage, mut highest) = (Lineage::default(), create_position((0, 1)));
+            let mut lost_positions = Vec::new();
+            for _ in 0..2 * MAX_ITEM_COUNT {
+                let previous = highest;
+                lost_positions.push(LogPosition { index: previous.index + 1, ..previous });
+                highest.term.epoch.number += epoch_step;
+                highest.term.number += term_step;
+                highest.index += 10;
+                let ballot = highest.ballot();
+                lineage.add_range(SkippedRange { ballot, previous, is_time_skip: false });
+            }
+            let mut erased_lineage = Lineage::default();
+            erased_lineage.add_range(*lineage.ranges.last().unwrap());
+            for lineage in [&lineage, &erased_lineage] {
+                assert!(lost_positions.iter().all(|it| !is_passed(lineage, *it, highest)));
+                assert!(lineage.ranges.iter().all(|it| is_passed(lineage, it.previous, highest)));
+                assert!(is_passed(lineage, highest, highest));
+            }
         }
-        let range = lineage.find_contradiction(create_position((1, 2)));
-        assert!(range.is_some(), "known issue: later restarts evict the range of a rollback");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an unrecorded restart counts as passed")]
+    fn known_issue_passes_no_position_before_an_unrecorded_restart() {
+        let (position, highest) = (create_position((0, 2)), create_position((100, 9)));
+        let is_passed = is_passed(&Lineage::default(), position, highest);
+        assert!(!is_passed, "known issue: an unrecorded restart counts as passed");
     }
 
     proptest! {

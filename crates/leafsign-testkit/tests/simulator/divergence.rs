@@ -291,6 +291,23 @@ fn seals_after_a_restore_that_followed_a_move() {
 }
 
 #[test]
+fn seals_after_restarts_have_evicted_the_range_of_the_rollback() {
+    const ABSENCE_MS: u64 = 300_000;
+    let is_sealed = run_to_result(|world| {
+        let snapshot_ms = roll_back(world, false, ABSENCE_MS)?;
+        recover_nothing_lost(world)?;
+        for _ in 0..70 {
+            kill(world, list_replicas(world), 100);
+            world.run_for(3000)?;
+        }
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
+        world.run_for(snapshot_ms + LOST_HISTORY_MS + ABSENCE_MS + 5000 - world.now_ms)?;
+        Ok(world.find_seal().is_some())
+    });
+    assert!(is_sealed, "the restore covered a mark that the stores never passed");
+}
+
+#[test]
 fn freezes_keys_when_only_a_replica_proves_the_lost_history() {
     let statuses = run_to_result(|world| {
         create_key(world, UNUSED_KEY, "h10w2/h5w2")?;

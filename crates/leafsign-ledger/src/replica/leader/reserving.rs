@@ -79,8 +79,9 @@ pub fn get_max_reserve(key: &Key) -> u64 {
 impl Reserving {
     pub fn new(state: &LedgerState, log: &Log, reserved_seconds: u64) -> Self {
         let mut record = Record { keys: state.list_absent_keys().collect(), ..Record::default() };
-        let range = find_election_range(log).filter(|_| state.header.has_heads());
-        range.into_iter().for_each(|range| record.lineage.add_range(range));
+        let ranges = Vec::from_iter(list_election_ranges(log).filter(|_| state.header.has_heads()));
+        ranges.iter().for_each(|range| record.lineage.add_range(*range));
+        let range = ranges.last().filter(|range| range.ballot == log.get_last_ballot());
         Self {
             reserved_seconds,
             write: None,
@@ -379,15 +380,15 @@ impl Reserving {
     }
 }
 
-/// Returns what the last ballot of `log` skips, unless it starts an epoch. That holds once one of its
-/// entries is committed, which every write of the record waits for.
-fn find_election_range(log: &Log) -> Option<SkippedRange> {
-    let ballot = log.get_last_ballot();
-    let marks = (log.get_first_index()..=log.get_next_index()).rev();
-    let mut positions = marks.filter_map(|index| Some(log.get_mark_before(index)?.position));
-    let previous = positions.find(|position| position.ballot() != ballot)?;
-    let range = SkippedRange { ballot, previous, is_time_skip: false };
-    (previous.term.epoch == ballot.term.epoch).then_some(range)
+/// Returns what each election in `log` skips, since an earlier leader may have failed before its write.
+/// That holds once an entry of the last ballot is committed, which every write of the record waits for.
+fn list_election_ranges(log: &Log) -> impl Iterator<Item = SkippedRange> {
+    log.iter_from(log.get_first_index()).filter_map(|entry| {
+        let ballot = entry.mark.position.ballot();
+        let previous = log.get_mark_before(entry.mark.position.index)?.position;
+        (previous.ballot() != ballot && previous.term.epoch == ballot.term.epoch)
+            .then_some(SkippedRange { ballot, previous, is_time_skip: false })
+    })
 }
 
 /// Returns how many more of a team's requests for a key the limits of `choose_leaf` admit.
