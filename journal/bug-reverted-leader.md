@@ -35,4 +35,15 @@ a much older disk would then win while the committed fork's replica is absent. T
 No vote or commit rule changed, so it was not modelled.
 A second such test kept the leader off. Its head is now read from the store (`head_of_an_absent_leader_shows_the_dead_fork`).
 A third kept its store off too. One follower's mark now suffices against entries that no known head has marked (`head_of_one_follower_shows_the_dead_fork_after_the_loss_of_a_region`).
-If both forks have marks, and too few heads answer to decide, the recovery can still choose the dead one; it names the replicas to start first.
+
+### Both forks marked
+
+A review of these rules reproduced the remaining case in the simulator: the followers commit an entry, the resumed leader marks another, and one follower fails with its store. The restore started from the leader's fork.
+
+One rule in `consensus/forks.rs` replaces those about the heads: an entry does not count if no quorum can have acknowledged it. An unknown head may have acknowledged anything that H12 allows.
+The model in `consensus/tests/forks.rs` runs that code on every placement of two short forks on 3, 5 and 7 voters, with every majority that answers. It assumes one ballot, intact heads, and that each disk holds its own head's mark.
+
+With three voters, the highest log then holds every commit. With five, the model found a tie: a follower cannot compare a leader's mark that is beyond its log.
+So a restore refuses while a follower's head conflicts with an entry that is not known to be committed, until the operator names that follower with `--abandon-replica`. That option is the only cost.
+
+`restore_starts_from_the_fork_of_the_followers_if_the_leader_has_marked_another` fails without the rule. Only the model and a unit test of the plan cover the refusal.

@@ -14,7 +14,6 @@ use leafsign_protocol::{
 };
 
 use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
-use crate::reservations::Head;
 
 /// A follower votes unasked at most once in this many election timeouts, which bounds what one
 /// bad link or one stalling machine costs the others.
@@ -457,36 +456,6 @@ impl Raft {
         if mark.is_some_and(|mark| self.log.is_on_other_fork(&mark)) {
             self.election.forked_ballot = Some(self.log.get_last_ballot());
         }
-    }
-
-    /// Returns the last entry that `commits` and the voters' `heads` do not show to be on a dead fork.
-    pub fn find_last_viable_entry(
-        &self,
-        commits: impl Iterator<Item = Mark>,
-        heads: impl Iterator<Item = Head>,
-    ) -> Option<Mark> {
-        let conflicts = |mark: &Mark| {
-            mark.position.index >= self.commit_count && self.log.is_on_other_fork(mark)
-        };
-        let (mut marks, others): (Vec<_>, Vec<_>) = heads
-            .filter_map(|head| Some((head.id, head.mark?)))
-            .partition(|(_, mark)| conflicts(mark));
-        // A follower marks only a fork that can commit (H12), so its mark outweighs an unmarked entry.
-        let is_unopposed = |(id, mark): &(ReplicaId, Mark)| {
-            *id != mark.position.ballot().leader
-                && !others.iter().any(|(_, other)| {
-                    other.position >= mark.position && self.log.contains(other) == Some(true)
-                })
-        };
-        // Otherwise fewer heads than a quorum may be on the dead fork themselves.
-        if !marks.iter().any(is_unopposed)
-            && !self.log.get_members().has_quorum(|voter| marks.iter().any(|(id, _)| *id == voter))
-        {
-            marks.clear();
-        }
-        let marks = marks.into_iter().map(|(_, mark)| mark).chain(commits.filter(conflicts));
-        let end_index = marks.map(|mark| mark.position.index).min();
-        self.log.get_mark_before(end_index.unwrap_or(self.log.get_next_index()))
     }
 
     pub(super) fn clear_election(&mut self, now: Duration) {

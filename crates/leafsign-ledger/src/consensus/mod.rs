@@ -17,6 +17,7 @@ mod confirmation;
 mod election;
 mod entry;
 mod follower;
+mod forks;
 mod incarnation;
 mod log;
 mod mark_limit;

@@ -464,6 +464,9 @@ impl Replica {
         let higher_peer = heard_peers.find(|peer| peer.get_status().disk.last > last);
         Some(NodeReport {
             higher_replica: higher_peer.map(|peer| peer.get_slot()),
+            forked_replicas: Vec::from_iter(
+                self.raft.list_forked_followers(self.list_current_heads()),
+            ),
             replica_count: self.config.replica_count,
             timing: self.config.timing,
             slot: self.config.slot,

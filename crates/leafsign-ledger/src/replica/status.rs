@@ -16,6 +16,7 @@ use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
 use super::store_routing::find_record_conflict;
 use super::{Action, Replica};
+use crate::reservations::Head;
 use crate::state::Seal;
 use crate::timing::HEAD_IDLE_TIMEOUT;
 use crate::work::{Metrics, Read, StatusRecipient};
@@ -193,13 +194,17 @@ impl Replica {
 
     /// A recovery starts from the highest log, so the end of a dead fork must not count (H12).
     fn find_last_viable_entry(&self) -> Option<Mark> {
-        let list_statuses = || self.peers.list_known().map(|peer| peer.get_status());
+        let statuses = self.peers.list_known().map(|peer| peer.get_status());
         let answered = self.merge_observed_marks().answered.map(|answered| answered.mark);
-        let commits = list_statuses().filter_map(|status| status.disk.kept).chain(answered);
+        let commits = statuses.filter_map(|status| status.disk.kept).chain(answered);
+        self.raft.find_last_viable_entry(commits, self.list_current_heads())
+    }
+
+    /// Omits a silent peer's last status, since that peer may have acknowledged more entries.
+    pub(super) fn list_current_heads(&self) -> impl Iterator<Item = Head> {
         let own_head = self.stores.get_head_access().find_head();
-        let heads = list_statuses().filter_map(PeerStatus::find_head).chain(own_head);
-        let heads = heads.chain(self.stored_peer_heads.iter().copied());
-        self.raft.find_last_viable_entry(commits, heads)
+        let heads = self.peers.list_statuses(self.now.monotonic).filter_map(PeerStatus::find_head);
+        heads.chain(own_head).chain(self.stored_peer_heads.iter().copied())
     }
 
     pub(super) fn get_disk_report(&self) -> DiskReport {

@@ -120,3 +120,33 @@ fn head_of_an_absent_leader_shows_the_dead_fork() {
 fn head_of_one_follower_shows_the_dead_fork_after_the_loss_of_a_region() {
     assert_passes(&create_fork_settings(false), |world| recover_without_leader(world, true));
 }
+
+/// The followers commit an entry that the leader's head lacks. The resumed leader marks another fork.
+/// One follower then fails with its store, and no node knows the commit.
+#[test]
+fn restore_starts_from_the_fork_of_the_followers_if_the_leader_has_marked_another() {
+    assert_passes(&create_fork_settings(true), |world| {
+        choose_home(world, 0)?;
+        keep_signing(world, 1000)?;
+        let nodes = rank_replicas(world);
+        let leader = vec![nodes[0]];
+        world.inject_fault(Fault::TakeSnapshot);
+        cut_links(world, leader.clone(), world.list_stores(), Cut::Drop, 200);
+        assert!(try_sign(world, 0, MAIN_KEY, 100)?, "the followers did not commit");
+        kill(world, vec![nodes[0], nodes[2]], 600_000);
+        kill(world, vec![nodes[1]], 2000);
+        isolate(world, vec![get_head_store(nodes[2])], 600_000);
+        world.run_for(300)?;
+        let revert = Fault::RevertMemory { nodes: leader.clone(), snapshot: 0, lag_duration_ms: 0 };
+        world.inject_fault(revert);
+        for _ in 0..20 {
+            send_refused_requests(world, 1);
+            world.run_for(20)?;
+        }
+        kill(world, leader, 100);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
+        world.run_for(world.settings.timing.max_pause_ms + 20_000)?;
+        assert_eq!(Some(recover_restored(world)?.chosen_slot), nodes[1].get_slot());
+        Ok(())
+    });
+}

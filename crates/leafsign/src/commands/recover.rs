@@ -49,7 +49,7 @@ pub struct Args {
     /// them; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     accept_key_loss: Vec<String>,
-    /// Accept the loss of the entries that only these missing replicas hold; the command names them first
+    /// Accept the loss of the entries that only these missing or forked replicas hold; the command names them first
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     abandon_replica: Vec<String>,
     /// Go on although another copy of this ledger still writes to the stores, which seals that copy

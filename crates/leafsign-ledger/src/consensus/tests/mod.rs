@@ -2,6 +2,7 @@
 
 mod commit;
 mod election;
+mod forks;
 mod fuzz;
 mod group;
 mod incarnation;

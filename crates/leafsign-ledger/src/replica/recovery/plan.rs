@@ -111,6 +111,12 @@ pub enum RecoveryError {
     )]
     MissingReplicas(String),
     #[error(
+        "a reverted leader sent {0} another fork of the log, and too few heads answer to show which fork is \
+         committed. Start the missing replicas, or repair their stores. Only if those are lost permanently, \
+         add --abandon-replica {0}, which destroys that fork"
+    )]
+    UndecidedFork(String),
+    #[error(
         "not every reservation store answers with the record, so the rollback of another one would not show. \
          Repair that store, or pass --stores-intact if no store was restored or rolled back"
     )]
@@ -466,11 +472,15 @@ fn check_replicas(nodes: &NodeReport, request: &RestoreRequest) -> Result<(), Re
     }
     let is_missing = |slot: &Slot| nodes.participants.iter().all(|report| report.id.slot != *slot);
     let slots = (0..nodes.replica_count).map(Slot).filter(is_missing);
-    let names = Vec::from_iter(slots.map(|slot| slot.to_string()));
-    match names.iter().all(|name| request.abandoned_replicas.0.contains(name)) {
-        true => Ok(()),
-        false => Err(RecoveryError::MissingReplicas(names.join(","))),
-    }
+    let check_abandoned = |slots: &[Slot]| {
+        let names = Vec::from_iter(slots.iter().map(Slot::to_string));
+        match names.iter().all(|name| request.abandoned_replicas.0.contains(name)) {
+            true => Ok(()),
+            false => Err(names.join(",")),
+        }
+    };
+    check_abandoned(&Vec::from_iter(slots)).map_err(RecoveryError::MissingReplicas)?;
+    check_abandoned(&nodes.forked_replicas).map_err(RecoveryError::UndecidedFork)
 }
 
 /// A missing head passes any log, so a refill beside intact records must look for the heads where

@@ -44,6 +44,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         wall_time_ms,
         participants: (0..3).map(create_disk_report).collect(),
         higher_replica: None,
+        forked_replicas: Vec::new(),
         skewed_replicas: Vec::new(),
         delayed_replicas: Vec::new(),
         observed: ObservedMarks::default(),
@@ -608,4 +609,17 @@ fn distrusts_stores_whose_history_repeated_the_kept_ballot() {
         plan_restore(&report, &log, create_request(&report, StoresAssertion::Intact, None));
     assert_eq!(find_seal_cause(result), Some(SealCause::StoresRolledBack));
     assert!(is_suspect_after_skip(&report, log));
+}
+
+#[test]
+fn destroys_an_undecided_fork_only_if_the_operator_names_its_replica() {
+    let log = create_signed_history();
+    let mut report = report_loss(&log);
+    report.nodes.forked_replicas = vec![Slot(2)];
+    let mut request = create_request(&report, StoresAssertion::Intact, None);
+    request.abandoned_replicas.0.push(Slot(1).to_string());
+    let result = plan_restore(&report, &log, request.clone());
+    assert!(matches!(result, Err(RecoveryError::UndecidedFork(names)) if names == "ledger-2"));
+    request.abandoned_replicas.0.push(Slot(2).to_string());
+    assert!(plan_restore(&report, &log, request).is_ok());
 }
