@@ -16,12 +16,13 @@ A restore from an older backup gets the later revocations from any replica's `ca
 A model-made test of this fix restored the ledger with a revoked certificate, through a coordinator with old files, although both other replicas refused it. A replica that does not commit now sends its
 revocations with each status, and its peers enforce them for operators (`coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked`).
 
-Three more gaps were closed later:
+More gaps were closed later:
 
 | gap | fix | test |
 |---|---|---|
 | The admin token of a restore named no certificate. | The epoch's first entry creates it again with the operator's, by decisions that 0.3.0 applies too. | `revocation_ends_the_admin_token_of_a_restore` |
 | Revocation by name missed the tokens of a forgotten certificate of 0.3.0, whose serial number is random. | Such a token counts as the operator's earliest. | `old_output_directory_revokes_the_admin_tokens_of_a_certificate_of_release_0_3` |
+| Such a certificate restored the ledger through a coordinator with old files. | The peers' revocations also count by the operator's name. | `coordinator_refuses_an_operator_of_release_0_3_that_its_peers_have_revoked_by_name` |
 | A signer with old files trusted a revoked replica for ever. | A heartbeat's reply carries the log's revocations, once per connection and change. The signer saves them. | `signer_refuses_a_replica_that_only_the_ledger_has_revoked` |
 
 **What remains.** A node with old files that reaches only a revoked one reads the same bytes as if nothing were revoked, so it cannot refuse.

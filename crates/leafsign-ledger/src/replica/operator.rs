@@ -46,10 +46,9 @@ impl Replica {
             let cause = "the certificate of backup-operator can only back up; use the operator's";
             return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
         }
-        if certificate
-            .as_ref()
-            .is_some_and(|it| self.is_revoked(&it.id) || self.is_revoked_by_peer(&it.id))
-        {
+        if certificate.as_ref().is_some_and(|it| {
+            self.is_revoked(&it.id) || self.is_revoked_by_peer(&it.id, it.is_backup_only)
+        }) {
             let error = OperatorError::Refused(REVOKED_CERTIFICATE.into());
             return self.answer_caller(caller, Err(error), actions);
         }

@@ -50,12 +50,17 @@ impl Replica {
     }
 
     /// No leader checks a recovery, so its coordinator enforces the revocations of its peers too.
-    pub(super) fn is_revoked_by_peer(&self, id: &CertificateId) -> bool {
+    pub(super) fn is_revoked_by_peer(&self, id: &CertificateId, is_backup_only: bool) -> bool {
+        let contains_certificate = match is_backup_only {
+            true => RevokedCertificates::contains,
+            false => RevokedCertificates::contains_operator,
+        };
         let peers = self.peers.list_answering(self.now.monotonic);
         let mut reported = peers.flat_map(|peer| peer.get_revocations());
         !self.is_committing()
-            && reported
-                .any(|it| it.authority == self.revocations.revoked.authority && it.contains(id))
+            && reported.any(|it| {
+                it.authority == self.revocations.revoked.authority && contains_certificate(it, id)
+            })
     }
 
     pub(super) fn propose_revocations(&mut self) {

@@ -205,12 +205,31 @@ fn roll_back_ledger(cluster: &Cluster, change_files: fn(&Cluster), restore_files
 #[test]
 fn coordinator_on_an_old_disk_refuses_an_operator_that_its_peers_have_revoked() {
     let cluster = create_builder().signer_count(1).start();
-    roll_back_ledger(&cluster, revoke_operator, "cp revoked/operator/ca.pem ledger-0");
+    assert_coordinator_refuses_operator(&cluster, revoke_operator);
+}
+
+fn assert_coordinator_refuses_operator(cluster: &Cluster, revoke_certificate: fn(&Cluster)) {
+    roll_back_ledger(cluster, revoke_certificate, "cp revoked/operator/ca.pem ledger-0");
     let arguments = "recover --restored --yes --operator-config revoked/operator.toml --timeout 5";
     let output = cluster.create_command(arguments.split(' ')).output().unwrap();
     assert!(!output.status.success(), "a revoked operator has restored the ledger");
-    wait_until_refused(&cluster, "revoked");
+    wait_until_refused(cluster, "revoked");
     cluster.run_command(["recover", "--restored", "--yes"]);
+}
+
+#[test]
+fn coordinator_refuses_an_operator_of_release_0_3_that_its_peers_have_revoked_by_name() {
+    let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).signer_count(1).start();
+    run_shell(&cluster, "mkdir output && cp -Rp authority operator operator.toml output");
+    run_shell(&cluster, &format!("{INIT} . --renew"));
+    save_operator(&cluster, "revoked");
+    cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    let revoke_by_name = |cluster: &Cluster| {
+        run_shell(cluster, &format!("{REPLACE} --operator-config output/operator.toml"));
+        run_shell(cluster, "cd output && cp -Rp --parents ledger-*/ca.pem operator ..");
+        wait_until_refused(cluster, "revoked");
+    };
+    assert_coordinator_refuses_operator(&cluster, revoke_by_name);
 }
 
 #[test]
