@@ -21,5 +21,6 @@ A TLS exporter was rejected, because the attempts of one call on two signers mus
 **Cause.** A signer that resumed from a memory snapshot gave the retry's batch the sequence number of its lost first attempt, and took the delayed reply to that attempt for the answer.
 
 **Fix.** The low 20 bits of a batch's sequence number depend on the nanosecond at which each of its calls arrived. `reverted_signer_takes_no_old_reply_for_a_retry_with_a_revoked_token` fails without that.
+They are a hash: their first form, a sum, gave 2,000 calls of 256 requests only 512 values on a clock of microseconds (`hash_distinguishes_the_arrival_times_of_batch_calls`).
 
 **Cost.** Each submission and each reply has 3 more bytes.

@@ -300,8 +300,7 @@ impl Payload {
     /// Returns the low bits of its sequence number. An admin call has its operation ID instead.
     fn hash_arrival_times(&self) -> u64 {
         let Self::Sign { requests, .. } = self else { return 0 };
-        let times_ns = requests.iter().map(|pending| u64::from(pending.expires_at.subsec_nanos()));
-        times_ns.sum::<u64>() % (1 << ARRIVAL_BITS)
+        hash_times(requests.iter().map(|pending| pending.expires_at).collect())
     }
 
     /// Whether a copy costs too much for a mere suspicion: each replica would build the key's trees.
@@ -325,6 +324,27 @@ impl Payload {
             Self::Sign { requests, .. } => requests.iter().map(|pending| pending.call).collect(),
             Self::Admin { call, .. } => vec![*call],
             Self::Session(_) => Vec::new(),
+        }
+    }
+}
+
+/// Returns [`ARRIVAL_BITS`] uniform bits, whatever the count of equal `times` and the clock's resolution.
+fn hash_times(mut times: Vec<Duration>) -> u64 {
+    times.dedup();
+    derive_id(&times) as u64 % (1 << ARRIVAL_BITS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hash_distinguishes_the_arrival_times_of_batch_calls() {
+        for request_count in [1, 256, 1024] {
+            let hash_call =
+                |time_us| hash_times(vec![Duration::from_micros(time_us); request_count]);
+            let hash_count = BTreeSet::from_iter((0..2000).map(hash_call)).len();
+            assert!(hash_count >= 1990, "request_count {request_count} gives {hash_count} hashes");
         }
     }
 }
