@@ -14,3 +14,11 @@ Found by model-made tests of the clients, the signers and the operator's tools, 
 | After Ctrl-C during its first run, `dev --data-dir` never started again, or lacked the key `demo`. It also refused its own stores in another order. | Only `dev.toml` told whether the ledger was bootstrapped. | It also asks the replicas, creates `demo` if there is no key, and compares the stores as sets. | `dev_finishes_an_interrupted_first_run_with_its_stores_in_any_order` |
 | The examples got 404 if an endpoint ended in `/`. | They appended the path to it. | They remove the slash. | `examples_accept_a_line_ending_and_a_trailing_slash_and_print_no_token` |
 | `verify` refused a PEM key with blank lines. | The parser took the lines before the first blank one for headers. | Blank lines are removed first. | `reads_pem_with_blank_lines` |
+
+## `sign` spent a leaf on an output that it could not replace
+
+**Found by** a model's reading of the code. In a sticky directory such as `/tmp`, the check of the outputs passed, and the rename over another user's file then failed.
+
+**Fix.** The check applies the kernel's rule for sticky directories. **Cost:** a rerun is refused even if that file already has the same signature.
+
+**Test.** `sign_spends_no_leaf_on_another_user_s_output_in_a_sticky_directory`.

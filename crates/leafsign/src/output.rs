@@ -3,7 +3,7 @@
 use std::fs::{File, Permissions};
 use std::io::{BufWriter, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::AtomicBool;
@@ -114,6 +114,9 @@ pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::R
             let directory = get_parent_directory(&target);
             if is_mount_point(&target) {
                 File::options().write(true).open(&target)?;
+            } else if is_protected_by_sticky_bit(&target) {
+                let cause = "another user owns it, and its directory has the sticky bit";
+                return Err(std::io::Error::new(ErrorKind::PermissionDenied, cause));
             }
             if checked_directories.insert(directory.to_owned()) {
                 // A full disk still accepts an empty file.
@@ -125,6 +128,28 @@ pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::R
     paths
         .into_iter()
         .try_for_each(|path| check_output(path).with_context(|| format_write_error(path)))
+}
+
+/// Returns whether the sticky bit of its directory forbids this process to replace the file `path`.
+fn is_protected_by_sticky_bit(path: &Path) -> bool {
+    const STICKY_BIT: u32 = 0o1000;
+    let user_id = rustix::process::geteuid().as_raw();
+    let read_foreign_metadata = |path: &Path| path.metadata().ok().filter(|it| it.uid() != user_id);
+    read_foreign_metadata(path).is_some()
+        && read_foreign_metadata(get_parent_directory(path))
+            .is_some_and(|it| it.mode() & STICKY_BIT != 0)
+        && !can_override_ownership()
+}
+
+#[cfg(target_os = "linux")]
+fn can_override_ownership() -> bool {
+    use rustix::thread::{CapabilitySet, capabilities};
+    capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::FOWNER))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn can_override_ownership() -> bool {
+    rustix::process::geteuid().is_root()
 }
 
 fn find_destination(path: &Path) -> std::io::Result<Destination> {

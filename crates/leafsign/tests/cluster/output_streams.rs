@@ -109,6 +109,21 @@ fn writes_to_a_directory_that_it_cannot_read() {
     ));
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn sign_spends_no_leaf_on_another_user_s_output_in_a_sticky_directory() {
+    let fixture = Fixture::start("h5w4");
+    fixture
+        .run_shell("echo a > a; mkdir -m 1777 sticky; touch sticky/a.sig; chown -R 65534 sticky");
+    let command = "leafsign sign --key key a --output sticky/a.sig";
+    let unprivileged = format!("setpriv --bounding-set=-fowner --inh-caps=-all {command}");
+    fixture.assert_failure(&unprivileged, 1, "cannot write sticky/a.sig");
+    assert_eq!(fixture.get_status().spent, 0);
+    // The first command replaces the file with CAP_FOWNER, and the second as its owner.
+    fixture
+        .run_shell(&format!("{command}; : > sticky/a.sig; {unprivileged}; test -s sticky/a.sig"));
+}
+
 /// The dynamic linker of glibc logs the constructors and destructors that it calls.
 #[test]
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
