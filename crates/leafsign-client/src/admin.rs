@@ -8,6 +8,7 @@ use leafsign_protocol::admin::{
 };
 use leafsign_protocol::http::{CreateKeyBody, CreateTokenBody, NewToken, TeamList, TokenList};
 use leafsign_protocol::limits::MAX_PAGE_ITEM_COUNT;
+use leafsign_protocol::operation::KEY_CREATION_HEDGE_TIME;
 use leafsign_protocol::{ErrorCode, Refusal, TokenHash, derive_secret, format_token};
 use serde::de::DeserializeOwned;
 
@@ -20,8 +21,6 @@ use crate::{Client, Error};
 pub(crate) const ADMIN_TIME: Duration = Duration::from_secs(2);
 /// Time for building a key's first trees: 2^25 leaves on a small cluster.
 const KEY_CREATION_TIME: Duration = Duration::from_secs(6 * 3600);
-/// After this time, a second signer also waits for the build, which then survives the loss of either.
-const KEY_CREATION_HEDGE_TIME: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Creates a key and returns once it can sign.

@@ -15,6 +15,8 @@ use crate::{Refusal, encode};
 
 /// A change takes effect within this time of its start, by the ledger's clock, or never.
 pub const OPERATION_LIFETIME_MS: u64 = 120_000;
+/// A client starts another attempt of a key creation after this time. All attempts share one build.
+pub const KEY_CREATION_HEDGE_TIME: std::time::Duration = std::time::Duration::from_secs(10);
 
 const TAG: u128 = 0x1eaf5;
 const TIME_BITS: u32 = 44;

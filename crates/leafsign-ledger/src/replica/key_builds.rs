@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_protocol::admin::{AdminRequest, KeySpec};
+use leafsign_protocol::operation::KEY_CREATION_HEDGE_TIME;
 use leafsign_protocol::operator::KeyBuildStatus;
 use leafsign_protocol::signer::SignerCommand;
 use leafsign_protocol::{ConnectionId, TokenHash};
@@ -17,6 +18,9 @@ use crate::work::Waiter;
 
 /// A link that is slow to recover must not cost minutes of work.
 const RENEWAL_TIMEOUT: Duration = NODE_TIMEOUT.saturating_mul(2);
+/// The caller of a frozen signer returns with a hedged attempt, or with the next, after twice that time.
+const SILENCE_TIMEOUT: Duration =
+    KEY_CREATION_HEDGE_TIME.saturating_mul(3).saturating_add(RENEWAL_TIMEOUT);
 
 /// By operation ID.
 #[derive(Clone, Debug, Default)]
@@ -33,10 +37,18 @@ struct KeyBuild {
     percent_built: u8,
     /// When a signer last showed that its caller waits.
     renewed_at: Duration,
-    /// Whether a signer has shown since then that its caller has left. A retry may follow.
-    is_abandoned: bool,
-    /// The finished key of an abandoned build. Keys cannot be deleted, so it waits for a caller.
+    caller_state: CallerState,
+    /// The finished key, unless a caller is waiting. Keys cannot be deleted, so it waits for a caller.
     withheld_key: Option<Arc<GeneratedKey>>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum CallerState {
+    Waiting,
+    /// Its signers have sent no heartbeat for [`RENEWAL_TIMEOUT`].
+    Unknown,
+    /// A signer has shown that its caller has left. A retry may follow.
+    Disconnected,
 }
 
 impl KeyBuilds {
@@ -68,7 +80,7 @@ impl KeyBuilds {
             spec,
             percent_built: 0,
             renewed_at: now,
-            is_abandoned: false,
+            caller_state: CallerState::Waiting,
             withheld_key: None,
         };
         let build = self.0.entry(operation_id).or_insert(new_build);
@@ -76,7 +88,7 @@ impl KeyBuilds {
         build.other_waiters.retain(|other| {
             (other.connection, other.sequence) != (waiter.connection, waiter.sequence)
         });
-        (build.waiter, build.renewed_at, build.is_abandoned) = (waiter, now, false);
+        (build.waiter, build.renewed_at, build.caller_state) = (waiter, now, CallerState::Waiting);
     }
 
     /// Applies a heartbeat of `connection`, whose callers wait for `operation_ids`.
@@ -89,9 +101,9 @@ impl KeyBuilds {
         for (operation_id, build) in &mut self.0 {
             let mut waiters = build.other_waiters.iter().chain([&build.waiter]);
             if operation_ids.contains(operation_id) {
-                (build.renewed_at, build.is_abandoned) = (now, false);
+                (build.renewed_at, build.caller_state) = (now, CallerState::Waiting);
             } else if waiters.any(|waiter| waiter.connection == connection) {
-                build.is_abandoned = true;
+                build.caller_state = CallerState::Disconnected;
             }
         }
     }
@@ -101,7 +113,7 @@ impl KeyBuilds {
         builds.filter_map(|(id, build)| Some((*id, build.withheld_key.take()?))).collect()
     }
 
-    /// Returns whether a signer still waits for the build.
+    /// Returns whether a caller may still wait for the build.
     pub fn record_progress(
         &mut self,
         now: Duration,
@@ -110,22 +122,29 @@ impl KeyBuilds {
     ) -> bool {
         let Some(build) = self.0.get_mut(&operation_id) else { return false };
         build.percent_built = percent_built;
-        if now >= build.renewed_at + RENEWAL_TIMEOUT {
+        if build.caller_state == CallerState::Waiting && now >= build.renewed_at + RENEWAL_TIMEOUT {
+            build.caller_state = CallerState::Unknown;
+        }
+        let timeout = match build.caller_state {
+            CallerState::Disconnected => RENEWAL_TIMEOUT,
+            CallerState::Waiting | CallerState::Unknown => SILENCE_TIMEOUT,
+        };
+        if now >= build.renewed_at + timeout {
             tracing::info!(key = %build.spec.name, "cancelled a key creation that no caller waits for");
             return false;
         }
         true
     }
 
-    /// Withholds the `key` of an abandoned build.
+    /// Withholds `key` unless a caller is waiting.
     pub fn create_proposal(
         &mut self,
         operation_id: u128,
         key: Arc<GeneratedKey>,
     ) -> Option<KeyCreation> {
-        let KeyBuild { token_hash, spec, is_abandoned, withheld_key, .. } =
+        let KeyBuild { token_hash, spec, caller_state, withheld_key, .. } =
             self.0.get_mut(&operation_id)?;
-        if *is_abandoned {
+        if *caller_state != CallerState::Waiting {
             *withheld_key = Some(key);
             return None;
         }
@@ -158,6 +177,11 @@ mod tests {
 
     use super::*;
 
+    fn create_key() -> Arc<GeneratedKey> {
+        let [public_key, wrapped_seed, upload] = Default::default();
+        Arc::new(GeneratedKey { id: KeyId(1), public_key, wrapped_seed, upload })
+    }
+
     fn submit_request(builds: &mut KeyBuilds, now: Duration, sequence: u64) {
         let waiter = Waiter { connection: ConnectionId::default(), sequence };
         let spec = KeySpec {
@@ -184,11 +208,21 @@ mod tests {
     #[test]
     fn withholds_a_finished_key_until_a_caller_waits_for_it() {
         let (mut builds, now) = (KeyBuilds::default(), Duration::ZERO);
-        let [public_key, wrapped_seed, upload] = Default::default();
-        let key = Arc::new(GeneratedKey { id: KeyId(1), public_key, wrapped_seed, upload });
+        let key = create_key();
         submit_request(&mut builds, now, 1);
         builds.renew_builds(now, ConnectionId::default(), &[]);
         assert!(builds.create_proposal(7, key).is_none());
+        submit_request(&mut builds, now, 2);
+        let (operation_id, key) = builds.take_withheld_keys().remove(0);
+        assert!(builds.create_proposal(operation_id, key).is_some());
+    }
+
+    #[test]
+    fn keeps_the_build_of_a_frozen_signer_for_the_hedged_attempt() {
+        let (mut builds, now) = (KeyBuilds::default(), KEY_CREATION_HEDGE_TIME + NODE_TIMEOUT);
+        submit_request(&mut builds, Duration::ZERO, 1);
+        assert!(builds.record_progress(now, 7, 100));
+        assert!(builds.create_proposal(7, create_key()).is_none());
         submit_request(&mut builds, now, 2);
         let (operation_id, key) = builds.take_withheld_keys().remove(0);
         assert!(builds.create_proposal(operation_id, key).is_some());
@@ -200,6 +234,8 @@ mod tests {
         submit_request(&mut builds, Duration::ZERO, 1);
         builds.renew_builds(NODE_TIMEOUT, ConnectionId::default(), &[7]);
         assert!(builds.record_progress(RENEWAL_TIMEOUT, 7, 10));
+        assert!(!builds.clone().record_progress(NODE_TIMEOUT + SILENCE_TIMEOUT, 7, 20));
+        builds.renew_builds(RENEWAL_TIMEOUT, ConnectionId::default(), &[]);
         assert!(!builds.record_progress(2 * RENEWAL_TIMEOUT, 7, 20));
     }
 }
