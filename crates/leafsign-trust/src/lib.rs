@@ -23,7 +23,11 @@ use rustls::{
 };
 
 pub type Certificates = Vec<CertificateDer<'static>>;
-pub type CertificateObserver = fn(&ServerName<'_>, &CertificateDer<'_>);
+
+/// Receives each certificate that a configuration has verified.
+pub trait CertificateObserver: std::fmt::Debug + Send + Sync {
+    fn record_certificate(&self, host: &ServerName<'_>, certificate: &CertificateDer<'_>);
+}
 
 /// Which properties of a server's certificate are verified.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -70,7 +74,7 @@ pub fn create_config_builder(
     verification: Verification,
     provider: CryptoProvider,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
-    create_observed_builder(trusted_certificates, verification, provider, |_, _| {})
+    create_observed_builder(trusted_certificates, verification, provider, None)
 }
 
 /// Like [`create_config_builder`], and calls `on_verified` with each certificate that it has verified.
@@ -78,7 +82,7 @@ pub fn create_observed_builder(
     trusted_certificates: Certificates,
     verification: Verification,
     provider: CryptoProvider,
-    on_verified: CertificateObserver,
+    on_verified: Option<Box<dyn CertificateObserver>>,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let verifier =
         Verifier { on_verified, ..Verifier::new(trusted_certificates, verification, &provider) };
@@ -101,7 +105,7 @@ struct Verifier {
     trusted_certificates: Certificates,
     verification: Verification,
     algorithms: WebPkiSupportedAlgorithms,
-    on_verified: CertificateObserver,
+    on_verified: Option<Box<dyn CertificateObserver>>,
 }
 
 impl Verifier {
@@ -112,7 +116,7 @@ impl Verifier {
     ) -> Self {
         let roots = create_root_store(&trusted_certificates);
         let algorithms = provider.signature_verification_algorithms;
-        Self { roots, trusted_certificates, verification, algorithms, on_verified: |_, _| {} }
+        Self { roots, trusted_certificates, verification, algorithms, on_verified: None }
     }
 
     fn verify_chain(
@@ -184,7 +188,9 @@ impl ServerCertVerifier for Verifier {
         if self.verification == Verification::Full {
             self.verify_name(certificate, intermediates, server_name)?;
         }
-        (self.on_verified)(server_name, certificate);
+        if let Some(observer) = &self.on_verified {
+            observer.record_certificate(server_name, certificate);
+        }
         Ok(ServerCertVerified::assertion())
     }
 

@@ -27,6 +27,8 @@ use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
 use crate::object::BackendResult;
 
+const HTTPS_PORT: u16 = 443;
+
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Timeout {
     /// `REQUEST_TIMEOUT` for the whole request.
@@ -112,7 +114,7 @@ impl Connector {
             address_rotation: Arc::default(),
             uploader: Uploader::new(),
         };
-        service.create_client()?;
+        service.create_client(HTTPS_PORT)?;
         Ok(service)
     }
 }
@@ -121,12 +123,13 @@ impl Connector {
 impl HttpService for Service {
     /// Returns the response with its whole body.
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let create_client = || self.create_client().map_err(|error| describe_error(&*error));
+        let port = request.uri().port_u16().unwrap_or(HTTPS_PORT);
+        let create_client = || self.create_client(port).map_err(|error| describe_error(&*error));
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         // A copy makes the handshake, so that its delay or failure does not affect `request`.
         if request.method().is_safe()
             && self.timeout == Timeout::Request
-            && claim_certificate_check(host)
+            && claim_certificate_check(host, port)
             && let Ok(client) = create_client()
         {
             let copy = request.clone();
@@ -168,7 +171,7 @@ impl Service {
         }
     }
 
-    fn create_client(&self) -> BackendResult<reqwest::Client> {
+    fn create_client(&self, port: u16) -> BackendResult<reqwest::Client> {
         let mut certificates = self.certificates.clone();
         if let Some(path) = &self.ca_file {
             let result = leafsign_trust::load_certificates(Path::new(path));
@@ -179,7 +182,7 @@ impl Service {
                 true => Verification::None,
                 false => Verification::Full,
             };
-        let tls = create_config_builder(certificates, verification).with_no_client_auth();
+        let tls = create_config_builder(certificates, verification, port).with_no_client_auth();
         let get_option = |key| self.options.get_config_value(&key);
         // Compression would change the length and weaken the ETag.
         let mut builder = reqwest::Client::builder()

@@ -87,7 +87,7 @@ fn load_tls_config(database: &Database) -> Result<(SslMode, rustls::ClientConfig
         None => leafsign_trust::load_system_certificates()
             .map_err(|error| format!("{error}; set sslrootcert"))?,
     };
-    let builder = create_config_builder(certificates, verification);
+    let builder = create_config_builder(certificates, verification, database.port);
     let mut config = match (get_setting(database, "sslcert"), get_setting(database, "sslkey")) {
         (None, None) => builder.with_no_client_auth(),
         (Some(certificate_path), Some(key_path)) => {

@@ -63,7 +63,7 @@ impl DatabaseClient {
         let result = tokio::time::timeout(REQUEST_TIMEOUT, request(connection)).await;
         let value = result.map_err(|_| format!("timed out after {REQUEST_TIMEOUT:?}"))??;
         guard.keep_pool();
-        if claim_certificate_check(&self.database.host) {
+        if claim_certificate_check(&self.database.host, self.database.port) {
             let database = self.database.clone();
             tokio::spawn(async move { Connection::check_certificate(&database).await });
         }

@@ -177,8 +177,7 @@ fn register_stores(registry: &mut Registry, stores: &[StoreStatus]) {
     for (host, time) in leafsign_store::list_certificate_expiry_times() {
         expiry_times.get_or_create(&[("host", host)]).set(time);
     }
-    let help =
-        "Unix time at which the certificate of the latest handshake with a store's host expires";
+    let help = "Unix time at which the first of the current certificates of a store's host expires";
     registry.register("store_certificate_expiry_timestamp_seconds", help, expiry_times);
     registry.register("store_state", "1 for the state of the reservation store", states);
     registry.register("store_read_seconds", "Smoothed time of a read", read_times);

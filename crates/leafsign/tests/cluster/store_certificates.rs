@@ -9,6 +9,7 @@ use leafsign_testkit::postgres::PostgresServer;
 use crate::operations::read_metric;
 use crate::signing_fixture::create_builder;
 
+const SERIES: &str = r#"leafsign_store_certificate_expiry_timestamp_seconds{host="127.0.0.1"}"#;
 const ALTERNATIVE_NAMES: &str = "-addext subjectAltName=DNS:localhost,IP:127.0.0.1";
 
 /// Gives `server` a new self-signed certificate, with the `options` of `openssl req`.
@@ -50,8 +51,31 @@ fn store_certificate_metric_follows_an_early_renewal() {
     check_metric_after_renewals(365);
 }
 
+#[test]
+fn store_certificate_metric_has_the_earliest_expiry_of_a_host_s_ports() {
+    let servers = [365, 9, 365].map(|validity_days| {
+        let server = PostgresServer::start();
+        renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days {validity_days}"));
+        server.restart();
+        server
+    });
+    let urls = servers.iter().map(|server| server.create_store("store")).collect();
+    let cluster = create_builder().signer_count(1).reservation_stores(urls).start();
+    let max_expiry = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 10.0 * 86_400.0;
+    for replica in &cluster.ledgers {
+        wait_until(SERIES, || read_metric(replica, SERIES).filter(|expiry| *expiry < max_expiry));
+    }
+    // The samples span one periodic handshake with each server.
+    for _ in 0..70 {
+        for replica in &cluster.ledgers {
+            let expiry = wait_until(SERIES, || read_metric(replica, SERIES));
+            assert!(expiry < max_expiry, "{SERIES} of {} is {expiry}", replica.name);
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
 fn check_metric_after_renewals(first_validity_days: u32) {
-    const SERIES: &str = r#"leafsign_store_certificate_expiry_timestamp_seconds{host="127.0.0.1"}"#;
     let server = PostgresServer::start();
     renew_certificate(&server, &format!("{ALTERNATIVE_NAMES} -days {first_validity_days}"));
     server.restart();
