@@ -26,3 +26,15 @@ Such an entry has up to 11 more bytes, and the leader and each replica read thre
 **Cause.** After any failed check, the rest of an entry recorded no outcome but that of an applied change. The leader's speculative state still had the outcome, and answered a second copy with it in the next entry.
 
 **Fix.** Only a change that fails its own check drops the later outcomes of its entry. `refusal_by_a_leader_with_altered_counters_is_final` fails without that. It costs nothing.
+
+## A copy of a refused change was confirmed
+
+**Found by** a model's reading of the code, and shown in a unit test. It needs a fault in the leader's memory or code.
+
+**Cause.** A refusal dropped only the answers of its own entry. Until the leader had applied that entry, it answered a copy of the call with the success in its speculative state.
+
+**Fix.** The logged checksum also covers the IDs of the recent changes. A change that the speculative state refuses gets no outcome there either. Before cluster version 4, no checksum is logged.
+
+**Cost.** The checksum reads up to 1,024 more IDs; the time was not measured.
+
+**Tests.** `confirms_no_change_that_only_the_speculative_state_accepted` and `confirms_no_change_that_both_states_refused`.

@@ -99,11 +99,13 @@ impl LedgerState {
 
     /// Returns a checksum of what bounds each key's unspent leaves. It leaves out how the others
     /// divide into spent and skipped ones, which a speculative state does not know after a rebinding.
+    /// It includes the recent changes, so that no later entry confirms one that only the leader accepted.
     pub fn compute_counter_checksum(&self) -> u64 {
         let counters = self.keys.iter().flat_map(|key| {
             [key.leaves.get_remaining(), key.leaves.leased, key.leaves.skipped_by_refusal]
         });
-        counters.fold(0, |checksum: u64, counter| {
+        let operation_ids = self.recent_operations.iter().map(|(id, _)| (id ^ (id >> 64)) as u64);
+        counters.chain(operation_ids).fold(0, |checksum: u64, counter| {
             (checksum.rotate_left(23) ^ counter).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         })
     }

@@ -29,6 +29,8 @@ pub struct EntryBuilder {
     decision_bytes: usize,
     /// Whether `batch` has a [`Decision::CheckCounters`].
     has_counter_check: bool,
+    /// Shared by all decisions, so that a refused change gets no outcome, as in the applied state.
+    effects: Effects,
     /// The monotonic time of the last batch's clock.
     batch_opened_at: Duration,
 }
@@ -42,6 +44,7 @@ impl EntryBuilder {
             batch: None,
             decision_bytes: 0,
             has_counter_check: false,
+            effects: Effects::default(),
             batch_opened_at: now.monotonic,
         };
         builder.set_next_index(next_index);
@@ -91,7 +94,7 @@ impl EntryBuilder {
         self.decision_bytes += encode(&decision).len();
         self.get_batch().decisions.push(decision.clone());
         let result =
-            self.state.apply_decision(decision, &mut Records::Speculative, &mut Effects::default());
+            self.state.apply_decision(decision, &mut Records::Speculative, &mut self.effects);
         result.expect("a speculative state uses no storage");
     }
 

@@ -2,6 +2,7 @@
 
 mod late_copies;
 mod logins;
+mod refused_changes;
 mod size_limits;
 
 use std::collections::BTreeSet;
