@@ -257,6 +257,26 @@ fn failover_with_slow_stores_adds_only_their_latency() {
     }
 }
 
+/// The followers' heads commit an entry, and the records are written ahead, so no handover is needed.
+#[test]
+fn no_request_waits_for_the_leader_s_slow_links_to_all_stores() {
+    const DELAY_MS: u64 = 900;
+    run_settled(3, 0, |world| {
+        let stores = Vec::from_iter(list_replicas(world).into_iter().map(get_head_store));
+        let (leader, normal_latency_ms) =
+            (rank_replicas(world)[0], measure_max_latency(world, 3000)?);
+        for _ in 0..30 {
+            cut_links(world, vec![leader], stores.clone(), Cut::Hold, DELAY_MS);
+            let latency_ms = measure_max_latency(world, DELAY_MS)?;
+            assert!(
+                latency_ms < DELAY_MS / 2,
+                "latency_ms rose from {normal_latency_ms} to {latency_ms}"
+            );
+        }
+        Ok(())
+    });
+}
+
 /// Nothing commits without the leader's acknowledgement, so no follower stays ready.
 #[test]
 fn stalled_leader_hands_over_beside_a_restarted_follower() {
