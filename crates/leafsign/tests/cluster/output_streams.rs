@@ -111,6 +111,7 @@ fn writes_to_a_directory_that_it_cannot_read() {
 
 #[test]
 #[cfg(target_os = "linux")]
+#[ignore = "needs root, for chown"]
 fn sign_spends_no_leaf_on_another_user_s_output_in_a_sticky_directory() {
     let fixture = Fixture::start("h5w4");
     fixture
