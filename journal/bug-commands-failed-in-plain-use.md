@@ -13,6 +13,7 @@ Found by model-made tests of the clients, the signers and the operator's tools, 
 | A model-made test of that fix found no `error` or `code` in a failed `cluster status` or `bench`. | They printed their usual report. | The report gets both fields. | `stays_sealed_after_a_full_restart_until_nothing_lost` |
 | After Ctrl-C during its first run, `dev --data-dir` never started again, or lacked the key `demo`. It also refused its own stores in another order. | Only `dev.toml` told whether the ledger was bootstrapped. | It also asks the replicas, creates `demo` if there is no key, and compares the stores as sets. | `dev_finishes_an_interrupted_first_run_with_its_stores_in_any_order` |
 | The examples got 404 if an endpoint ended in `/`. | They appended the path to it. | They remove the slash. | `examples_accept_a_line_ending_and_a_trailing_slash_and_print_no_token` |
+| A replaced output of mode 0600 became 0644. | The new file's mode came from the umask alone. | The old mode limits it too. Its owner is still the caller, so root's replacement of a user's private file is root's alone. | `replacing_an_output_does_not_widen_its_mode` |
 | `verify` refused a PEM key with blank lines. | The parser took the lines before the first blank one for headers. | Blank lines are removed first. | `reads_pem_with_blank_lines` |
 
 ## `sign` spent a leaf on an output that it could not replace

@@ -66,7 +66,7 @@ impl OutputFile {
             Destination::StandardOutput => (Box::new(StandardOutput), None),
             Destination::Stream => (Box::new(File::options().append(true).open(path)?), None),
             Destination::File(target) => {
-                let file = create_temporary_file(get_parent_directory(&target))?;
+                let file = create_temporary_file(&target)?;
                 (Box::new(file.as_file().try_clone()?), Some((file, target)))
             }
         };
@@ -120,7 +120,7 @@ pub fn check_outputs<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::R
             }
             if checked_directories.insert(directory.to_owned()) {
                 // A full disk still accepts an empty file.
-                create_temporary_file(directory)?.as_file().write_all(&[0])?;
+                create_temporary_file(&target)?.as_file().write_all(&[0])?;
             }
             std::io::Result::Ok(())
         }
@@ -174,14 +174,27 @@ fn find_destination(path: &Path) -> std::io::Result<Destination> {
     }
 }
 
-fn create_temporary_file(directory: &Path) -> std::io::Result<NamedTempFile> {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix(".leafsign-").permissions(Permissions::from_mode(0o666));
-    // The library's message names the temporary file instead of the directory.
-    builder.tempfile_in(directory).map_err(|error| {
-        let cause = directory.metadata().err().unwrap_or(error.kind().into());
-        std::io::Error::new(error.kind(), format!("directory {}: {cause}", directory.display()))
-    })
+/// Creates the file that will replace `target`. Its mode grants other users no access that the umask
+/// or the mode of an existing `target` denies them.
+fn create_temporary_file(target: &Path) -> std::io::Result<NamedTempFile> {
+    let directory = get_parent_directory(target);
+    let create_file = |mode: u32| {
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(".leafsign-").permissions(Permissions::from_mode(0o600 | (mode & 0o066)));
+        // The library's message names the temporary file instead of the directory.
+        builder.tempfile_in(directory).map_err(|error| {
+            let cause = directory.metadata().err().unwrap_or(error.kind().into());
+            std::io::Error::new(error.kind(), format!("directory {}: {cause}", directory.display()))
+        })
+    };
+    let Ok(metadata) = target.metadata() else { return create_file(0o666) };
+    let file = create_file(metadata.mode())?;
+    if file.as_file().metadata()?.gid() == metadata.gid() {
+        return Ok(file);
+    }
+    // With another group, only the permissions that every user had are safe.
+    let common_bits = metadata.mode() & (metadata.mode() >> 3) & 0o7;
+    create_file((common_bits << 3) | common_bits)
 }
 
 fn format_write_error(path: &Path) -> String {

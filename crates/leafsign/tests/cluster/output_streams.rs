@@ -137,6 +137,22 @@ fn exits_without_the_destructors_that_race_with_running_threads() {
 }
 
 #[test]
+fn replacing_an_output_does_not_widen_its_mode() {
+    let fixture = Fixture::start("h5w4");
+    for command in ["audit export", "key public key", "sign --key key a"] {
+        for (install_options, expected_mode) in
+            [("600", "600"), ("640", "640"), ("777", "644"), ("640 -g 65534", "600")]
+        {
+            let actual_mode = fixture.run_shell(&format!(
+                "umask 022; echo a > a; install -m {install_options} /dev/null output
+                leafsign {command} --output output >&2; test -s output; stat -c %a output"
+            ));
+            assert_eq!(actual_mode.trim(), expected_mode, "{command}");
+        }
+    }
+}
+
+#[test]
 fn errors_do_not_quote_a_token_that_is_passed_as_another_argument() {
     let fixture = Fixture::start("h5w4");
     let token = fixture.load_config().token;
