@@ -79,10 +79,11 @@ impl World {
     /// unreachable. A partition alone never causes one.
     pub(super) fn check_seal_has_cause(&mut self) -> Result<(), Violation> {
         let causes = self.checker.causes;
-        // A restarted replica also needs a head that a failed store may hold (H10).
+        // A new incarnation also needs a head that a failed store may hold (H10).
         self.may_have_lost_majority |= self.is_awaiting_confirmation()
             && self.now_ms < self.store_failure_until_ms
-            && self.replicas.values().any(|replica| replica.truth.may_lack_vote);
+            && (self.replicas.values().any(|replica| replica.truth.may_lack_vote)
+                || self.checker.stores.has_proxied_head());
         let is_cold = self.find_seal().is_some()
             || self
                 .checker

@@ -28,6 +28,8 @@ pub struct StoreContents {
     latest_heads: BTreeMap<ReplicaId, Head>,
     /// When a slot last lost its head or got a new ID, until it serves with the one that it has now.
     lost_heads: BTreeMap<Slot, u64>,
+    /// When a slot's head last took a proxy write, which begins an incarnation (H9), until it serves again.
+    proxied_heads: BTreeMap<Slot, u64>,
     /// The slots whose head is released and not accepted yet, with the two stores that it needs.
     released_slots: BTreeMap<Slot, [usize; 2]>,
     /// Until when the requests of a slot to a store may fail.
@@ -97,8 +99,17 @@ impl StoreContents {
         self.lost_heads.contains_key(&slot)
     }
 
+    pub fn record_proxy_write(&mut self, now_ms: u64, slot: Slot) {
+        self.proxied_heads.insert(slot, now_ms);
+    }
+
+    pub fn has_proxied_head(&self) -> bool {
+        !self.proxied_heads.is_empty()
+    }
+
     /// Call it when the replica `id` is ready, and has applied an entry that was logged at `logged_at_ms`.
     pub fn record_promotion(&mut self, id: ReplicaId, logged_at_ms: u64) {
+        self.proxied_heads.retain(|slot, time_ms| *slot != id.slot || *time_ms >= logged_at_ms);
         let is_later = self.lost_heads.get(&id.slot).is_some_and(|lost_ms| *lost_ms < logged_at_ms);
         if is_later && self.heads.values().any(|head| head.id == id) {
             self.lost_heads.remove(&id.slot);
