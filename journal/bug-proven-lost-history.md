@@ -70,13 +70,14 @@ A bounded record evicts old ranges, and release 0.3.0 removes the lineage when i
 
 The terms themselves show that a range is missing: a restart raises the term by more than 32, and a cold start changes the epoch. A restore now covers no position before such a step if the lineage lacks its range, but has a later one.
 Each leader also writes the ranges of the earlier elections in its log, whose leaders may have failed before their write.
+Every cold start writes one too: without it, simulator seed 1562 sealed after two restores of data from release 0.2.0.
 
 Rejected: covering only the ballots whose end a range records. If all replicas stop during a failover, the signers' marks would seal the restored ledger, with intact stores.
 Applying the rule after the last range too was tried, and sealed `reports_the_loss_of_a_record_and_its_index_until_a_restore`, in which no store goes back. A restart whose leader wrote no record leaves
 the same stores with or without a rollback before it. That case is open, as `known_issue_passes_no_position_before_an_unrecorded_restart`; a range in each head could close it.
 
 `seals_after_restarts_have_evicted_the_range_of_the_rollback` fails without the fix. The cost: a node that was offline since before such a step seals a ledger that is restored from still older data, even if no store went back.
-A refill of the stores is such a step, and so are more than 32 failovers without a range.
+More than 32 failovers without a range count as such a step.
 
 ## Cost
 

@@ -26,8 +26,8 @@ pub struct Lineage {
 pub struct SkippedRange {
     pub ballot: Ballot,
     pub previous: LogPosition,
-    /// A skip by time expects other histories in its range. Otherwise intact heads rule them out.
-    pub is_time_skip: bool,
+    /// False if intact heads rule out any commit in the range. A skip by time, for example, expects some.
+    pub allows_other_histories: bool,
 }
 
 impl SkippedRange {
@@ -63,7 +63,7 @@ impl Lineage {
 
     /// Returns the range by which a committed entry at `position` proves a rollback of the stores.
     pub fn find_contradiction(&self, position: LogPosition) -> Option<SkippedRange> {
-        let mut ranges = self.ranges.iter().copied().filter(|range| !range.is_time_skip);
+        let mut ranges = self.ranges.iter().copied().filter(|range| !range.allows_other_histories);
         ranges.find(|range| range.previous < position && position.ballot() < range.ballot)
     }
 
@@ -116,7 +116,7 @@ mod tests {
 
     fn create_range(previous: (u8, u64), number: u8) -> SkippedRange {
         let ballot = create_position((number, 0)).ballot();
-        SkippedRange { ballot, previous: create_position(previous), is_time_skip: false }
+        SkippedRange { ballot, previous: create_position(previous), allows_other_histories: false }
     }
 
     #[test]
@@ -153,7 +153,7 @@ mod tests {
                 highest.term.number += term_step;
                 highest.index += 10;
                 let ballot = highest.ballot();
-                lineage.add_range(SkippedRange { ballot, previous, is_time_skip: false });
+                lineage.add_range(SkippedRange { ballot, previous, allows_other_histories: false });
             }
             let mut erased_lineage = Lineage::default();
             erased_lineage.add_range(*lineage.ranges.last().unwrap());

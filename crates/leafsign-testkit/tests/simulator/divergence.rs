@@ -394,3 +394,23 @@ fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
     let is_sealed = is_sealed_after_two_histories(|world| revert_memory(world, 60_000));
     assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }
+
+#[test]
+fn restore_covers_a_mark_from_before_a_refill() {
+    let seal = run_to_result(|world| {
+        take_backup(world)?;
+        kill(world, vec![WITNESS], 100);
+        keep_signing(world, 2000)?;
+        let return_ms = world.now_ms + 60_000;
+        kill(world, vec![WITNESS], 60_000);
+        world.inject_fault(Fault::EraseDisks(world.list_stores()));
+        crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
+        world.run_for(3000)?;
+        kill(world, list_replicas(world), 100);
+        world.run_for(3000)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        world.run_for(return_ms + 5000 - world.now_ms)?;
+        Ok(world.find_seal().map(str::to_owned))
+    });
+    assert_eq!(seal, None);
+}

@@ -23,7 +23,7 @@ fn run_in_each_step(scenario: Scenario) {
     assert!(violations.is_empty(), "{violations:#?}");
 }
 
-fn refill_stores(world: &mut World) -> Outcome<Result<OperatorReply, OperatorError>> {
+pub fn refill_stores(world: &mut World) -> Outcome<Result<OperatorReply, OperatorError>> {
     world.run_for(8000)?;
     let request =
         OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };

@@ -387,7 +387,7 @@ fn list_election_ranges(log: &Log) -> impl Iterator<Item = SkippedRange> {
         let ballot = entry.mark.position.ballot();
         let previous = log.get_mark_before(entry.mark.position.index)?.position;
         (previous.ballot() != ballot && previous.term.epoch == ballot.term.epoch)
-            .then_some(SkippedRange { ballot, previous, is_time_skip: false })
+            .then_some(SkippedRange { ballot, previous, allows_other_histories: false })
     })
 }
 

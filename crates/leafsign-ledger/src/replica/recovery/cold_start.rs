@@ -399,25 +399,28 @@ impl ColdStart {
         !voters.iter().all(|id| claim.has_head(*id)) && voters.iter().any(is_awaited)
     }
 
-    /// Returns the positions that no history of these stores can reach, now that a restore has claimed
-    /// their heads. Any other cold start can commit entries beyond the heads.
+    /// Returns the positions that the new epoch skips, now that the heads are claimed. Only a restore
+    /// rules out commits in them, since any other cold start can commit entries beyond the heads.
     fn find_skipped_range(
         &self,
         attempt: &Attempt,
         context: &ColdStartContext<'_>,
         claim: &Claim,
     ) -> Option<SkippedRange> {
-        let kept = attempt.kept.as_ref().filter(|_| attempt.recovery.is_restore())?;
+        let kept = attempt.kept.as_ref()?;
         let origin = Some(claim.record.origin);
         let stores = self.stores.create_report(context.objects, origin, 0, Some(claim));
         let is_time_skip = claim.record.lost_epoch == Some(claim.get_epoch());
-        let highest = match is_time_skip {
-            true => stores.find_highest_mark(),
-            false if kept.state.header.has_heads() => Some(stores.find_covered_position()?),
-            false => return None,
-        };
+        let trusts_heads =
+            attempt.recovery.is_restore() && !is_time_skip && kept.state.header.has_heads();
+        let covered_position = stores.find_covered_position().filter(|_| trusts_heads);
+        let highest = covered_position.or(stores.find_highest_mark());
         let previous = highest.max(kept.get_last_mark().map(|mark| mark.position))?;
-        Some(SkippedRange { ballot: claim.vote, previous, is_time_skip })
+        Some(SkippedRange {
+            ballot: claim.vote,
+            previous,
+            allows_other_histories: covered_position.is_none(),
+        })
     }
 
     fn plan_attempt(
