@@ -60,6 +60,9 @@ Only known messages for an absent server, bucket or database count as a loss, so
 An option for every unreachable store was rejected, since `--stores-lost` asserts just that. A forced move has no such check: it commits through the old stores of most heads, with their configured URLs.
 The `retirement` model has the URLs of the log, the backup and each record, and a mutant for each rule. The cold start waits for one failed request to each unreachable store, up to 5 s.
 
+A model-made test of that fix reused 369 leaves. After a refill on other stores, it restored a backup from before the change of credentials. The log and the records kept one URL per store, so the backup's revoked URL replaced the working one.
+Neither is always the later, so both now keep every URL of a store until it is retired. Each denied URL costs one request per 5 s until then. The model has the property `CURRENT_URLS_SURVIVE`, and the test is `restore_of_an_older_backup_keeps_the_recorded_urls_of_unretired_stores`.
+
 The expected failure required a retirement without valid credentials, which no node can do. `restore_retires_stores_whose_credentials_changed_after_the_backup` requires the refusal, and then the retirement with the supplied URLs.
 The simulator's stores now deny revoked credentials, as real ones do, and no longer ignore them. `recovery_on_other_stores_needs_the_current_urls_of_the_old_ones` runs the commands on MinIO.
 

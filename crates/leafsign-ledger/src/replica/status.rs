@@ -33,8 +33,10 @@ impl Replica {
             own.find_owned_head().and_then(|head| head.mark).filter(|_| self.raft.is_confirmed());
         let mut head = self.stores.get_head_status();
         head.has_other_configuration &= !self.has_outdated_placement();
-        let unretired_stores = (self.summary.store_commands.unretired_urls.iter())
-            .map(|url| self.stores.describe_unretired_store(url, own.role == Role::Leader));
+        let unretired_stores = self.stores.describe_unretired_stores(
+            &self.summary.store_commands.unretired_urls,
+            own.role == Role::Leader,
+        );
         ReplicaStatus {
             id: own.disk.id,
             role: own.role,
@@ -74,7 +76,7 @@ impl Replica {
             )),
             ledger_time_ms: Appended(Some(self.summary.header.get_call_time_ms())),
             unindexed_archive_offset: Appended(self.scrub.get_unindexed_offset()),
-            unretired_stores: Appended(unretired_stores.collect()),
+            unretired_stores: Appended(unretired_stores),
         }
     }
 

@@ -1,5 +1,6 @@
 //! This replica's view of the stores that its log names: its head, and the records.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -338,8 +339,22 @@ impl Stores {
         self.records.list_stores().map(describe_store).collect()
     }
 
+    /// Describes each store of `logged_urls` once, by a URL that it has not denied if there is one.
+    pub fn describe_unretired_stores(
+        &self,
+        logged_urls: &[String],
+        is_leader: bool,
+    ) -> Vec<UnretiredStore> {
+        let describe_store = |url: &String| self.describe_unretired_store(url, is_leader);
+        let mut stores = Vec::from_iter(logged_urls.iter().map(describe_store));
+        stores.sort_by_key(|store| store.is_denied);
+        let mut store_ids = BTreeSet::new();
+        stores.retain(|store| store_ids.insert(compute_store_id(&store.url)));
+        stores
+    }
+
     /// Only a leader has a current observation of the store at `logged_url`.
-    pub fn describe_unretired_store(&self, logged_url: &str, is_leader: bool) -> UnretiredStore {
+    fn describe_unretired_store(&self, logged_url: &str, is_leader: bool) -> UnretiredStore {
         let url = resolve_url(logged_url, &self.configured.record_urls);
         let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
         let object = self.objects.find_object(&address).filter(|_| is_leader);

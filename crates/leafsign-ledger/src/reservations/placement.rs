@@ -1,6 +1,8 @@
 //! Which stores hold a ledger's record and heads. The log says so; a configuration file only tells
 //! an empty replica and a cold start.
 
+use std::collections::BTreeSet;
+
 use leafsign_protocol::{Epoch, Slot};
 use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
@@ -46,7 +48,8 @@ pub enum MoveStep {
 pub struct StoreCommandState {
     /// A command names this count, so a copy of an answered one is refused.
     pub answered_count: u64,
-    /// The stores that a history has left, and whose record does not say so yet.
+    /// The stores that a history has left, and whose record does not say so yet. A store can have
+    /// several URLs, since a restored log cannot tell which credentials are current.
     pub unretired_urls: Vec<String>,
 }
 
@@ -72,8 +75,9 @@ impl StoreCommandState {
 
     /// Removes duplicates, and the stores in which `layout` has its records.
     pub fn enter_stores(&mut self, layout: &StoreLayout) {
-        let mut store_ids = compute_store_ids(&layout.record_urls);
-        self.unretired_urls.retain(|url| store_ids.insert(compute_store_id(url)));
+        let (store_ids, mut urls) = (compute_store_ids(&layout.record_urls), BTreeSet::new());
+        self.unretired_urls
+            .retain(|url| !store_ids.contains(&compute_store_id(url)) && urls.insert(url.clone()));
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each part ends with an HMAC of everything before, so release 0.2.0, which reads the header alone,
 //! names the version that it does not support. Its format 1 has only ceilings after the header.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use aws_lc_rs::hmac;
 use bytes::Bytes;
@@ -136,15 +136,21 @@ impl Record {
 
     /// Adds the stores that `replaced` names to `known_urls`, except for `retired_ids`. Every write
     /// needs this, since `replaced` may be the only object that names a store.
+    ///
+    /// Only the URLs of this record's own set replace earlier ones, since only those are known to work.
     pub fn merge_urls(&mut self, replaced: &Self, retired_ids: &BTreeSet<u64>) {
         if self.is_format_1 {
             return self.known_urls.clear();
         }
         let create_entry = |url: &String| (compute_store_id(url), url.clone());
-        let mut urls = BTreeMap::from_iter(replaced.list_urls().map(create_entry));
-        urls.retain(|id, _| replaced.origin == self.origin && !retired_ids.contains(id));
-        urls.extend(self.list_urls().map(create_entry));
-        self.known_urls = urls.into_values().collect();
+        let own_urls = BTreeSet::from_iter(self.list_urls().map(create_entry));
+        let is_replaced =
+            |id| self.store_ids.contains(&id) && own_urls.iter().any(|(own_id, _)| *own_id == id);
+        let mut urls = BTreeSet::from_iter(replaced.list_urls().map(create_entry));
+        urls.retain(|(id, _)| {
+            replaced.origin == self.origin && !retired_ids.contains(id) && !is_replaced(*id)
+        });
+        self.known_urls = urls.union(&own_urls).map(|(_, url)| url.clone()).collect();
     }
 
     /// Raises each ceiling to at least that in `keys`, keeps all other keys, and returns whether

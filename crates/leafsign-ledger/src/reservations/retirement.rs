@@ -60,7 +60,7 @@ impl Retirement {
         &self.retired_ids
     }
 
-    /// Returns the stores that the record in `object` names, unless they are in use, retired or in `logged_urls`.
+    /// Returns the URLs in the record in `object` that `logged_urls` lacks, unless their stores are in use or retired.
     pub fn list_unlogged_urls(
         &self,
         object: Option<&Object>,
@@ -71,11 +71,12 @@ impl Retirement {
             _ => return Vec::new(),
         };
         let destination = placement.pending_move.iter().flat_map(|it| &it.destination.record_urls);
-        let known_urls = logged_urls.iter().chain(&placement.layout.record_urls).chain(destination);
+        let used_urls = placement.layout.record_urls.iter().chain(destination);
+        let known_urls = logged_urls.iter().chain(used_urls.clone());
         let is_unknown = |url: &&String| {
             let store_id = compute_store_id(url);
             !self.retired_ids.contains(&store_id)
-                && known_urls.clone().all(|known| compute_store_id(known) != store_id)
+                && used_urls.clone().all(|used| compute_store_id(used) != store_id)
         };
         // Every step of a leader calls this, so equal URLs are not hashed.
         let urls = stored.list_urls().filter(|url| known_urls.clone().all(|known| known != *url));

@@ -10,6 +10,7 @@ use super::{Model, Protocol, list_bits};
 
 pub const NAMED_STORES_RETIRE: &str = "S9: an idle leader has retired every store that was named";
 pub const RESTORE_HAS_ACCESS: &str = "S9: the retirement after a restore needs no further URL";
+pub const CURRENT_URLS_SURVIVE: &str = "S9: a leader finds each current URL that its records had";
 
 /// Like every set of stores here, each is a bit set.
 const STORE_SETS: [u8; 4] = [0b0001, 0b0010, 0b0100, 0b1001];
@@ -43,6 +44,10 @@ pub enum Mutant {
     ChecksOnlyLoggedUrls,
     /// The operator cannot replace a logged URL while the ledger serves.
     KeepsLoggedUrls,
+    /// A write replaces an unretired store's recorded URLs with the logged ones.
+    ReplacesRecordedUrls,
+    /// The leader ignores the recorded URLs of a store that its log names.
+    IgnoresOtherUrls,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -56,6 +61,8 @@ pub enum Action {
     Restore {
         stores: u8,
     },
+    /// On the intact stores in use. It reads no other store.
+    RestoreInPlace,
     EmptyStore {
         store: usize,
     },
@@ -82,8 +89,10 @@ struct Record {
     stores: u8,
     generation: u8,
     named_stores: u8,
-    /// Those of `named_stores` whose URL is outdated.
+    /// Those of `named_stores` of which every URL is outdated.
     outdated_urls: u8,
+    /// For the checker only: the unretired stores of which a writer has known a URL that is still current.
+    known_urls: u8,
     /// For the checker only: every store that a writer of this record has known.
     known_stores: u8,
 }
@@ -93,7 +102,7 @@ struct Log {
     stores: u8,
     generation: u8,
     unretired_stores: u8,
-    /// Those of `stores` and `unretired_stores` whose URL is outdated.
+    /// Those of `stores` and `unretired_stores` of which every URL is outdated.
     outdated_urls: u8,
 }
 
@@ -127,6 +136,10 @@ impl Protocol for State {
         actions.push(Action::WriteRecords);
         actions.extend(self.list_retirement_actions(model));
         actions.extend((self.remaining.backups > 0).then_some(Action::TakeBackup));
+        // Without an outdated URL, it equals `Restore`.
+        if self.remaining.restores > 0 && model.config.credential_changes > 0 {
+            actions.push(Action::RestoreInPlace);
+        }
         for stores in STORE_SETS {
             actions.extend((self.remaining.restores > 0).then_some(Action::Restore { stores }));
             if self.remaining.moves > 0
@@ -161,23 +174,16 @@ impl Protocol for State {
                 }
                 self.enter_stores(model, stores, self.log.generation + 1);
             }
-            Action::Restore { stores } => {
-                self.remaining.restores -= 1;
-                self.log = self.backup;
-                self.log.unretired_stores |= self.log.stores;
-                self.is_restored = true;
-                self.replace_denied_urls(model, stores);
-                let valid_records = self.list_records(stores).filter(|it| it.stores == stores);
-                let generation = valid_records.map(|it| it.generation).max();
-                self.enter_stores(model, stores, generation.unwrap_or(self.time + 1));
-            }
+            Action::Restore { stores } => self.restore_backup(model, stores, true),
+            Action::RestoreInPlace => self.restore_backup(model, self.log.stores, false),
             Action::EmptyStore { store } => {
                 self.remaining.emptied_stores -= 1;
                 self.records[store] = None;
             }
             Action::LogNames { store } => {
-                let stores = self.find_unlogged_stores(store);
+                let stores = self.find_unlogged_stores(model, store);
                 self.log.unretired_stores |= stores;
+                self.log.outdated_urls &= !stores;
                 self.log.outdated_urls |=
                     stores & self.records[store].unwrap_or_default().outdated_urls;
             }
@@ -199,6 +205,7 @@ impl Protocol for State {
                 }
                 for record in self.records.iter_mut().flatten() {
                     record.outdated_urls |= record.named_stores & 1 << store;
+                    record.known_urls &= !(1 << store);
                 }
             }
             Action::LogCurrentUrl { store } => self.log.outdated_urls &= !(1 << store),
@@ -211,6 +218,13 @@ impl Protocol for State {
                 let left_stores = state.find_known_stores() & !state.log.stores;
                 state.list_retirement_actions(model).next().is_some()
                     || state.list_records(left_stores).all(|record| record.stores == 0)
+            }),
+            Property::always(CURRENT_URLS_SURVIVE, |model, state: &Self| {
+                let outdated_urls = state.log.outdated_urls & state.log.unretired_stores;
+                list_bits(state.log.stores).all(|store| {
+                    let known_urls = state.records[store].unwrap_or_default().known_urls;
+                    outdated_urls & known_urls & !state.find_unlogged_stores(model, store) == 0
+                })
             }),
             Property::always(RESTORE_HAS_ACCESS, |_, state: &Self| {
                 !state.is_restored || state.log.outdated_urls == 0
@@ -234,11 +248,24 @@ impl State {
                     stores >> store & 1 == 1 || !model.has_mutant(Mutant::KeepsLoggedUrls);
                 return can_replace.then_some(Action::LogCurrentUrl { store });
             }
-            match self.find_unlogged_stores(store) {
+            match self.find_unlogged_stores(model, store) {
                 0 => (stores >> store & 1 == 0).then_some(Action::RetireRecord { store }),
                 _ => Some(Action::LogNames { store }),
             }
         })
+    }
+
+    fn restore_backup(&mut self, model: &RetirementModel, stores: u8, checks_denials: bool) {
+        self.remaining.restores -= 1;
+        self.log = self.backup;
+        self.log.unretired_stores |= self.log.stores;
+        self.is_restored = checks_denials;
+        if checks_denials {
+            self.replace_denied_urls(model, stores);
+        }
+        let valid_records = self.list_records(stores).filter(|it| it.stores == stores);
+        let generation = valid_records.map(|it| it.generation).max();
+        self.enter_stores(model, stores, generation.unwrap_or(self.time + 1));
     }
 
     /// Repeats a restore on `stores` with an `--old-store` for each store that its refusal names.
@@ -256,9 +283,15 @@ impl State {
         }
     }
 
-    fn find_unlogged_stores(&self, store: usize) -> u8 {
+    /// Returns the stores of which the record in `store` has a name, or a current URL, that the log lacks.
+    fn find_unlogged_stores(&self, model: &RetirementModel, store: usize) -> u8 {
         let handled_stores = self.log.stores | self.log.unretired_stores | self.retired_stores;
-        self.records[store].map_or(0, |record| record.named_stores & !handled_stores)
+        let outdated_urls = match model.has_mutant(Mutant::IgnoresOtherUrls) {
+            true => 0,
+            false => self.log.outdated_urls & self.log.unretired_stores,
+        };
+        let record = self.records[store].unwrap_or_default();
+        record.named_stores & (!handled_stores | outdated_urls & !record.outdated_urls)
     }
 
     /// Returns the transitive closure of `known_stores`, from the stores in the log.
@@ -294,9 +327,19 @@ impl State {
             | omit_for(Mutant::DropsReplacedNames, stored.named_stores & kept_stores);
         let known_stores = log.stores | log.unretired_stores | stored.known_stores & kept_stores;
         let generation = log.generation.max(stored.generation);
-        let outdated_urls = named_stores
-            & (log.outdated_urls | stored.outdated_urls & !(log.stores | log.unretired_stores));
-        self.records[store] =
-            Some(Record { stores, generation, named_stores, outdated_urls, known_stores });
+        let logged_urls = (log.stores | log.unretired_stores) & !log.outdated_urls;
+        let merged_stores = !(log.stores | log.unretired_stores)
+            | omit_for(Mutant::ReplacesRecordedUrls, log.unretired_stores);
+        let recorded_urls = stored.named_stores & !stored.outdated_urls & merged_stores;
+        let outdated_urls = named_stores & !(logged_urls | recorded_urls);
+        let known_urls = (logged_urls | stored.known_urls & kept_stores) & !log.stores;
+        self.records[store] = Some(Record {
+            stores,
+            generation,
+            named_stores,
+            outdated_urls,
+            known_urls,
+            known_stores,
+        });
     }
 }

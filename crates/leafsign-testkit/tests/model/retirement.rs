@@ -1,6 +1,6 @@
 use leafsign_testkit::model::retirement::Mutant::*;
 use leafsign_testkit::model::retirement::{
-    Bounds, NAMED_STORES_RETIRE, RESTORE_HAS_ACCESS, RetirementModel,
+    Bounds, CURRENT_URLS_SURVIVE, NAMED_STORES_RETIRE, RESTORE_HAS_ACCESS, RetirementModel,
 };
 
 use crate::define_model_tests;
@@ -21,5 +21,7 @@ define_model_tests! {
         catches_ignored_denials: (CREDENTIALS, IgnoresDenials) => RESTORE_HAS_ACCESS,
         catches_unchecked_recorded_urls: (CREDENTIALS, ChecksOnlyLoggedUrls) => RESTORE_HAS_ACCESS,
         catches_kept_logged_urls: (CREDENTIALS, KeepsLoggedUrls) => NAMED_STORES_RETIRE,
+        catches_replaced_recorded_urls: (CREDENTIALS, ReplacesRecordedUrls) => CURRENT_URLS_SURVIVE,
+        catches_ignored_other_urls: (CREDENTIALS, IgnoresOtherUrls) => CURRENT_URLS_SURVIVE,
     ]
 }

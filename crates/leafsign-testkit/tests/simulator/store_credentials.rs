@@ -85,21 +85,46 @@ fn restore_retires_stores_whose_credentials_changed_before_the_backup() {
     });
 }
 
+fn refill_after_credentials_change(world: &mut World) -> Outcome {
+    change_credentials(world)?;
+    isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
+    world.configure_stores(2);
+    kill(world, list_replicas(world), 0);
+    world.run_for(8000)?;
+    let request =
+        OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
+    world.call_coordinator(request)?.1.expect("the disks are intact");
+    world.run_for(8000)
+}
+
+fn assert_returning_stores_are_retired(world: &mut World) -> Outcome {
+    world.end_faults();
+    assert!(world.run_until(15_000, are_first_stores_retired)?, "a store is not retired");
+    keep_signing(world, 2000)
+}
+
 #[test]
 fn refill_retires_stores_whose_credentials_changed() {
     assert_passes(&create_settings(), |world| {
-        change_credentials(world)?;
+        refill_after_credentials_change(world)?;
+        assert_returning_stores_are_retired(world)
+    });
+}
+
+#[test]
+fn restore_of_an_older_backup_keeps_the_recorded_urls_of_unretired_stores() {
+    assert_passes(&create_settings(), |world| {
+        refill_after_credentials_change(world)?;
+        restore_backup(world, 2, 0)?;
         isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
-        world.configure_stores(2);
-        kill(world, list_replicas(world), 0);
-        world.run_for(8000)?;
-        let request =
-            OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
-        world.call_coordinator(request)?.1.expect("the disks are intact");
-        world.run_for(8000)?;
-        world.end_faults();
-        assert!(world.run_until(15_000, are_first_stores_retired)?, "a store is not retired");
-        keep_signing(world, 2000)
+        recover_restored(world)?;
+        keep_signing(world, 8000)?;
+        for status in world.list_statuses() {
+            assert_eq!(status.unretired_stores.0.len(), 3, "{:?}", status.unretired_stores);
+        }
+        assert_returning_stores_are_retired(world)?;
+        assert!(world.list_statuses().all(|status| status.unretired_stores.0.is_empty()));
+        Ok(())
     });
 }
 

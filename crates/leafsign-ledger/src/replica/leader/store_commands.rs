@@ -164,15 +164,18 @@ impl StoreCommands {
         let (ballot, lost_epoch) = (context.raft.get_vote(), header.stores_lost_epoch);
         let applied = RetirementContext { placement, origin, ballot, lost_epoch, logged_urls };
         let mut is_settled = true;
-        for logged_url in logged_urls {
-            let url = resolve_url(logged_url, &context.config.reservation_stores);
+        let resolve = |url| resolve_url(url, &context.config.reservation_stores);
+        for url in BTreeSet::from_iter(logged_urls.iter().map(String::as_str).map(resolve)) {
             let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
             let object = objects.find_object(&address);
             let urls = retirement.list_unlogged_urls(object, applied);
             if !urls.is_empty() {
                 unlogged_urls.extend(urls);
             } else if retirement.retire_record(now, objects, url, applied) {
-                update_state(entry, |state| state.unretired_urls.retain(|url| url != logged_url));
+                let store_id = compute_store_id(url);
+                update_state(entry, |state| {
+                    state.unretired_urls.retain(|url| compute_store_id(url) != store_id)
+                });
             } else {
                 is_settled &= retirement.has_failed(url);
             }
@@ -187,6 +190,7 @@ impl StoreCommands {
                 unlogged_urls.extend(retirement.list_unlogged_urls(object, applied));
             }
         }
+        unlogged_urls.retain(|url| !retirement.get_retired_ids().contains(&compute_store_id(url)));
         if !unlogged_urls.is_empty() {
             is_settled = false;
             update_state(entry, |state| {

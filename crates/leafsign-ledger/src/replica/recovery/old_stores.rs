@@ -30,7 +30,8 @@ impl OldStoreSearch<'_> {
         let mut urls = VecDeque::from(self.record.known_urls.clone());
         let (logged_ids, mut named_urls) =
             (compute_store_ids(&self.record.known_urls), BTreeSet::new());
-        let exempt_ids = compute_store_ids(&[self.configured_urls, self.abandoned_urls].concat());
+        let mut exempt_ids =
+            compute_store_ids(&[self.configured_urls, self.abandoned_urls].concat());
         let (mut denials, mut is_complete) = (Vec::new(), true);
         while let Some(url) = urls.pop_front() {
             let address = ObjectAddress { name: ObjectName::Record, url: url.as_str().into() };
@@ -43,7 +44,8 @@ impl OldStoreSearch<'_> {
             if let Some(Content::Record(stored)) = content
                 && stored.origin == self.record.origin
             {
-                // Records can differ in a store's URL, and the leader logs whichever it reads first.
+                // The leader tries every URL of a store, so one that works is enough.
+                exempt_ids.insert(compute_store_id(&url));
                 let unlogged_urls =
                     stored.list_urls().filter(|url| !logged_ids.contains(&compute_store_id(url)));
                 urls.extend(
@@ -56,6 +58,7 @@ impl OldStoreSearch<'_> {
                 denials.extend(error.map(|error| (url, error.to_owned())));
             }
         }
+        denials.retain(|(url, _)| !exempt_ids.contains(&compute_store_id(url)));
         is_complete.then_some(denials)
     }
 }
