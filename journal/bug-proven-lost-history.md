@@ -79,6 +79,16 @@ the same stores with or without a rollback before it. That case is open, as `kno
 `seals_after_restarts_have_evicted_the_range_of_the_rollback` fails without the fix. The cost: a node that was offline since before such a step seals a ledger that is restored from still older data, even if no store went back.
 More than 32 failovers without a range count as such a step.
 
+## Coverage by time
+
+A model-made test of the restore tools reused 200 of 200 leaves without a seal. After a denied rollback, it took a backup within seconds, and restored that with the skip by time.
+The lost mark's time was within the clocks' margin of the skip's start, so it counted as covered, although its history had branched off 50 s earlier.
+Unless a restore starts at a proven branch, its times now cover only positions after its last kept entry (`seals_after_a_skip_by_time_that_started_just_after_the_lost_history`).
+A clone's mark at a later position and time looks like that of a descendant whose stores were lost, so it still counts as covered.
+
+The same test lost every disk after a seal, while the node with the mark was down. The stores do not record a seal, so a plain restore trusted them.
+That is open, and no fix was attempted yet: the sealed leader would have to write the mark to the records (`known_issue_distrusts_the_stores_after_a_seal_although_every_disk_is_gone`).
+
 ## Cost
 
 A seal for a missing mark always needs the skip by time. If the lost history had an election, every key used in the epoch becomes suspect, and without `--diverged-at` the skip covers the epoch.

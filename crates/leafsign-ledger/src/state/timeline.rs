@@ -47,6 +47,9 @@ pub struct Coverage {
     pub positions: Vec<(LogPosition, LogPosition)>,
     /// The wall times at which a node got the mark, both inclusive.
     pub answer_times_ms: Option<(u64, u64)>,
+    /// The last kept entry, if `answer_times_ms` covers only its descendants. A mark that does not
+    /// follow it is from an earlier branch, whatever its time.
+    pub ancestor: Option<LogPosition>,
 }
 
 /// A wall time up to which another history equals this one.
@@ -83,6 +86,7 @@ impl Timeline {
         let coverage = Coverage {
             positions: Vec::from_iter(covered_position.map(|it| (LogPosition::default(), it))),
             answer_times_ms: covered_position.is_none().then_some((0, header.covered_until_ms)),
+            ancestor: None,
         };
         let earlier_restore = header.last_restore.filter(|epoch| *epoch != header.epoch);
         let create_record = |epoch: Epoch| EpochRecord {
@@ -107,7 +111,8 @@ impl Timeline {
         later_epochs.filter_map(|record| record.coverage.as_ref()).any(|coverage| {
             coverage.positions.iter().any(|(start, end)| *start < position && position <= *end)
                 || coverage.answer_times_ms.is_some_and(|(first_ms, last_ms)| {
-                    answer_time_ms == 0 || (first_ms..=last_ms).contains(&answer_time_ms)
+                    coverage.ancestor < Some(position)
+                        && (answer_time_ms == 0 || (first_ms..=last_ms).contains(&answer_time_ms))
                 })
         })
     }

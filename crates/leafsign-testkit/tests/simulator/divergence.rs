@@ -146,6 +146,46 @@ fn distrusts_the_stores_after_a_seal_although_its_witness_is_gone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the stores do not record the seal")]
+fn known_issue_distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
+    let reply = run_to_result(|world| {
+        roll_back(world, false, 15_000)?;
+        recover_nothing_lost(world)?;
+        take_backup(world)?;
+        world.run_for(20_000)?;
+        wait_for_seal(world)?;
+        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+        let (slots, backup) = (world.list_slots(), LOST_BACKUP + 1);
+        world.inject_fault(Fault::RestoreBackup { slots, backup });
+        world.run_for(8000)?;
+        world.recover_restored(world.create_restore_request())
+    });
+    assert!(reply.is_err(), "known issue: the stores do not record the seal");
+}
+
+/// The clocks cannot show that the mark precedes the last kept entry, but its position does.
+#[test]
+fn seals_after_a_skip_by_time_that_started_just_after_the_lost_history() {
+    let was_sealed = run_to_result(|world| {
+        roll_back(world, false, 25_000)?;
+        recover_nothing_lost(world)?;
+        take_backup(world)?;
+        let (slots, backup) = (world.list_slots(), LOST_BACKUP + 1);
+        world.inject_fault(Fault::RestoreBackup { slots, backup });
+        world.run_for(8000)?;
+        world.recover_restored(create_time_skip_request(world))?.expect("no node shows the branch");
+        world.run_for(20_000)?;
+        if world.find_seal().is_none() {
+            return Ok(false);
+        }
+        world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
+        world.run_for(5000)?;
+        sign(world, UNUSED_KEY).map(|()| true)
+    });
+    assert!(was_sealed, "the restore covers the mark of an earlier branch");
+}
+
+#[test]
 fn seals_and_skips_from_the_snapshot_after_two_restores_that_trusted_the_stores() {
     let excess_ms = run_to_result(|world| {
         let snapshot_ms = roll_back(world, false, 30_000)?;

@@ -335,7 +335,13 @@ pub fn plan_recovery(
     if version >= EXTENSION_4_VERSION {
         decisions.push(Decision::SetStoreCommands(Box::new(store_commands)));
         let coverage = restore.map(|request| {
-            compute_coverage(report, kept, request, is_time_skip.then_some(skip_start_ms))
+            compute_coverage(
+                report,
+                kept,
+                request,
+                is_time_skip.then_some(skip_start_ms),
+                divergence.is_some(),
+            )
         });
         let timeline = &state.extension_4.timeline;
         let mut epochs = timeline.list_unrecorded_epochs(header, state.extension.covered_position);
@@ -629,6 +635,7 @@ fn compute_coverage(
     kept: &KeptHistory,
     request: &RestoreRequest,
     skip_start_ms: Option<u64>,
+    has_divergence: bool,
 ) -> Coverage {
     let has_ceilings = skip_start_ms.is_none() || stores.records.len() == stores.store_count;
     let highest_position = stores.find_highest_mark().filter(|_| has_ceilings);
@@ -646,13 +653,15 @@ fn compute_coverage(
         None => Some((kept.state.header.clock.wall_time_ms, written_time_ms)),
     };
     let margin_ms = nodes.timing.get_answer_margin_ms();
-    let ends = kept.get_last_mark().map(|mark| mark.position).zip(highest_position);
+    let last_position = kept.get_last_mark().map(|mark| mark.position);
+    let ends = last_position.zip(highest_position);
     let positions =
         ends.map(|(last, highest)| stores.merge_lineages().list_passed_ranges(last, highest));
     Coverage {
         positions: positions.unwrap_or_default(),
         answer_times_ms: times_ms
             .map(|(start_ms, end_ms)| (start_ms.saturating_sub(margin_ms), end_ms + margin_ms)),
+        ancestor: last_position.filter(|_| kept.state.header.has_heads() && !has_divergence),
     }
 }
 

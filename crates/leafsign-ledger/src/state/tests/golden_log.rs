@@ -189,6 +189,7 @@ fn create_log() -> Vec<Entry> {
             coverage: Some(crate::state::Coverage {
                 positions: vec![Default::default()],
                 answer_times_ms: Some((8, 9)),
+                ancestor: Some(Default::default()),
             }),
         })),
         Decision::ArchiveTrees { key_index: KEY, tree_count: 1 },
