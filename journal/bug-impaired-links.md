@@ -13,6 +13,15 @@
 
 The slow links carry less than this load needs, so the excess still gets 503. The machine was shared, at load averages of 30 to 130.
 
+The failures follow the ratio of the load to the bandwidth (one later run each):
+
+| bytes/s | requests/s | failed requests |
+|---|---|---|
+| 200,000 | 3,000 | 20.1% |
+| 300,000 | 3,000 | 10.7% |
+| 450,000 | 3,000 | 1.1% |
+| 300,000 | 2,000 | 0 |
+
 | cause | fix | test |
 |---|---|---|
 | Loss above 10% counted as congestion. Each reduction of the window met the same loss, until almost nothing was sent. | After a reduction without a queue, the channel measures the loss that remains, and tolerates it for a minute. The control channel ignores loss. | `log_keeps_up_with_heavy_loss_on_both_paths`, `bulk_progresses_with_heavy_loss_on_both_paths` |
