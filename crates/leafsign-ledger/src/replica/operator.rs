@@ -174,6 +174,7 @@ impl Replica {
                 );
             }
             OperatorRequest::CommitRestore { epoch } => {
+                self.adopt_peer_revocations();
                 return self.commit_restore(caller, epoch, actions);
             }
         };

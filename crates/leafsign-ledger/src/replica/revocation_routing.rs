@@ -63,6 +63,14 @@ impl Replica {
             })
     }
 
+    /// Lets the first leader after a restore end the admin tokens that only a peer's files revoke.
+    pub(super) fn adopt_peer_revocations(&mut self) {
+        let peers = self.peers.list_answering(self.now.monotonic);
+        for reported in peers.flat_map(|peer| peer.get_revocations()) {
+            Arc::make_mut(&mut self.revocations.revoked).merge(reported);
+        }
+    }
+
     pub(super) fn propose_revocations(&mut self) {
         if self.committed_at >= Some(self.revocations.compare_at)
             && self.summary.header.has_version_4()

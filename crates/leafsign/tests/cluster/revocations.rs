@@ -233,6 +233,23 @@ fn coordinator_refuses_an_operator_of_release_0_3_that_its_peers_have_revoked_by
 }
 
 #[test]
+fn restore_revives_no_admin_token_that_only_the_coordinator_s_peers_have_revoked() {
+    let cluster = create_builder().signer_count(1).start();
+    let token = run_shell(&cluster, "leafsign cluster admin-token create");
+    // A restore drops a snapshot's last entries, so a checkpoint must follow the token.
+    run_shell(&cluster, "leafsign cluster backup --output backup && leafsign team create kept");
+    roll_back_ledger(&cluster, revoke_operator, "cp revoked/operator/ca.pem ledger-0");
+    cluster.run_command(["recover", "--restored", "--yes"]);
+    let mut command = cluster.create_command(["key", "list"]);
+    let output = command.env("LEAFSIGN_TOKEN", token.trim()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("revoked"), "{output:?}");
+    // A peer logs its revocations only once it serves requests, so the token must end before that.
+    let records = run_shell(&cluster, "leafsign audit search");
+    let earlier_records = records.split("serial numbers of certificates").next().unwrap();
+    assert!(earlier_records.contains("whose operator certificate is revoked"), "{records}");
+}
+
+#[test]
 fn revocation_ends_the_admin_token_of_a_restore() {
     let cluster = create_builder().signer_count(1).start();
     roll_back_ledger(&cluster, |_| {}, "true");

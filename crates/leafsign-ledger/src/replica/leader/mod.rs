@@ -161,7 +161,7 @@ impl Leader {
             let bound_ids = signing::list_bound_ids(&id_hasher, batch);
             unapplied.push_back(UnappliedEntry { index, byte_count: 0, bound_ids });
         })?;
-        Ok(Self {
+        let mut leader = Self {
             ballot: context.raft.get_vote(),
             round_started_at: Duration::ZERO,
             rounds: VecDeque::new(),
@@ -189,7 +189,12 @@ impl Leader {
             sealing: Sealing::default(),
             is_ledger_full: false,
             entry: EntryBuilder::new(now, state, log.get_next_index()),
-        })
+        };
+        // A restored state can hold tokens of revoked certificates, which must end before any request.
+        if !leader.is_sealing() {
+            leader.revocations.run_step(&mut leader.entry, context.revoked_certificates);
+        }
+        Ok(leader)
     }
 
     pub fn get_ballot(&self) -> Ballot {
