@@ -8,7 +8,7 @@ A seed passes despite everything on this page. An exemption should cover only th
 |---|---|---|
 | `RetryChanged.LostInRestore`, `RevocationLostInRestore` | A second signature for a request, or one with a revoked token | The two entries are on different branches, with a restore since their fork. |
 | `RetryChanged.VoidedByRestore` | A second signature for a request | A restore of 0.2.0's data voided the first binding. |
-| `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease or revocation, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. The rollback of one store with a minority of the heads never counts. **No other exemption accepts a reused leaf.** |
+| `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease, revocation, update or refusal, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. The rollback of one store with a minority of the heads never counts. **No other exemption accepts a reused leaf.** |
 | `AlteredCountersBeforeVersion4` | A status with too few spent leaves | Memory was altered, and the reply precedes cluster version 4. |
 | `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
 | `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, a client's request, or a restore of data from before version 4 that lost a key. Every signer must sign with a new key instead. |
@@ -60,6 +60,7 @@ None of these accepts a reused leaf or a changed retry.
 | A copy or a revert of a replica | Two entries at one position of that slot's ballots, and a seal | The run's end |
 | A restart beside a partition, a restart of a majority, or damaged stores | A reported seal; the remedy is still checked. | The run's end |
 | A failing store beside a replica that has restarted, or whose head took a proxy write (seed 91005125 at bc695b6), and that has not served since | A reported seal, if it names H10's wait | The run's end |
+| A failed store beside a slot without a vote, while the status offers to finish the upgrade from 0.2.0 | A reported seal; the remedy is still checked. | The run's end |
 | A rollback, a copy or a restore | A logged seal. It may freeze keys only after stores were damaged as above. | The run's end |
 | Altered memory | Refused decisions, the leaves that they skip, and an exit by the counters' assertion or for divergence | The run's end |
 | A damaged archive segment | `skipped_by_faulty_tree`, in a history with a `SkipTree` | The run's end |
@@ -86,3 +87,8 @@ And a snapshot ran the queued tasks of a replica with altered memory, so that th
 After a forced move had left two sets of stores with a current record, the operator could configure the earlier one, whose restore is refused. It now takes the later generation.
 It also refused the `--stores-lost` that [an unfilled forced move](../docs/safety.md#limits) needs. And a signer counted as a survivor by a session that it had only requested after a clock gap, which S7 forbids.
 Only a replay of its seed has checked each of these three corrections.
+
+Two more corrections accept more than commit 13666da did. In seeds 81516187 and 90014684, every disk and store went back, and lost a refusal or a confirmed update.
+`UnreportedStoreRollback` now covers those two, if the lost branch has them. `limits.rs` shows both, and that a later refusal is still final.
+In seed 81516105, one of three slots lost its head and another's store failed before the switch to heads, so one voter was left.
+The status then offers `--nothing-lost`, since [that store may never return](bug-stalled-upgrade.md), but the checker counted its slot as a voter. `stalls.rs` requires that signing resumes without an operator or a skipped leaf if it does return.

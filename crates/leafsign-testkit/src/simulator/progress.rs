@@ -84,6 +84,7 @@ impl World {
             && self.now_ms < self.store_failure_until_ms
             && (self.replicas.values().any(|replica| replica.truth.may_lack_vote)
                 || self.checker.stores.has_proxied_head());
+        self.may_have_lost_majority |= self.is_upgrade_blocked_by_store();
         let is_cold = self.find_seal().is_some()
             || self
                 .checker
@@ -259,6 +260,21 @@ impl World {
             true => Remedy::NoOperator,
             false => Remedy::NothingLost,
         }
+    }
+
+    /// Returns whether the status offers to finish the upgrade from 0.2.0 while one slot has no vote,
+    /// and a store fails. The ledger cannot tell whether that store will return.
+    fn is_upgrade_blocked_by_store(&self) -> bool {
+        self.find_seal().is_some_and(|advice| advice.contains("finishes the upgrade"))
+            && self.now_ms < self.store_failure_until_ms
+            && self.count_replicas_without_vote() > 0
+    }
+
+    pub(super) fn count_replicas_without_vote(&self) -> usize {
+        let lacking = self.replicas.values().filter(|replica| {
+            replica.truth.may_lack_vote || self.checker.stores.has_lost_head(replica.slot)
+        });
+        lacking.count()
     }
 
     fn is_awaiting_confirmation(&self) -> bool {

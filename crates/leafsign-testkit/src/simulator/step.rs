@@ -43,10 +43,7 @@ impl World {
             }
         }
         trace::set_context(self.now_ms, None);
-        let lacking = self.replicas.values().filter(|replica| {
-            replica.truth.may_lack_vote || self.checker.stores.has_lost_head(replica.slot)
-        });
-        let lacking_count = lacking.count();
+        let lacking_count = self.count_replicas_without_vote();
         self.may_have_lost_majority |= lacking_count >= self.settings.get_majority_count()
             || (lacking_count > 0 && self.now_ms < self.unreachable_until_ms);
         if self.now_ms % STATUS_INTERVAL_MS < self.settings.step_ms {

@@ -1,8 +1,10 @@
 //! Each stated limit is real: its scenario breaks a promise, and the simulator counts an exemption.
 
+use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_testkit::simulator::{
-    AlteredState, Cut, Fault, MAIN_KEY, Property, Settings, World, run_scenario,
+    AlteredState, Answer, Cut, Fault, MAIN_KEY, Property, Request, Settings, TEAM, World,
+    create_quota_update, run_scenario,
 };
 
 use crate::rollbacks::sign_after_snapshot;
@@ -37,6 +39,55 @@ fn catches_an_unrelated_reuse_after_an_exempt_one() {
     });
     ACTIVE_MUTANT.set(None);
     assert_eq!(report.violation.map(|it| it.property), Some(Property::LeafUniqueness));
+}
+
+/// Returns whether the ledger has applied `request`.
+fn try_change(world: &mut World, request: AdminRequest) -> Outcome<bool> {
+    let answer = world.call_signer(0, Request::Admin(request), 5000)?.expect("the signer answers");
+    Ok(matches!(answer, Answer::Admin(..)))
+}
+
+/// Creates the team `name`, and sends the update to `quota` again. The checker takes it for a copy.
+fn repeat_refused_update(world: &mut World, name: &str, quota: u64) -> Outcome {
+    let spec = TeamSpec { name: name.into(), ..TeamSpec::default() };
+    assert!(try_change(world, AdminRequest::CreateTeam(spec))?);
+    assert!(try_change(world, create_quota_update(name, quota))?);
+    Ok(())
+}
+
+/// Loses a refusal and a confirmed update in a rollback, and asserts that each needs the exemption.
+fn lose_answered_updates(world: &mut World) -> Outcome {
+    world.inject_fault(Fault::TakeSnapshot);
+    assert!(!try_change(world, create_quota_update("late", 1))?);
+    assert!(try_change(world, create_quota_update(TEAM, 2))?);
+    drop_frames_in_flight(world)?;
+    world.inject_fault(Fault::RestoreDisks { nodes: world.list_endpoints(), snapshot: 0 });
+    wait_for_seal(world)?;
+    recover_nothing_lost(world)?;
+    let count_exemptions =
+        |world: &World| world.get_counters().get("exemption.UnreportedStoreRollback").copied();
+    let initial_count = count_exemptions(world).unwrap_or(0);
+    repeat_refused_update(world, "late", 1)?;
+    assert_eq!(count_exemptions(world), Some(initial_count + 1));
+    assert!(try_change(world, create_quota_update(TEAM, 3))?);
+    assert_eq!(count_exemptions(world), Some(initial_count + 2));
+    Ok(())
+}
+
+#[test]
+fn exempts_the_answered_updates_that_a_rollback_of_everything_lost() {
+    assert_counted("exemption.UnreportedStoreRollback", &create_settings(), lose_answered_updates);
+}
+
+#[test]
+fn catches_a_refused_and_applied_update_after_an_exempt_one() {
+    let report = run_scenario(0, create_settings(), |world| {
+        lose_answered_updates(world)?;
+        assert!(!try_change(world, create_quota_update("later", 4))?);
+        repeat_refused_update(world, "later", 4)
+    });
+    let violation = report.violation.expect("no rollback has lost that refusal");
+    assert!(violation.description.contains("quota 4 was both refused and applied"), "{violation}");
 }
 
 #[test]

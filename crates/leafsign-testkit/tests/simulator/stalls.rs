@@ -224,3 +224,26 @@ fn elects_a_replica_whose_applier_waits_for_a_lagging_peer_s_record() {
         assert_signed(world)
     });
 }
+
+/// Before the switch to heads, deletes head 2, and fails store 0 before the new head is promoted.
+fn block_upgrade_by_two_stores(world: &mut World) -> Outcome {
+    keep_signing(world, 500)?;
+    world.delete_object(NodeId::Store(2), ObjectName::Head(2));
+    let until_ms = world.now_ms + 12_000;
+    let degradation =
+        StoreDegradation { lost_reply_percent: 100, until_ms, ..StoreDegradation::default() };
+    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0], degradation });
+    let advice = wait_for_seal(world)?;
+    assert!(advice.contains("Repair any failed store"), "{advice}");
+    Ok(())
+}
+
+#[test]
+fn blocked_upgrade_resumes_without_an_operator_when_the_failed_store_returns() {
+    assert_passes(&Settings { first_version: 2, ..create_settings() }, |world| {
+        block_upgrade_by_two_stores(world)?;
+        assert!(try_sign_within(world, 30_000)?);
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}

@@ -23,7 +23,8 @@ pub(super) struct Update {
     marks: Vec<Mark>,
     /// The time and the entry of each reply that confirms it.
     confirmations: Vec<(u64, Mark)>,
-    is_refused: bool,
+    /// The latest commit at each refusal that must be final.
+    refusals: Vec<Mark>,
     /// The latest commit when the call first got a definite answer.
     answered_at: Option<Mark>,
 }
@@ -93,39 +94,50 @@ impl Checker {
                     // A restore has dropped any entry that applied it, so the refusal is true.
                     return Ok(());
                 }
-                update.is_refused = update.cluster_version >= EXTENSION_4_VERSION;
+                if update.cluster_version >= EXTENSION_4_VERSION {
+                    update.refusals.push(mark);
+                }
                 self.check_refusal(quota)
             }
             _ => Ok(()),
         }
     }
 
-    fn check_refusal(&self, quota: u64) -> Result<(), Violation> {
-        let Update { last_restore, marks, is_refused, .. } = &self.updates[&quota];
-        let is_applied =
-            marks.iter().any(|mark| self.history.get_outline(*mark).last_restore == *last_restore);
-        ensure(!(*is_refused && is_applied), Property::Linearizability, || {
-            format!("the update to quota {quota} was both refused and applied")
+    fn check_refusal(&mut self, quota: u64) -> Result<(), Violation> {
+        let Update { last_restore, marks, refusals, .. } = &self.updates[&quota];
+        let marks = marks
+            .iter()
+            .filter(|mark| self.history.get_outline(**mark).last_restore == *last_restore);
+        let conflicts = Vec::from_iter(marks.map(|mark| (*mark, ())));
+        refusals.clone().into_iter().try_for_each(|refusal| {
+            let conflict = self.find_unexplained_conflict(refusal, conflicts.clone());
+            ensure(conflict.is_none(), Property::Linearizability, || {
+                format!("the update to quota {quota} was both refused and applied")
+            })
         })
     }
 
     /// A status has the latest update of its history, which has every one confirmed before the call.
     fn check_team_status(
-        &self,
+        &mut self,
         status: &TeamStatus,
         mark: Mark,
         started_at_ms: u64,
     ) -> Result<(), Violation> {
-        let mut latest = None;
+        let (mut latest, mut conflicts) = (None, Vec::new());
         for (&quota, update) in self.updates.iter().filter(|(_, it)| it.team == status.name) {
             let applied = self.find_update(quota, mark);
             latest = latest.max(applied.map(|applied| applied.position.index));
-            let is_required = update.confirmations.iter().any(|&(time_ms, confirmation)| {
-                time_ms < started_at_ms && !self.is_separated_by_restore(confirmation, mark)
+            let missing = update.confirmations.iter().filter(|&&(time_ms, confirmation)| {
+                applied.is_none()
+                    && time_ms < started_at_ms
+                    && !self.is_separated_by_restore(confirmation, mark)
             });
-            ensure(applied.is_some() || !is_required, Property::Linearizability, || {
-                format!("{status:?} lacks the confirmed update to quota {quota}")
-            })?;
+            conflicts.extend(missing.map(|(_, confirmation)| (*confirmation, quota)));
+        }
+        if let Some(quota) = self.find_unexplained_conflict(mark, conflicts) {
+            let description = format!("{status:?} lacks the confirmed update to quota {quota}");
+            return Err(Violation { property: Property::Linearizability, description });
         }
         let shown = status.leaf_quota.and_then(|quota| self.find_update(quota, mark));
         ensure(shown.map(|mark| mark.position.index) == latest, Property::Linearizability, || {
