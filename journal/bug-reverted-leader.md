@@ -47,3 +47,6 @@ With three voters, the highest log then holds every commit. With five, the model
 So a restore refuses while a follower's head conflicts with an entry that is not known to be committed, until the operator names that follower with `--abandon-replica`. That option is the only cost.
 
 `restore_starts_from_the_fork_of_the_followers_if_the_leader_has_marked_another` fails without the rule. Only the model and a unit test of the plan cover the refusal.
+
+A model-made test of that rule lost a confirmed binding on real processes, with a reverted leader of release 0.3.0. Its followers mark at once, so two inferences from H12 were false, and discarded the committed fork.
+They now apply only from cluster version 4. Before it, three voters can have the tie too, even if all answer; the model disproved the guess that they cannot. `restore_keeps_every_commit_of_a_leader_of_release_0_3_or_refuses` runs the model without H12.

@@ -21,22 +21,34 @@ pub(super) enum MarkRelation {
 
 impl Raft {
     /// Returns the last entry that `commits` and the voters' `heads` do not show to be on a dead fork.
+    /// `has_mark_limit` is whether the last ballot's leader is known to follow H12, unlike release 0.3.0.
     pub fn find_last_viable_entry(
         &self,
         commits: impl Iterator<Item = Mark>,
         heads: impl Iterator<Item = Head>,
+        has_mark_limit: bool,
     ) -> Option<Mark> {
         let (leader, relations) = (self.log.get_last_ballot().leader, self.classify_heads(heads));
-        let head_index = find_uncommitted_index(self.log.get_members(), leader, &relations);
+        let head_index =
+            find_uncommitted_index(self.log.get_members(), leader, &relations, has_mark_limit);
         let commit_indexes = commits.filter(|it| self.is_conflict(it)).map(|it| it.position.index);
         let end_index = commit_indexes.chain(head_index).min();
         self.log.get_mark_before(end_index.unwrap_or(self.log.get_next_index()))
     }
 
-    /// Returns the followers whose `heads` have marked another fork that may be committed.
-    pub fn list_forked_followers(&self, heads: impl Iterator<Item = Head>) -> BTreeSet<Slot> {
+    /// Returns the voters whose `heads` have marked another fork that may be committed.
+    pub fn list_forked_voters(
+        &self,
+        heads: impl Iterator<Item = Head>,
+        has_mark_limit: bool,
+    ) -> BTreeSet<Slot> {
         let leader = self.log.get_last_ballot().leader;
-        list_undecided_conflicts(self.log.get_members(), leader, &self.classify_heads(heads))
+        list_undecided_conflicts(
+            self.log.get_members(),
+            leader,
+            &self.classify_heads(heads),
+            has_mark_limit,
+        )
     }
 
     fn is_conflict(&self, mark: &Mark) -> bool {
@@ -58,15 +70,23 @@ impl Raft {
     }
 }
 
-/// Returns the followers with a conflict at an entry that no quorum is known to have acknowledged.
+/// Returns the voters with a conflict, if a quorum can have acknowledged an entry that the log lacks.
+/// With the mark limit, [`find_uncommitted_index`] decides the leader's.
 pub(super) fn list_undecided_conflicts(
     members: &Members,
     leader: ReplicaId,
     relations: &[(ReplicaId, MarkRelation)],
+    has_mark_limit: bool,
 ) -> BTreeSet<Slot> {
-    let is_committed = |index| members.has_quorum(|id| has_acknowledged(relations, id, index));
+    let may_be_forked = |voter| {
+        let mut own = relations.iter().filter(|(id, _)| *id == voter).peekable();
+        own.peek().is_none() || own.any(|(_, it)| !matches!(it, MarkRelation::Prefix(_)))
+    };
+    if !members.has_quorum(may_be_forked) {
+        return BTreeSet::new();
+    }
     let conflicts = relations.iter().filter(|(id, relation)| {
-        *id != leader && matches!(relation, MarkRelation::Conflict(index) if !is_committed(*index))
+        (*id != leader || !has_mark_limit) && matches!(relation, MarkRelation::Conflict(_))
     });
     conflicts.map(|(id, _)| id.slot).collect()
 }
@@ -83,6 +103,7 @@ pub(super) fn find_uncommitted_index(
     members: &Members,
     leader: ReplicaId,
     relations: &[(ReplicaId, MarkRelation)],
+    has_mark_limit: bool,
 ) -> Option<u64> {
     let conflicts = relations.iter().filter_map(|(id, relation)| match relation {
         MarkRelation::Conflict(index) => Some((*id, *index)),
@@ -96,7 +117,7 @@ pub(super) fn find_uncommitted_index(
     };
     // A follower marks a fork only if the leader's head, or a majority of followers, holds it. The
     // leader's acknowledgement of this log would prove the latter, which leaves this log no quorum.
-    let has_follower_conflict = conflicts.clone().any(|(id, _)| id != leader);
+    let has_follower_conflict = has_mark_limit && conflicts.clone().any(|(id, _)| id != leader);
     let is_uncommitted = |index: &u64| {
         let has_leader_acknowledged = has_acknowledged(relations, leader, *index);
         let may_count =

@@ -465,7 +465,7 @@ impl Replica {
         Some(NodeReport {
             higher_replica: higher_peer.map(|peer| peer.get_slot()),
             forked_replicas: Vec::from_iter(
-                self.raft.list_forked_followers(self.list_current_heads()),
+                self.raft.list_forked_voters(self.list_current_heads(), header.has_version_4()),
             ),
             replica_count: self.config.replica_count,
             timing: self.config.timing,

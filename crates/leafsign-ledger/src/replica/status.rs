@@ -199,7 +199,11 @@ impl Replica {
         let statuses = self.peers.list_known().map(|peer| peer.get_status());
         let answered = self.merge_observed_marks().answered.map(|answered| answered.mark);
         let commits = statuses.filter_map(|status| status.disk.kept).chain(answered);
-        self.raft.find_last_viable_entry(commits, self.list_current_heads())
+        self.raft.find_last_viable_entry(
+            commits,
+            self.list_current_heads(),
+            self.summary.header.has_version_4(),
+        )
     }
 
     /// Omits a silent peer's last status, since that peer may have acknowledged more entries.

@@ -111,7 +111,7 @@ pub enum RecoveryError {
     )]
     MissingReplicas(String),
     #[error(
-        "a reverted leader sent {0} another fork of the log, and too few heads answer to show which fork is \
+        "{0} has marked another fork of a reverted leader's log, and too few heads answer to show which fork is \
          committed. Start the missing replicas, or repair their stores. Only if those are lost permanently, \
          add --abandon-replica {0}, which destroys that fork"
     )]

@@ -29,7 +29,7 @@ pub struct NodeReport {
     pub participants: Vec<DiskReport>,
     /// A replica that is heard, even with a wrong clock, and whose log is above this one.
     pub higher_replica: Option<Slot>,
-    /// The followers that have marked another fork of this log's last ballot, which may be committed.
+    /// The voters that have marked another fork of this log's last ballot, which may be committed.
     pub forked_replicas: Vec<Slot>,
     pub skewed_replicas: Vec<Slot>,
     /// Replicas whose frames are too old to confirm their clocks.
