@@ -201,7 +201,16 @@ impl Verifier<'_> {
     }
 }
 
-fn report_results(results: Vec<FileReport>, options: &GlobalOptions) -> anyhow::Result<ExitCode> {
+fn report_results(
+    mut results: Vec<FileReport>,
+    options: &GlobalOptions,
+) -> anyhow::Result<ExitCode> {
+    for FileReport { file, verdict } in &mut results {
+        if let Some(error) = verdict.error.take() {
+            verdict.error = Some(crate::redact_token_arguments(error));
+            *file = crate::redact_token_arguments(std::mem::take(file));
+        }
+    }
     let (mut text, mut failure_count) = (String::new(), 0);
     for FileReport { file, verdict } in &results {
         if let Some(error) = &verdict.error {

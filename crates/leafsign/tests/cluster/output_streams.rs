@@ -157,6 +157,7 @@ fn errors_do_not_quote_a_token_that_is_passed_as_another_argument() {
     let fixture = Fixture::start("h5w4");
     let token = fixture.load_config().token;
     let secret = token.strip_prefix("leafsign_").unwrap();
+    assert!(fixture.is_successful("leafsign key public key --output key.pub"));
     let leaking_commands = Vec::from_iter(
         [
             "token list $TOKEN",
@@ -176,6 +177,7 @@ fn errors_do_not_quote_a_token_that_is_passed_as_another_argument() {
             "sign --key $TOKEN \"$LEAFSIGN_CONFIG\"",
             "sign --key $SECRET \"$LEAFSIGN_CONFIG\"",
             "sign --key key $TOKEN",
+            "verify --public-key key.pub $TOKEN",
         ]
         .into_iter()
         .filter(|command| {
