@@ -75,6 +75,16 @@ The retirement now writes the leader's ballot to every head of an earlier epoch 
 A move needs no claim, since most old heads hold its entry. A read of the records at each election was rejected: a resumed snapshot needs no election.
 `resumed_snapshot_commits_nothing_on_retired_stores` forks the history with the mutant `KeepsRetiredHeads`. Each retirement takes up to two more round trips.
 
+A model-made test of that fix moved back to the old stores, in another order, before the retirement's retry. A resumed snapshot then reused leaves.
+The move removed its destination from the unretired stores, and the new heads had other addresses than the old ones. A cold start did the same, and claims only the heads that its configuration or a readable record names.
+So it missed those in reordered stores without records, and those in an unreachable store that both sets share.
+
+Now only the retirement removes a store from the list. For a store in use it claims the heads, and leaves the record. Every cold start but a bootstrap lists all of its stores, since a lost log may have listed any of them.
+A claim before the move starts was rejected, since it covers no cold start. The three further `resumed_snapshot_commits_nothing_*` tests fail with the mutant `DropsEnteredStores`.
+The first leader of a cold start reads every head address of its stores, and waits for one failed request to an unreachable one, which the status lists until it answers. Cluster version 3 has no such list.
+
+The test of the move also showed that a destination was refused with the error of a read from before the command. The move now waits for its own read.
+
 ## Data of release 0.3.0
 
 Cluster version 3 cannot log the stores, so a refill of such data, or a restore without one replica, retired nothing. A cold start that leaves stores now raises the version to 4 without waiting for a missing replica,

@@ -9,6 +9,7 @@ Found by the simulator's random runs, and by model-made tests of the connectors,
 | The same refill failed after two moves, or after a move that replaced a failed store. If that store was empty, it undid the move. | That fix needed a retired record that named exactly the log's stores | A process that has served since it read its configuration follows the log. After a restart, any retired record suffices. A record of a later move forbids both. |
 | The same refill failed, or undid the move, while that move waited for a replica (found by a model-made test of the previous fix) | It followed only a finished move | It uses the destination (`refill_follows_an_unfinished_move`) |
 | It still did so until most heads had moved (a recorded limit of that fix, then shown by a model-made test) | A refill of the destination could have missed every head, so it used the configured stores | It uses the destination in every step, searches the heads from where the log has them, and waits unless most of those stores answer. Records that the fill would replace count as empty. The replicas also read the destination's records, to find their claimed heads. |
+| It refused a configured destination that was filled, if the old stores were gone before most heads had moved (found by a model-made test of that fix) | Beside intact records it required most heads, although empty stores in the configuration need none | A configured destination is the same assertion as any other stores, and only adds evidence. An unconfigured one still needs most heads. |
 | `refill-stores --stores-lost` took 20 to 26 s directly after the emptying | The replica still proposed it, and waited for the proposal's timeout | It declines the proposal once nothing commits, so the retry starts an epoch |
 | The status said "not voting" directly after a refill | The command did not wait for the peers' reports | It does |
 | Refills of one store after another sealed the ledger | The command returned before the emptied store had a voting head, or before its replica had noticed the loss | It waits until every running replica is confirmed, and its head holds the command's entry |

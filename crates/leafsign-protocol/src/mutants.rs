@@ -84,6 +84,8 @@ pub enum Mutant {
     SkipsRetirement,
     /// The retirement of a store does not claim its heads.
     KeepsRetiredHeads,
+    /// A move or a cold start removes its own stores from the unretired ones before their heads are claimed.
+    DropsEnteredStores,
     /// The copy of an answered move or refill takes effect (S9).
     RepeatsStoreCommand,
     /// A restore trusts a majority of records, although another one has a later generation (S9).

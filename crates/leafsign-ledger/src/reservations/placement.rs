@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::{Epoch, Slot};
+use leafsign_protocol::{Epoch, Slot, is_mutant};
 use leafsign_store::ObjectName;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,8 @@ pub struct StoreCommandState {
     pub answered_count: u64,
     /// The stores that a history has left, and whose record does not say so yet. A store can have
     /// several URLs, since a restored log cannot tell which credentials are current.
+    ///
+    /// A store in use is listed until its heads of earlier epochs are claimed.
     pub unretired_urls: Vec<String>,
 }
 
@@ -73,11 +75,14 @@ impl StoreCommandState {
         [&self.unretired_urls[..], &layout.record_urls].concat()
     }
 
-    /// Removes duplicates, and the stores in which `layout` has its records.
+    /// Removes duplicates, and keeps only the URL in `layout` for each listed store that it uses.
     pub fn enter_stores(&mut self, layout: &StoreLayout) {
-        let (store_ids, mut urls) = (compute_store_ids(&layout.record_urls), BTreeSet::new());
-        self.unretired_urls
-            .retain(|url| !store_ids.contains(&compute_store_id(url)) && urls.insert(url.clone()));
+        let mut urls = BTreeSet::new();
+        self.unretired_urls.retain_mut(|url| {
+            *url = resolve_url(url, &layout.record_urls).to_owned();
+            let is_dropped = is_mutant!(DropsEnteredStores) && layout.has_record_store(url);
+            !is_dropped && urls.insert(url.clone())
+        });
     }
 }
 
@@ -151,6 +156,11 @@ impl StoreLayout {
             ));
         }
         Ok(())
+    }
+
+    /// Returns whether `record_urls` names the store of `url`, whatever the credentials.
+    pub fn has_record_store(&self, url: &str) -> bool {
+        compute_store_ids(&self.record_urls).contains(&compute_store_id(url))
     }
 
     pub fn get_head_address(&self, slot: Slot) -> ObjectAddress {

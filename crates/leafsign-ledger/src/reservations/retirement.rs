@@ -3,6 +3,7 @@
 //! Nothing can wait for those stores. So each record that answers becomes a placeholder of a later
 //! generation, which alone refuses a restore, and the others are tried again without a time limit.
 //! A history commits without reading the records, so the heads of earlier epochs are claimed too.
+//! A listed store of the current set needs only that claim, since its heads may be at unused addresses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -108,6 +109,17 @@ impl Retirement {
                 .is_some_and(|it| it.has_failed_since(attempt.min_sequence))
         });
         if !has_failed {
+            let claim_heads = |objects: &mut Objects| {
+                let mut are_claimed = true;
+                for address in head_addresses {
+                    are_claimed &=
+                        claim_earlier_head(now, objects, &address, attempt.min_sequence, context);
+                }
+                are_claimed
+            };
+            if placement.layout.has_record_store(url) {
+                return claim_heads(objects);
+            }
             let store_id = compute_store_id(url);
             let object = objects.refresh_object(now, &address, attempt.min_sequence, Duration::MAX);
             match object.find_content_since(attempt.min_sequence) {
@@ -121,16 +133,7 @@ impl Retirement {
                     let is_superseded =
                         !stored.store_ids.is_empty() && Some(stored.owner) < lost_epoch;
                     if stored.generation >= generation && !is_superseded {
-                        let mut is_retired = true;
-                        for address in head_addresses {
-                            is_retired &= claim_earlier_head(
-                                now,
-                                objects,
-                                &address,
-                                attempt.min_sequence,
-                                context,
-                            );
-                        }
+                        let is_retired = claim_heads(objects);
                         self.retired_ids.extend(is_retired.then_some(store_id));
                         return is_retired;
                     }

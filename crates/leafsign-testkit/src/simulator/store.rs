@@ -15,7 +15,8 @@ use super::store_responses::ResponseLog;
 
 pub const STORE_COUNT: usize = 6;
 /// The stores that a configuration can name. A move goes from any of these sets to any other.
-pub const STORE_SETS: [&[usize]; 6] = [&[0, 1, 2], &[0], &[3, 4, 5], &[0, 1, 3], &[4], &[5]];
+pub const STORE_SETS: [&[usize]; 7] =
+    [&[0, 1, 2], &[0], &[3, 4, 5], &[0, 1, 3], &[4], &[5], &[1, 2, 0]];
 /// Only scripts use the later [`STORE_SETS`].
 pub const RANDOM_STORE_SET_COUNT: usize = 5;
 /// The store of [`super::Fault::RollBackOneStore`].

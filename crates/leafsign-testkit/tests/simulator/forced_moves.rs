@@ -349,28 +349,96 @@ fn assert_retires_older_stores(start_epoch: Scenario) {
     assert_retires_stores(Settings { first_version: 3, ..create_settings() }, start_epoch);
 }
 
-/// The snapshot has the last entry of the old heads, and has not read the retired records.
-#[test]
-fn resumed_snapshot_commits_nothing_on_retired_stores() {
+/// Asserts that `scenario` passes, and that it violates `expected` with `mutant`.
+fn assert_needs_head_claim(mutant: Mutant, expected: Property, scenario: Scenario) {
     let mut settings = create_settings();
     settings.timing.session_timeout_ms = 60_000;
-    assert_caught(Mutant::KeepsRetiredHeads, Property::Consensus, settings, |world| {
-        sign(world, MAIN_KEY)?;
-        world.run_for(500)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        isolate(world, (0..3).map(NodeId::Store).collect(), 60_000);
-        world.configure_stores(2);
+    assert_caught(mutant, expected, settings, scenario);
+}
+
+/// Takes a snapshot with the last entry of the old heads, and restarts the replicas on `store_set`
+/// while the first `failed_count` stores are unreachable.
+fn restart_after_snapshot(world: &mut World, store_set: usize, failed_count: usize) -> Outcome {
+    sign(world, MAIN_KEY)?;
+    world.run_for(500)?;
+    world.inject_fault(Fault::TakeSnapshot);
+    isolate(world, (0..failed_count).map(NodeId::Store).collect(), 60_000);
+    world.configure_stores(store_set);
+    kill(world, list_replicas(world), 0);
+    Ok(())
+}
+
+/// The snapshot has not read the later records.
+fn assert_snapshot_cannot_sign(world: &mut World) -> Outcome {
+    sign(world, MAIN_KEY)?;
+    assert!(world.list_statuses().all(|status| status.unretired_stores.0.is_empty()));
+    drop_frames_in_flight(world)?;
+    let nodes = world.list_nodes();
+    world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 10_000 });
+    assert!(!try_sign_within(world, 5000)?, "the old history has signed");
+    Ok(())
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_on_retired_stores() {
+    assert_needs_head_claim(Mutant::KeepsRetiredHeads, Property::Consensus, |world| {
+        restart_after_snapshot(world, 2, 3)?;
+        world.run_for(8000)?;
+        refill_stores(world)?;
+        world.end_faults();
+        world.run_for(12_000)?;
+        assert!((0..3).all(|store_index| world.is_record_retired(store_index)));
+        assert_snapshot_cannot_sign(world)
+    });
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_after_a_move_back_to_unretired_stores() {
+    assert_needs_head_claim(Mutant::DropsEnteredStores, Property::Consensus, |world| {
+        restart_after_snapshot(world, 2, 3)?;
+        world.run_for(8000)?;
+        refill_stores(world)?;
+        // The first attempt has failed, and its retry is not due.
+        world.run_for(6000)?;
+        world.end_faults();
+        move_stores(world, 6)?;
+        world.run_for(12_000)?;
+        assert_snapshot_cannot_sign(world)
+    });
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_after_a_refill_of_reordered_stores_without_records() {
+    assert_needs_head_claim(Mutant::DropsEnteredStores, Property::Consensus, |world| {
+        restart_after_snapshot(world, 2, 3)?;
+        world.run_for(8000)?;
+        refill_stores(world)?;
+        world.run_for(5500)?;
+        (0..3).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
+        world.end_faults();
+        isolate(world, (3..6).map(NodeId::Store).collect(), 60_000);
+        world.configure_stores(6);
         kill(world, list_replicas(world), 0);
         world.run_for(8000)?;
         refill_stores(world)?;
         world.end_faults();
         world.run_for(12_000)?;
-        sign(world, MAIN_KEY)?;
-        assert!((0..3).all(|store_index| world.is_record_retired(store_index)));
-        drop_frames_in_flight(world)?;
-        let nodes = world.list_nodes();
-        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 10_000 });
-        assert!(!try_sign_within(world, 5000)?, "the old history has signed");
-        Ok(())
+        assert_snapshot_cannot_sign(world)
+    });
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_on_a_shared_store_that_a_restore_could_not_reach() {
+    // The checker allows a fork after a skip by time, so only the scenario's assertion fails.
+    assert_needs_head_claim(Mutant::DropsEnteredStores, Property::Stability, |world| {
+        move_stores(world, 1)?;
+        world.run_for(3000)?;
+        restart_after_snapshot(world, 6, 1)?;
+        world.inject_fault(Fault::EraseDisks((1..3).map(NodeId::Store).collect()));
+        world.run_for(8000)?;
+        skip_by_time(world)?;
+        world.end_faults();
+        world.run_for(12_000)?;
+        assert_snapshot_cannot_sign(world)
     });
 }

@@ -5,16 +5,24 @@ use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, World, run_scenario};
 
 use crate::script::*;
 
+const MOVE_STEPS: [&str; 3] = ["move.Retiring", "move.Filling", "move.MovingHeads"];
+
+/// Runs a move to `store_set` until `step` starts.
+fn start_move(world: &mut World, store_set: usize, step: &str) -> Outcome {
+    sign(world, MAIN_KEY)?;
+    world.inject_fault(Fault::MoveStores(store_set));
+    assert!(world.run_until(5000, |world| world.get_counters().contains_key(step))?);
+    Ok(())
+}
+
 /// Runs `scenario` at the start of each step of a move to each kind of destination.
 fn run_in_each_step(scenario: Scenario) {
     let mut violations = Vec::new();
-    for step in ["move.Retiring", "move.Filling", "move.MovingHeads"] {
+    for step in MOVE_STEPS {
         // Three new stores, one replaced store, and a single store.
         for store_set in [2, 3, 4] {
             let report = run_scenario(0, create_settings(), |world| {
-                sign(world, MAIN_KEY)?;
-                world.inject_fault(Fault::MoveStores(store_set));
-                assert!(world.run_until(5000, |world| world.get_counters().contains_key(step))?);
+                start_move(world, store_set, step)?;
                 scenario(world)
             });
             violations.extend(report.violation.map(|violation| (step, store_set, violation)));
@@ -61,4 +69,24 @@ fn refill_does_not_follow_a_move_without_reading_most_heads() {
         assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not continue");
         Ok(())
     });
+}
+
+#[test]
+fn refill_accepts_the_configured_destination_of_a_move_whose_old_stores_are_unreachable() {
+    for step in MOVE_STEPS {
+        // Three new stores, and a single store.
+        for store_set in [2, 4] {
+            let report = run_scenario(0, create_settings(), |world| {
+                start_move(world, store_set, step)?;
+                isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+                world.configure_stores(store_set);
+                kill(world, list_replicas(world), 0);
+                let reply = refill_stores(world)?;
+                assert!(reply.is_ok(), "{step}, store_set {store_set}: {reply:?}");
+                world.run_for(UNSEAL_NOTICE_MS)?;
+                sign(world, MAIN_KEY)
+            });
+            assert_eq!(report.violation, None, "{step}, store_set {store_set}");
+        }
+    }
 }

@@ -36,7 +36,8 @@ pub fn prepare_destination(
                 check_record(record, store_id, &used_ids, header, placement.generation)
             }
             Some(Content::Missing) => Ok(None),
-            _ => Err(object.get_error()?.into()),
+            Some(_) => Err(object.get_error()?.into()),
+            None => return None,
         };
         let stored = match stored {
             Ok(stored) => stored,

@@ -167,15 +167,20 @@ impl StoreCommands {
         let resolve = |url| resolve_url(url, &context.config.reservation_stores);
         for url in BTreeSet::from_iter(logged_urls.iter().map(String::as_str).map(resolve)) {
             let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
-            let object = objects.find_object(&address);
+            // The records in use are read below, between moves.
+            let object =
+                objects.find_object(&address).filter(|_| !placement.layout.has_record_store(url));
             let urls = retirement.list_unlogged_urls(object, applied);
             if !urls.is_empty() {
                 unlogged_urls.extend(urls);
             } else if retirement.retire_record(now, objects, url, applied) {
-                let store_id = compute_store_id(url);
-                update_state(entry, |state| {
-                    state.unretired_urls.retain(|url| compute_store_id(url) != store_id)
-                });
+                // A forced move that is not applied yet may have left this store.
+                if entry.get_state().extension.placement.as_ref() == Some(placement) {
+                    let store_id = compute_store_id(url);
+                    update_state(entry, |state| {
+                        state.unretired_urls.retain(|url| compute_store_id(url) != store_id)
+                    });
+                }
             } else {
                 is_settled &= retirement.has_failed(url);
             }

@@ -248,8 +248,14 @@ pub fn plan_recovery(
     let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
     earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
     store_commands.replace_urls(recovery.find_old_stores().map_or(&[], |it| &it.current_urls));
+    // The claim reaches only the heads that the configuration or a readable record names.
+    if !matches!(recovery, Recovery::Bootstrap { .. }) {
+        store_commands.replace_urls(&layout.record_urls);
+    }
     store_commands.enter_stores(&layout);
-    let version = choose_version(nodes, state, recovery, &store_commands.unretired_urls, config)?;
+    let mut left_urls = store_commands.unretired_urls.clone();
+    left_urls.retain(|url| !layout.has_record_store(url));
+    let version = choose_version(nodes, state, recovery, &left_urls, config)?;
 
     let mut record = collect_ceilings(report, state);
     record.known_urls = store_commands.list_known_urls(&layout);
@@ -490,17 +496,17 @@ fn check_replicas(nodes: &NodeReport, request: &RestoreRequest) -> Result<(), Re
 }
 
 /// A missing head passes any log, so a refill beside intact records must look for the heads where
-/// the log has them. During a move, the records lead to those that have not moved yet.
+/// the log has them. During a move, the records lead to those that have not moved yet. An operator
+/// who configures its destination asserts that the unreachable ones are lost, as with any other stores.
 fn check_placement(
-    report @ ClusterReport { stores, .. }: &ClusterReport,
+    ClusterReport { stores, .. }: &ClusterReport,
     state: &LedgerState,
     config: &ReplicaConfig,
 ) -> Result<(), RecoveryError> {
     let Some(placement) = &state.extension.placement else { return Ok(()) };
     // An interrupted refill has passed this check before it wrote its records.
     let mut records = stores.records.iter().filter(|record| record.resumed_epoch.is_none());
-    let destination = report.has_located_most_heads().then(|| placement.get_final_layout());
-    let mut layouts = [&placement.layout].into_iter().chain(destination);
+    let mut layouts = [&placement.layout, placement.get_final_layout()].into_iter();
     let has_other_layout = stores.is_majority(records.clone().count())
         && !layouts.any(|layout| layout.is_equivalent(&config.get_store_layout()));
     match has_other_layout || records.any(|record| record.generation > placement.generation) {
