@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
+use leafsign_ledger::state::EXTENSION_4_VERSION;
 use leafsign_process::SystemClock;
 use leafsign_protocol::operator::{OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion};
 use leafsign_protocol::{Appended, Slot, TokenHash};
@@ -168,8 +169,9 @@ async fn recover_restored(
     };
 
     check_highest_log(operator, None).await?;
-    let (_, reply) =
+    let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
+    check_coordinator_release(operator, slot).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
     if args.stores_lost {
         check_receipt_is_latest(args, &request, &shown_plan)?;
@@ -201,6 +203,7 @@ async fn recover_restored(
     );
 
     check_highest_log(operator, Some(slot)).await?;
+    check_coordinator_release(operator, slot).await?;
 
     // The receipt must be durable before any leaf past the skip can be used.
     let default_path =
@@ -245,6 +248,19 @@ async fn check_highest_log(operator: &Operator, coordinator: Option<Slot>) -> an
         Some(advice) => bail!("nothing was restored: {advice}"),
         None => Ok(()),
     }
+}
+
+/// Earlier releases can drop confirmed entries in a restore, even those of an upgraded replica.
+async fn check_coordinator_release(operator: &Operator, coordinator: Slot) -> anyhow::Result<()> {
+    let statuses = operator.get_statuses().await.into_iter().flatten();
+    let (upgraded, earlier): (Vec<_>, Vec<_>) =
+        statuses.partition(|status| status.version.max_cluster_version >= EXTENSION_4_VERSION);
+    ensure!(
+        upgraded.is_empty() || earlier.iter().all(|status| status.id.slot != coordinator),
+        "nothing was restored: {coordinator} would coordinate the restore with an earlier release, which \
+         can drop confirmed entries; restart {coordinator} on this release, and run the command again"
+    );
+    Ok(())
 }
 
 /// The receipts on this machine outlive every node that knows of their restores.

@@ -72,6 +72,30 @@ fn replica_of_0_3_that_needs_a_catch_up_exits_with_the_version_error() {
 }
 
 #[test]
+fn replica_of_0_3_coordinates_no_restore_beside_an_upgraded_one() {
+    let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
+    // Every commit then needs ledger-0, whose later entries prove the commit of the kept round.
+    fixture.cluster.get_ledger(2).kill();
+    let kept_signatures = sign_round(&fixture, &signatures, "kept");
+    sign_round(&fixture, &signatures, "later");
+    fixture.cluster.list_nodes().for_each(Node::kill);
+    fixture.cluster.get_ledger(0).start();
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    let cluster = &fixture.cluster;
+    cluster.ledgers[1..].iter().for_each(Node::wipe_data);
+    cluster.ledgers[1..].iter().chain(&cluster.signers).for_each(Node::start);
+    let arguments = ["recover", "--restored", "--stores-intact", "--yes"];
+    let error = expect_failure(&mut cluster.create_command(arguments), 1);
+    assert!(error.contains("restart ledger-0 on this release"), "{error}");
+
+    cluster.get_ledger(0).kill();
+    cluster.get_ledger(0).start();
+    cluster.run_command(arguments);
+    cluster.wait_until_ready();
+    assert_eq!(sign_round(&fixture, &signatures, "kept"), kept_signatures);
+}
+
+#[test]
 fn backup_by_0_3_fails_with_the_cluster_version() {
     let mut cluster = upgrade_and_sign().cluster;
     cluster.set_binary(&Release::V0_3.get_binary());
