@@ -28,9 +28,9 @@ pub enum StoreError {
     CannotHoldHeads { store: String },
 }
 
-/// Parts of the messages for a missing server, bucket or database. The clients pass errors between
+/// Parts of the messages for a missing server or bucket. The clients pass errors between
 /// tasks as text, and an unknown message counts as a denial, which is the safe default.
-const ABSENCE_MESSAGES: [&str; 15] = [
+const ABSENCE_MESSAGES: [&str; 14] = [
     "error connecting to server",
     "tcp connect error",
     "dns error",
@@ -45,21 +45,23 @@ const ABSENCE_MESSAGES: [&str; 15] = [
     "status code: 502",
     "status code: 503",
     "status code: 504",
-    "fatal: database \"",
 ];
+/// ENOENT, EEXIST and ENOTDIR: the path is no directory. In any other store they concern a credential file.
+const DIRECTORY_ABSENCE_MESSAGES: [&str; 3] = ["(os error 2)", "(os error 17)", "(os error 20)"];
 
 impl StoreError {
-    /// Returns whether the store may exist, and accept a URL with other credentials or TLS parameters.
+    /// Returns whether the store may exist, and work with other permissions, credentials or TLS parameters.
     pub fn is_denial(&self) -> bool {
         let Self::Request { store, problem } = self else { return true };
         let problem = problem.to_lowercase();
+        let shows_absence = |part: &str| {
+            let contains_any = |messages: &[&str]| messages.iter().any(|it| part.contains(it));
+            contains_any(&ABSENCE_MESSAGES)
+                || (part.contains("fatal: database \"") && part.contains("\" does not exist"))
+                || (store.starts_with("file:") && contains_any(&DIRECTORY_ABSENCE_MESSAGES))
+        };
         // A host with several addresses has one part for each distinct error.
-        let is_absent = problem
-            .split("; ")
-            .all(|part| ABSENCE_MESSAGES.iter().any(|message| part.contains(message)))
-            && !problem.contains("cannot obtain credentials");
-        // The URL of a directory has no parameters.
-        !(is_absent || store.starts_with("file:"))
+        !problem.split("; ").all(shows_absence) || problem.contains("cannot obtain credentials")
     }
 
     pub(crate) fn from_configuration(url: &impl Display, problem: String) -> Self {

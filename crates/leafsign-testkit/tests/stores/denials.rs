@@ -1,6 +1,6 @@
 //! Which errors of real servers are denials, and which a lost store causes too.
 
-use leafsign_store::ReservationStore;
+use leafsign_store::{ReservationStore, StoreError};
 use leafsign_testkit::postgres::PostgresServer;
 use leafsign_testkit::s3::{S3Server, format_store_url, write_credentials};
 
@@ -28,6 +28,9 @@ async fn distinguishes_a_denial_from_a_missing_database() {
     }
     server.run_sql("store", &["REVOKE ALL ON leafsign_objects FROM store"]);
     assert_denial(&url, true).await;
+    let closed_url = server.create_store("closed");
+    server.run_sql("store", &["ALTER DATABASE closed ALLOW_CONNECTIONS false"]);
+    assert_denial(&closed_url, true).await;
     server.kill();
     assert_denial(&url, false).await;
 }
@@ -42,4 +45,17 @@ async fn distinguishes_a_denial_from_a_missing_bucket() {
     assert_denial(&url, true).await;
     std::fs::remove_file(&path).unwrap();
     assert_denial(&url, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinguishes_a_denial_from_a_missing_directory() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let url = format!("file://{}/store", file.path().display());
+    assert_denial(&url, false).await;
+    // EPERM, ENOENT, EACCES and EROFS. File permissions do not apply to a test that runs as root.
+    for (code, is_denial) in [(1, true), (2, false), (13, true), (30, true)] {
+        let problem = std::io::Error::from_raw_os_error(code).to_string();
+        let error = StoreError::Request { store: url.clone(), problem };
+        assert_eq!(error.is_denial(), is_denial, "{error}");
+    }
 }
