@@ -66,6 +66,20 @@ Neither is always the later, so both now keep every URL of a store until it is r
 The expected failure required a retirement without valid credentials, which no node can do. `restore_retires_stores_whose_credentials_changed_after_the_backup` requires the refusal, and then the retirement with the supplied URLs.
 The simulator's stores now deny revoked credentials, as real ones do, and no longer ignore them. `recovery_on_other_stores_needs_the_current_urls_of_the_old_ones` runs the commands on MinIO.
 
+## Gaps in the check of the old stores
+
+A model-made test of that check reused 100 to 200 leaves in each of the first three cases.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A directory without permissions, or a database with `ALLOW_CONNECTIONS false`, counted as lost | Every error of a directory, and every `FATAL: database`, counted as absence | Only `ENOENT`, `EEXIST`, `ENOTDIR` and a database that does not exist do | `tests/stores/denials.rs` |
+| Write grants that were revoked after a dry run passed | The check only read, and the client had cached its probe | Each attempt replaces the client, so it logs in and probes again | `recovery_on_other_stores_detects_write_access_revoked_after_a_dry_run` |
+| A restore retired the heads that disproved its `--stopped-at` | Only the configured stores were compared with it | The check reads the old heads too, and refuses a time before any mark in them or the records | `refuses_a_stop_time_before_the_last_write_of_a_head_in_an_old_store` |
+| A refill of a serving ledger ignored `--old-store`, with exit status 0 | Only a cold start reads the option | It is refused, and the error names `cluster retire-store` | `refill_of_a_serving_ledger_refuses_old_store_options` |
+
+Rewriting the old record as the test of access was rejected, since a dry run must not change it. Each attempt now costs a probe and one more round trip per old store.
+A directory on a failed disk, or one that the replica may not create again, needs `--abandon-store`. Access that is revoked between the check and the retirement shows only in the status.
+
 ## Heads in retired stores
 
 A model-made test noticed that old disks on retired stores elect a leader before they seal. A cold start on other stores claimed no old head, and the retirement wrote only the records.

@@ -48,6 +48,9 @@ impl StoreClients {
     }
 
     pub fn send_request(&mut self, request: StoreRequest) {
+        if request.reopens_store {
+            self.clients.remove(&request.address.url);
+        }
         let (client, inputs) = (self.open_client(&request.address.url), self.inputs.clone());
         // A late copy of a creation could restore a head that was deleted meanwhile.
         let is_duplicated = self.duplicate_head_writes

@@ -108,6 +108,15 @@ impl Replica {
                 let error = OperatorError::Refused(format!("the ledger is sealed: {cause}"));
                 return self.answer_caller(caller, Err(error), actions);
             }
+            OperatorRequest::RefillStores { old_stores: Appended(old_stores), .. }
+                if !(old_stores.current_urls.is_empty()
+                    && old_stores.abandoned_urls.is_empty()) =>
+            {
+                let cause = "--old-store and --abandon-store apply only while the ledger cannot commit. Omit \
+                             them, and pass an old store's current URL to `leafsign cluster retire-store`";
+                let error = OperatorError::Refused(cause.into());
+                return self.answer_caller(caller, Err(error), actions);
+            }
             // The request depends on the state, which an empty replica lacks.
             OperatorRequest::RefillStores { .. } | OperatorRequest::MoveStores { .. }
                 if self.summary.header.cluster_version == 0 =>

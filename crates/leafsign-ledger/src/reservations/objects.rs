@@ -37,6 +37,8 @@ pub struct StoreRequest {
     pub sequence: u64,
     pub timeout: Duration,
     pub operation: StoreOperation,
+    /// Whether the driver first replaces its client of the store, and so repeats the login and the probe's writes.
+    pub reopens_store: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +96,8 @@ pub struct Object {
     needs_read: bool,
     started_at: Duration,
     failure: Option<Failure>,
+    /// When a read with [`StoreRequest::reopens_store`] last succeeded.
+    reopened_at: Option<Duration>,
     /// Of the last read and of the last write.
     durations: [Duration; 2],
     write_latency: RoundTripEstimator,
@@ -116,6 +120,7 @@ struct Operation {
     written: Option<(Content, Bytes)>,
     /// Whether its duration measures the store, and includes no pause of this process.
     is_sampled: bool,
+    reopens_store: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -198,9 +203,25 @@ impl Objects {
             && object.failure.as_ref().is_none_or(|failure| failure.is_write)
             && now < object.started_at.saturating_add(max_age);
         if !is_current && object.can_start(now) {
-            self.start_operation(now, address, StoreOperation::Read, None);
+            self.start_operation(now, address, StoreOperation::Read, None, false);
         }
         &self.objects[address]
+    }
+
+    /// Returns whether a new client has probed the store and read `address` at or after `min_time`.
+    /// Otherwise it starts that read, unless an operation is in flight.
+    pub fn confirm_access(
+        &mut self,
+        now: Duration,
+        address: &ObjectAddress,
+        min_time: Duration,
+    ) -> bool {
+        let object = self.objects.entry(address.clone()).or_default();
+        let is_confirmed = object.reopened_at >= Some(min_time);
+        if !is_confirmed && object.can_start(now) {
+            self.start_operation(now, address, StoreOperation::Read, None, true);
+        }
+        is_confirmed
     }
 
     /// Starts to replace the observed content with `head`, and returns whether it could.
@@ -237,7 +258,7 @@ impl Objects {
     pub fn handle_response(&mut self, now: Duration, response: StoreResponse) {
         let StoreResponse { sequence, result } = response;
         let is_answered = |operation: &mut Operation| operation.sequence == sequence;
-        let Some((address, object, Operation { written, is_sampled, .. })) =
+        let Some((address, object, Operation { written, is_sampled, reopens_store, .. })) =
             self.objects.iter_mut().find_map(|(address, object)| {
                 let operation = object.in_flight.take_if(is_answered)?;
                 Some((address, object, operation))
@@ -290,7 +311,9 @@ impl Objects {
             }
             (Ok(StoreResult::Written { .. } | StoreResult::Conflict), _) => return,
         };
-        if is_sampled {
+        if reopens_store {
+            object.reopened_at = Some(now);
+        } else if is_sampled {
             let latency =
                 if is_write { &mut object.write_latency } else { &mut object.read_latency };
             latency.record_sample(duration);
@@ -319,7 +342,7 @@ impl Objects {
         let (bytes, content) = encode(&self.key);
         let expected_version = observation.version.clone();
         let operation = StoreOperation::Write { bytes: bytes.clone(), expected_version };
-        self.start_operation(now, address, operation, Some((content, bytes)));
+        self.start_operation(now, address, operation, Some((content, bytes)), false);
         true
     }
 
@@ -329,6 +352,7 @@ impl Objects {
         address: &ObjectAddress,
         operation: StoreOperation,
         written: Option<(Content, Bytes)>,
+        reopens_store: bool,
     ) {
         let object = self.objects.get_mut(address).expect("the object was refreshed");
         let timeout = (TIMEOUT_FACTOR * object.durations[usize::from(written.is_some())])
@@ -336,8 +360,9 @@ impl Objects {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         (object.in_flight, object.started_at) =
-            (Some(Operation { sequence, written, is_sampled: true }), now);
-        self.requests.push(StoreRequest { address: address.clone(), sequence, timeout, operation });
+            (Some(Operation { sequence, written, is_sampled: true, reopens_store }), now);
+        let address = address.clone();
+        self.requests.push(StoreRequest { address, sequence, timeout, operation, reopens_store });
     }
 }
 

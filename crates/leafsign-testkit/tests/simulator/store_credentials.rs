@@ -178,6 +178,18 @@ fn refill_needs_the_urls_that_changed_before_cluster_version_4() {
 }
 
 #[test]
+fn refill_of_a_serving_ledger_refuses_old_store_options() {
+    assert_passes(&create_settings(), |world| {
+        let abandoned = OldStores { abandoned_urls: list_urls(3..4, ""), ..OldStores::default() };
+        for old_stores in [supply_urls(3..4), abandoned].map(Appended) {
+            let request = OperatorRequest::RefillStores { are_stores_lost: true, old_stores };
+            assert_refused(world.call_coordinator(request)?.1, "cluster retire-store");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn operator_retires_the_stores_that_a_restore_could_not() {
     let scenarios: [Scenario; 2] = [
         |world| {

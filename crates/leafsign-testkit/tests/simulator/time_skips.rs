@@ -147,6 +147,31 @@ fn refuses_a_stop_time_before_the_last_write_of_a_head() {
 }
 
 #[test]
+fn refuses_a_stop_time_before_the_last_write_of_a_head_in_an_old_store() {
+    assert_passes(&create_settings(), |world| {
+        world.run_for(5000)?;
+        let false_time_ms = Some(get_wall_time_ms(world) + 500);
+        keep_signing(world, 2000)?;
+        drop_frames_in_flight(world)?;
+        world.configure_stores(2);
+        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        wait_for_seal(world)?;
+        let create_request = |world: &World, stopped_at_ms| RestoreRequest {
+            stores: StoresAssertion::Lost,
+            stopped_at_ms,
+            ..world.create_restore_request()
+        };
+        let request = create_request(world, false_time_ms);
+        assert_refused(world.recover_restored(request)?, "after the time of --stopped-at");
+        let request = create_request(world, Some(get_wall_time_ms(world)));
+        world.recover_restored(request)?.expect("the stop time is true");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        keep_signing(world, 2000)
+    });
+}
+
+#[test]
 #[should_panic(expected = "known issue: a denial of the latest restore is accepted")]
 fn known_issue_refuses_a_denial_of_the_latest_restore() {
     let is_accepted = run_to_result(|world| {

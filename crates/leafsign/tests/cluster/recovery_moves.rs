@@ -123,6 +123,22 @@ fn recovery_on_other_stores_needs_the_current_urls_of_the_old_ones() {
 }
 
 #[test]
+fn recovery_on_other_stores_detects_write_access_revoked_after_a_dry_run() {
+    let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
+    let mut recorded = stores.start_cluster();
+    recorded.copy_all_data("old");
+    recorded.sign_round();
+    restore_with_stores(&recorded, &list_directory_stores(directory.path()));
+    let command = "leafsign recover --restored --stores-lost --no-earlier-restore";
+    recorded.run_shell(&format!("{command} --dry-run"));
+    stores.proxies[0].set_fault(REFUSES_WRITES);
+    recorded.assert_failure(
+        &format!("{command} --yes --accept-key-loss key"),
+        &format!("no access to these: {}", stores.urls[0]),
+    );
+}
+
+#[test]
 fn replaces_one_failed_store_of_three() {
     let stores = Stores::start(3);
     let mut recorded = stores.start_cluster();

@@ -15,6 +15,7 @@ use super::diagnosis::find_loss;
 use super::kept_history::{KeptHistory, count_stored_commits};
 use super::old_stores::OldStoreSearch;
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
+use super::receipt::check_stop_time;
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::consensus::{Log, is_majority};
 use crate::replica::io::Now;
@@ -489,8 +490,8 @@ impl ColdStart {
         Ok(attempt.kept.insert(Arc::new(kept.map_err(AttemptError::Failed)?)).clone())
     }
 
-    /// Refuses `--stores-lost` while a store that it must retire denies access (S9). A recovery that
-    /// trusts its stores continues a history that has already left the others.
+    /// Refuses `--stores-lost` while a store that it must retire denies access (S9), or disproves
+    /// `--stopped-at` (S8). A recovery that trusts its stores continues a history that has already left the others.
     fn check_old_stores(
         &self,
         attempt: &Attempt,
@@ -507,10 +508,14 @@ impl ColdStart {
             started_at: attempt.started_at.monotonic,
             min_sequence,
         };
-        let denials = search.list_denials(context.now.monotonic, context.objects);
-        let text = String::from_iter(
-            denials.ok_or(AttemptError::Pending)?.into_iter().map(describe_store),
-        );
+        let report = search.read_stores(context.now.monotonic, context.objects);
+        let report = report.ok_or(AttemptError::Pending)?;
+        if let Recovery::Restore { request, .. } = &attempt.recovery
+            && let Some(written_time_ms) = report.written_time_ms
+        {
+            check_stop_time(request, written_time_ms).map_err(RecoveryError::from)?;
+        }
+        let text = String::from_iter(report.denials.into_iter().map(describe_store));
         if text.is_empty() { Ok(()) } else { Err(RecoveryError::OldStoresDenyAccess(text).into()) }
     }
 

@@ -105,12 +105,9 @@ impl<'a> TimeSkip<'a> {
         let lines = receipt.iter().flat_map(|receipt| &receipt.keys);
         let receipt_time_ms = lines.clone().map(|line| line.wall_time_ms).max().unwrap_or(0);
         check_clocks(nodes, request, header.clock.wall_time_ms.max(receipt_time_ms))?;
+        let activity_time_ms = nodes.observed.activity_time_ms.max(header.clock.wall_time_ms);
+        check_stop_time(request, activity_time_ms.max(stores.find_written_time_ms().unwrap_or(0)))?;
         if let Some(stopped_at_ms) = request.stopped_at_ms {
-            let activity_time_ms = nodes.observed.activity_time_ms.max(header.clock.wall_time_ms);
-            let activity_time_ms = activity_time_ms.max(stores.find_written_time_ms().unwrap_or(0));
-            if stopped_at_ms < activity_time_ms {
-                return Err(TimeSkipError::LaterActivity(activity_time_ms - stopped_at_ms));
-            }
             let may_have_run =
                 receipt.is_some_and(|receipt| !stores.is_restore_pending(receipt.epoch));
             if may_have_run && stopped_at_ms < receipt_time_ms {
@@ -156,6 +153,17 @@ impl<'a> TimeSkip<'a> {
         let own_bound = extend(key.leaves.frontier + pacing.burst, self.start_ms);
         let line_bounds = lines.map(|line| extend(line.ceiling, line.wall_time_ms));
         line_bounds.chain(record_bounds).fold(own_bound, u64::max)
+    }
+}
+
+/// Refuses a `request.stopped_at_ms` before `activity_time_ms`, at which the ledger is known to have run.
+pub fn check_stop_time(
+    request: &RestoreRequest,
+    activity_time_ms: u64,
+) -> Result<(), TimeSkipError> {
+    match request.stopped_at_ms.filter(|time_ms| *time_ms < activity_time_ms) {
+        Some(time_ms) => Err(TimeSkipError::LaterActivity(activity_time_ms - time_ms)),
+        None => Ok(()),
     }
 }
 
