@@ -32,6 +32,17 @@ Record boundaries now come only from the records, and spans are validated when t
 lacks its checksum, the file is ignored and `archive-tail` is removed. The latter also happens if a span crosses that length.
 If a stale span ends exactly there, the segments could be the foreign files, so a peer's copy decides, and `archive-tail` stays until the next checkpoint.
 
+## Records of trees
+
+A model-made test of these fixes misplaced a tree's records of release 0.3.0 on one replica, after the first scrub.
+With leaf hashes, that replica judged a correct subtree faulty, so 32 retries got new leaves: no read of them compared the span's checksum.
+With roots, and a write that ended inside a record, the leader certified a wrong root: a span with a damaged record was never a mismatch.
+
+Trees no longer depend on spans. Each hash includes its tree and node number, so a record without an anchor is used only if roots and leaf hashes agree,
+or if one of its hashes is the seed's. A summary must also match its certificate. Any other record counts as damaged, and a peer's copy replaces it.
+Each read of such leaf hashes costs one more hash per leaf (computed). A tree above height 15 with a slice whose every root was built wrongly now counts as lost.
+The tests are `misplaced_leaf_hashes_change_no_retry` and `certifies_no_misplaced_summary_beside_a_damaged_record`.
+
 ## Rejected
 
 - **Verify the audit log's hash chain at the upgrade.** It locates nothing, and a mismatch in the only backup would make that useless.

@@ -33,7 +33,7 @@ A backup stores placeholders, lists them in its manifest, says so, and asks for 
 
 Damaged leaf hashes are computed from the seed, and withheld if they contradict their committed root. Subtree roots are computed from the stored leaf hashes. A certificate is never signed again; its tree is skipped. Two versions tried, and model-made tests made **a top leaf sign a second root** with each, by one misplaced write among records of release 0.3.0.
 The first signed the stored roots, which were misplaced. The second also compared them with the seed's, but there the first certificate had been signed over misplaced roots.
-That alone stopped the key, so the leader now checks the roots' spans before it certifies them (`certifies_no_misplaced_summary`).
+That alone stopped the key, so the leader now checks that the roots are the tree's own before it certifies them (`certifies_no_misplaced_summary`).
 `signs_no_misplaced_summary_in_place_of_a_damaged_certificate` and `skips_a_tree_instead_of_signing_its_lost_certificate_again` test this. Another such test found a tree skipped while its roots were computed, since a job that could not start its own computation reported a loss. It now reports nothing (`check_has_no_result_while_its_roots_are_being_computed`).
 Roots from the seed are used only if they match the certificate or the public key.
 

@@ -99,11 +99,26 @@ impl SliceLayout {
         )
     }
 
+    /// Returns the offset of the leaf hashes of `subtree_index`, if their record has no anchor.
+    pub fn find_unanchored_leaves(
+        self,
+        archive: &ArchiveReader,
+        slice_offset: u64,
+        subtree_index: u32,
+    ) -> Option<u64> {
+        let index = subtree_index % self.get_subtrees_per_slice();
+        archive.find_unanchored_blob(
+            (slice_offset, self.get_roots_len()),
+            self.get_subtree_leaves_len(),
+            index,
+        )
+    }
+
     fn get_roots_len(self) -> usize {
         self.get_subtrees_per_slice() as usize * self.0.hash().output_len()
     }
 
-    fn get_subtree_leaves_len(self) -> usize {
+    pub fn get_subtree_leaves_len(self) -> usize {
         self.0.subtree_leaf_count() as usize * self.0.hash().output_len()
     }
 }

@@ -16,6 +16,7 @@ mod describe;
 mod jobs;
 mod log_writer;
 mod scrub;
+mod slice_reader;
 mod snapshot;
 mod trees;
 

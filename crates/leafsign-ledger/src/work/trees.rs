@@ -6,11 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leafsign_lms::{Checkpoints, Subtree, TreeSecret, TreeSummary, verify_lms};
 use leafsign_protocol::request_id::quote_request_id;
-use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial, has_stored_leaves};
+use leafsign_protocol::signer::{ReplicaMessage, TreeClaim, TreeMaterial};
 use leafsign_protocol::{ConnectionId, TreeId, TreeLeafIndex, is_mutant};
 
 use super::applier::Applier;
 use super::jobs::{Job, JobContext, JobOutput, JobQueueKind};
+use super::slice_reader::SliceReader;
 use crate::ReplicaError;
 use crate::state::{KeyIdentity, SliceLayout, Tree};
 use crate::storage::StorageError;
@@ -93,12 +94,15 @@ impl Applier {
     ) -> Option<Job> {
         self.create_tree_job(JobQueueKind::Tree, tree_id, move |tree, context| {
             let first_subtree = subtrees.start;
-            let leaf_hashes = match tree.read_leaf_hashes(context, subtrees.clone()) {
-                Err(error @ StorageError::DamagedRecord { .. }) => {
-                    tree.compute_leaf_hashes(context, subtrees)?.ok_or(error)?
-                }
-                result => result?,
-            };
+            let secret =
+                context.key_encryption_key.derive_signing_tree(&tree.key, tree.tree_index)?;
+            let leaf_hashes =
+                match tree.create_reader(context, &secret).read_leaf_hashes(subtrees.clone()) {
+                    Err(error @ StorageError::DamagedRecord { .. }) => {
+                        tree.compute_leaf_hashes(context, subtrees)?.ok_or(error)?
+                    }
+                    result => result?,
+                };
             let leaf_hashes = leaf_hashes.into();
             let message = Box::new(ReplicaMessage::Leaves { tree_id, first_subtree, leaf_hashes });
             Ok(JobOutput::TreeData { to, message })
@@ -212,11 +216,17 @@ impl StoredTree {
     /// A lost certificate is never signed again (I5). Neither the stored roots nor the seed prove
     /// which root it had, after a misplaced write or a faulty build.
     fn compute_certificate(&self, context: &JobContext) -> Result<Bytes, ReplicaError> {
-        context.get_archive().verify_placement(self.tree.slice_offsets.iter().copied())?;
         let (key, vault) = (&self.key, &context.key_encryption_key);
         let nodes =
             self.read_summary(context, &vault.derive_signing_tree(key, self.tree_index)?)?;
-        let top_nodes = match context.get_archive().read_blob(key.top_summary_offset) {
+        let (archive, offset) = (context.get_archive(), key.top_summary_offset);
+        let stored_nodes = archive.read_blob(offset).and_then(|nodes| {
+            match archive.is_unanchored(offset) && !vault.matches_public_key(key, Some(&nodes)) {
+                true => Err(archive.report_misplaced(offset)),
+                false => Ok(nodes),
+            }
+        });
+        let top_nodes = match stored_nodes {
             Err(error @ StorageError::DamagedRecord { .. }) => (context.computed_summaries)
                 .get_or_compute((key.public_key.clone(), None), || vault.compute_top_nodes(key))
                 .ok_or(error)?,
@@ -231,27 +241,20 @@ impl StoredTree {
         secret: &TreeSecret,
     ) -> Result<Vec<u8>, StorageError> {
         let slice_indexes = 0..self.tree.slice_offsets.len() as u32;
-        let roots = slice_indexes.map(|index| self.read_roots(context, secret, index));
+        let reader = self.create_reader(context, secret);
+        let roots = slice_indexes.map(|index| reader.read_roots(index));
         Ok(roots.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
-    /// Returns the committed roots of a slice: from their record, or else from its leaf hashes.
-    fn read_roots(
-        &self,
+    fn create_reader<'a>(
+        &'a self,
         context: &JobContext,
-        secret: &TreeSecret,
-        slice_index: u32,
-    ) -> Result<Vec<u8>, StorageError> {
-        let layout = SliceLayout(secret.params());
-        match context.get_archive().read_blob(self.tree.slice_offsets[slice_index as usize]) {
-            Err(StorageError::DamagedRecord { .. }) if has_stored_leaves(layout.0) => {
-                let hashes = self.read_leaf_hashes(context, layout.locate_subtrees(slice_index))?;
-                Ok(layout
-                    .create_slice(secret.identifier(), slice_index, hashes.into())
-                    .subtree_roots
-                    .into())
-            }
-            result => result,
+        secret: &'a TreeSecret,
+    ) -> SliceReader<'a> {
+        SliceReader {
+            archive: context.get_archive(),
+            secret,
+            slice_offsets: &self.tree.slice_offsets,
         }
     }
 
@@ -265,9 +268,19 @@ impl StoredTree {
     ) -> Option<Vec<u8>> {
         let mut nodes = Vec::new();
         for index in 0..self.tree.slice_offsets.len() as u32 {
-            let roots = self.read_roots(context, secret, index).ok();
+            let roots = self.create_reader(context, secret).read_roots(index).ok();
             nodes.extend(roots.or_else(|| self.compute_roots(context, secret, index))?);
         }
+        self.verify_summary(secret, certificate, nodes)
+    }
+
+    /// Returns `nodes` if `certificate`, or a one-level key's public key, has their root.
+    fn verify_summary(
+        &self,
+        secret: &TreeSecret,
+        certificate: Option<&[u8]>,
+        nodes: Vec<u8>,
+    ) -> Option<Vec<u8>> {
         let summary = TreeSummary::from_nodes(secret.params(), secret.identifier(), &nodes).ok()?;
         // An HSS public key starts with its count of levels.
         let top_public_key = &self.key.public_key[size_of::<u32>()..];
@@ -280,16 +293,7 @@ impl StoredTree {
         is_valid.then_some(nodes)
     }
 
-    fn read_leaf_hashes(
-        &self,
-        context: &JobContext,
-        subtrees: Range<u32>,
-    ) -> Result<Vec<u8>, StorageError> {
-        let layout = SliceLayout(self.key.params.bottom());
-        layout.read_leaf_hashes(&context.get_archive(), &self.tree.slice_offsets, subtrees)
-    }
-
-    /// Returns what [`Self::read_leaf_hashes`] would, or `None` if a builder was faulty. The signer
+    /// Returns what [`SliceReader::read_leaf_hashes`] would, or `None` if a builder was faulty. The signer
     /// would dispute those hashes, and be blamed if its own leaf was built correctly.
     fn compute_leaf_hashes(
         &self,
@@ -317,16 +321,43 @@ impl StoredTree {
         Ok(Some(leaf_hashes))
     }
 
+    fn read_certified_summary(
+        &self,
+        context: &JobContext,
+        secret: &TreeSecret,
+        certificate: Option<&[u8]>,
+    ) -> Result<Vec<u8>, StorageError> {
+        let (archive, offsets) = (context.get_archive(), &self.tree.slice_offsets);
+        // All records after an anchored one have anchors.
+        let may_be_misplaced = offsets.first().is_some_and(|offset| archive.is_unanchored(*offset));
+        // One verification costs less than a comparison of each slice with the seed.
+        if may_be_misplaced
+            && let Ok(roots) = offsets
+                .iter()
+                .map(|offset| archive.read_blob(*offset))
+                .collect::<Result<Vec<_>, _>>()
+            && let Some(nodes) = self.verify_summary(secret, certificate, roots.concat())
+        {
+            return Ok(nodes);
+        }
+        match (self.read_summary(context, secret), self.tree.certificate_offset) {
+            (Err(error @ StorageError::DamagedRecord { .. }), _) => {
+                self.compute_summary(context, secret, certificate).ok_or(error)
+            }
+            // These roots are the tree's own, so only the certificate can be wrong.
+            (Ok(nodes), Some(offset)) if may_be_misplaced => self
+                .verify_summary(secret, certificate, nodes)
+                .ok_or_else(|| archive.report_misplaced(offset)),
+            (result, _) => result,
+        }
+    }
+
     fn read_material(&self, context: &JobContext) -> Result<TreeMaterial, ReplicaError> {
         let secret = context.key_encryption_key.derive_signing_tree(&self.key, self.tree_index)?;
         let read_blob = |offset| context.get_archive().read_blob(offset).map(Bytes::from);
         let certificate = self.tree.certificate_offset.map(read_blob).transpose()?;
-        let summary_nodes = match self.read_summary(context, &secret) {
-            Err(error @ StorageError::DamagedRecord { .. }) => {
-                self.compute_summary(context, &secret, certificate.as_deref()).ok_or(error)?
-            }
-            result => result?,
-        };
+        let summary_nodes =
+            self.read_certified_summary(context, &secret, certificate.as_deref())?;
         Ok(TreeMaterial {
             tree_id: TreeId { key_id: self.key.id, tree_index: self.tree_index },
             key_params: self.key.params,
@@ -353,7 +384,9 @@ impl StoredTree {
         let first_leaf = subtree_index << params.subtree_height();
         let root = material.summary_nodes.chunks(node_len).nth(subtree_index as usize);
         let computed = Subtree::compute(&secret, subtree_index, Checkpoints::None);
-        let stored_hashes = self.read_leaf_hashes(context, subtree_index..subtree_index + 1)?;
+        let stored_hashes = self
+            .create_reader(context, &secret)
+            .read_leaf_hashes(subtree_index..subtree_index + 1)?;
         let stored =
             Subtree::from_leaf_hashes(params, secret.identifier(), subtree_index, &stored_hashes);
         if stored.is_ok_and(|stored| Some(stored.root()) == root)

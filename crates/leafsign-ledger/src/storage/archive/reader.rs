@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::frame::Frame;
 use super::index::Catalog;
 use super::record::{
     BLOB_OVERHEAD_LENS, BLOB_PREFIX_LEN, Record, describe_damage, parse_records_at,
@@ -105,15 +106,28 @@ impl ArchiveReader {
         self.catalog.checksums.find_mismatch(range)
     }
 
-    /// Fails with `DamagedRecord` if the span of the record at one of `offsets` is misplaced now.
-    pub fn verify_placement(&self, offsets: impl IntoIterator<Item = u64>) -> Result<()> {
-        self.catalog.checksums.clear_cache();
-        for offset in offsets {
-            if let Some(start) = self.find_misplaced_span(offset..offset + 1)? {
-                return Err(self.catalog.segments.report_misplaced(start));
-            }
-        }
-        Ok(())
+    /// Returns whether the record at `offset` is valid, and would be at any other offset.
+    pub fn is_unanchored(&self, offset: u64) -> bool {
+        self.read_raw(offset, self.get_flushed_len(), 0).is_ok_and(|record| {
+            Frame::decode(&record, offset).is_ok_and(|frame| !frame.is_anchored)
+        })
+    }
+
+    /// Lets a repair replace the valid record at `offset`, which was not appended there.
+    pub fn report_misplaced(&self, offset: u64) -> StorageError {
+        self.catalog.segments.report_misplaced(offset)
+    }
+
+    /// Returns the offset of blob `index` of [`Self::read_blob_run`], if it is valid without an anchor.
+    pub fn find_unanchored_blob(
+        &self,
+        (offset, first_len): (u64, usize),
+        blob_len: usize,
+        index: u32,
+    ) -> Option<u64> {
+        let [_, overhead_len] = BLOB_OVERHEAD_LENS;
+        let distance = first_len + overhead_len + index as usize * (blob_len + overhead_len);
+        Some(offset + distance as u64).filter(|offset| self.is_unanchored(*offset))
     }
 
     /// Returns `len` flushed bytes from `offset`, which need not be the start of a record.

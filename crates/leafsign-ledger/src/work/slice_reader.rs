@@ -1,0 +1,92 @@
+//! Reads a tree's slices, and rejects the valid records of other subtrees.
+//!
+//! A record without an anchor is valid at any offset. Each hash depends on its tree and node number,
+//! so such a record is this subtree's if roots and leaf hashes agree, or if one hash is the seed's.
+
+use std::ops::Range;
+
+use leafsign_lms::{Checkpoints, Subtree, TreeSecret};
+use leafsign_protocol::signer::has_stored_leaves;
+
+use crate::state::SliceLayout;
+use crate::storage::{ArchiveReader, StorageError};
+
+pub(super) struct SliceReader<'a> {
+    pub archive: ArchiveReader,
+    pub secret: &'a TreeSecret,
+    pub slice_offsets: &'a [u64],
+}
+
+impl SliceReader<'_> {
+    /// Returns the committed roots of a slice: from their record, or else from its leaf hashes.
+    pub fn read_roots(&self, slice_index: u32) -> Result<Vec<u8>, StorageError> {
+        let layout = self.get_layout();
+        match self.read_root_record(slice_index) {
+            Err(StorageError::DamagedRecord { .. }) if has_stored_leaves(layout.0) => {
+                let hashes = self.read_leaf_hashes(layout.locate_subtrees(slice_index))?;
+                let slice =
+                    layout.create_slice(self.secret.identifier(), slice_index, hashes.into());
+                Ok(slice.subtree_roots.into())
+            }
+            result => result,
+        }
+    }
+
+    /// Like [`SliceLayout::read_leaf_hashes`], but a misplaced record is a `DamagedRecord`.
+    pub fn read_leaf_hashes(&self, subtrees: Range<u32>) -> Result<Vec<u8>, StorageError> {
+        let (layout, node_len) = (self.get_layout(), self.get_node_len());
+        let leaf_hashes =
+            layout.read_leaf_hashes(&self.archive, self.slice_offsets, subtrees.clone())?;
+        let (slice_len, mut roots) = (layout.get_subtrees_per_slice(), None);
+        for (index, hashes) in subtrees.zip(leaf_hashes.chunks(layout.get_subtree_leaves_len())) {
+            let slice_offset = self.slice_offsets[(index / slice_len) as usize];
+            // The records of one slice have one format.
+            let Some(offset) = layout.find_unanchored_leaves(&self.archive, slice_offset, index)
+            else {
+                break;
+            };
+            let roots = roots
+                .get_or_insert_with(|| self.archive.read_blob(slice_offset).unwrap_or_default());
+            let root = roots.chunks(node_len).nth((index % slice_len) as usize);
+            if root.is_some_and(|root| self.has_root(index, hashes, root)) {
+                continue;
+            }
+            let computed = Subtree::compute(self.secret, index, Checkpoints::None);
+            let mut pairs = hashes.chunks(node_len).zip(computed.leaf_hashes().chunks(node_len));
+            if pairs.all(|(stored, expected)| stored != expected) {
+                return Err(self.archive.report_misplaced(offset));
+            }
+        }
+        Ok(leaf_hashes)
+    }
+
+    fn read_root_record(&self, slice_index: u32) -> Result<Vec<u8>, StorageError> {
+        let (layout, offset) = (self.get_layout(), self.slice_offsets[slice_index as usize]);
+        let roots = self.archive.read_blob(offset)?;
+        let mut pairs = layout.locate_subtrees(slice_index).zip(roots.chunks(self.get_node_len()));
+        let is_own_root = |(index, root): (u32, &[u8])| {
+            let hashes =
+                layout.read_leaf_hashes(&self.archive, self.slice_offsets, index..index + 1);
+            hashes.is_ok_and(|hashes| self.has_root(index, &hashes, root))
+                || Subtree::compute(self.secret, index, Checkpoints::None).root() == root
+        };
+        if self.archive.is_unanchored(offset) && !pairs.any(is_own_root) {
+            return Err(self.archive.report_misplaced(offset));
+        }
+        Ok(roots)
+    }
+
+    fn has_root(&self, subtree_index: u32, leaf_hashes: &[u8], root: &[u8]) -> bool {
+        let (params, identifier) = (self.secret.params(), self.secret.identifier());
+        Subtree::from_leaf_hashes(params, identifier, subtree_index, leaf_hashes)
+            .is_ok_and(|subtree| subtree.root() == root)
+    }
+
+    fn get_layout(&self) -> SliceLayout {
+        SliceLayout(self.secret.params())
+    }
+
+    fn get_node_len(&self) -> usize {
+        self.secret.params().hash().output_len()
+    }
+}
