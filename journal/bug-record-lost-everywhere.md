@@ -16,6 +16,8 @@ Model-made tests found these cases on real processes: the first two in release 0
 | In a model-made scenario, a key stopped at a lower tree without a certificate, roots and leaf hashes. | Nothing skipped that tree. |
 | In the simulator, with frequent damage, a correct signer went out of service. | Leaf hashes from the seed contradicted a faulty builder's root, so it disputed a correct leaf. |
 | With the same faults, catch-ups never ended. | More than 64 placeholders evicted a damaged record from the scrub's list; a placeholder crossed the end of the copied checkpoint; or the scrub skipped the records of a damaged run. |
+| After all replicas restarted with 12 lost recent bindings, nothing signed for 23 s. | Only the indexing found the next damaged record, and each took two scrub steps of 1 s. |
+| A review restored a test's 10 s deadline, and a key without a certificate signed after 11.4 s. | Only a waiting request caused checks of the tree, so the skip needed a second one, which was bound in that tree too. |
 
 The simulator hid the first case: its operator erased such disks.
 
@@ -28,6 +30,8 @@ Placeholders end where the index knows a record's start, so no chunk's end moves
 A discarded history's segments are renamed, and stay until the promotion. Before a copy is installed, they and any quarantine replace its placeholders, if a later record shows the same history.
 A copy whose chunks are invalid asks for verified records, and gets the rest of the placeholder. That has no request, since only a placeholder's first record can be a binding.
 It gets only the part before its checkpoint's end. Placeholders that a scan passes have their own list, and the scrub reads a damaged run's first records without it.
+
+A new placeholder makes the scrub look for the next damaged record, and start its next step without a pause (`signs_soon_after_a_restart_with_many_records_that_no_replica_has`).
 
 A backup stores placeholders, lists them in its manifest, says so, and asks for their records in every run.
 
@@ -42,7 +46,8 @@ A lost record without a placeholder makes the replica save the index that it has
 an index file was damaged and no replica that has applied as much has the record. The recovery's timeout starts again then.
 
 A replica that cannot read a lower tree, and awaits no repair, makes all replicas read it. Once each has reported that tree, and lost trees of its key for 5 s, the leader decides `SkipTree`.
-That skips only unspent leaves, and withdraws them from the pacing, so a skip by time still covers every later lease and certificate. The exemption `TreeRecordLost` is gone;
+The replica repeats its check for 10 s by itself, and the leader defers new requests while every replica reports their tree (`binds_no_request_in_a_tree_that_every_replica_reports_as_lost`).
+`SkipTree` skips only unspent leaves, and withdraws them from the pacing, so a skip by time still covers every later lease and certificate. The exemption `TreeRecordLost` is gone;
 a recovery may instead take longer by the time that `max_rate` needs for the skipped trees.
 
 ## Rejected
@@ -55,11 +60,14 @@ a recovery may instead take longer by the time that `max_rate` needs for the ski
 ## Cost
 
 Each checkpoint writes one more file, with about 13 bytes per binding of the latest chunk (computed). A placeholder in a run needs one read of that run's table of requests.
+Each lost recent record still delays a restart by one round trip per peer. A signer that has a lost tree in memory also waits for its skip, about 5 s.
 Each backup reads its placeholders' ranges again. A lost top summary costs one build of that tree per process.
 
 ## What is left
 
-- Requests that are bound in a lost tree get no signature, including those bound just before its skip. No replica can tell a history that certified the seed's root from one that certified a faulty builder's.
+- Requests that are bound in a lost tree get no signature, including those bound before every replica reports it (`known_issue_answers_a_retry_whose_certificate_no_replica_has`).
+  Take two histories: in one the certificate signed the seed's root, and in the other a leader of 0.3.0 signed misplaced roots, which the scrub then repaired. Only the certificate shows that root; the state has just its offset.
+  After its loss, signing the seed's root makes the second history's top leaf sign twice, and a new leaf gives the first history's request a second binding. Only a refusal is safe in both.
 - A replica whose state has diverged may supply no record to a peer, which then reports it as lost. With the third disk empty, 1 of 2,000 seeds with about 29 damaged archive files each did not recover from that.
 - Of 1,500 more such seeds, 3 did not recover, for two causes. Two had lost a lower tree before cluster version 4, which `SkipTree` needs (`known_issue_signs_past_a_lost_tree_before_version_4`).
   In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`known_issue_applies_the_rebind_of_a_lost_binding`).

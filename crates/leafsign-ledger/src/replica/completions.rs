@@ -210,7 +210,7 @@ impl Replica {
             }
             JobOutput::TreeReadFailed(tree_id) => {
                 self.scrub.suspect_damage(self.now.monotonic);
-                self.request_tree_checks(tree_id, actions);
+                self.scrub.record_unreadable_tree(self.now.monotonic, tree_id);
             }
             JobOutput::TreeLost(tree_id) => {
                 let request = Request::ReportLostTree(tree_id);
@@ -218,7 +218,7 @@ impl Replica {
             }
             JobOutput::Certified(certificates) => {
                 if let Some((tree_id, _)) = certificates.iter().find(|(_, it)| it.is_none()) {
-                    self.request_tree_checks(*tree_id, actions);
+                    self.scrub.record_unreadable_tree(self.now.monotonic, *tree_id);
                 }
                 // A tree that failed would fail again at once.
                 let is_complete = certificates.iter().all(|(_, certificate)| certificate.is_some());
@@ -269,8 +269,14 @@ impl Replica {
                     Err(self.create_unavailable("has replaced its state")),
                     actions,
                 ),
-            JobOutput::Scrubbed { generation, cursor, damaged_offsets, unindexed_offset } => {
-                self.scrub.record_unindexed_offset(unindexed_offset);
+            JobOutput::Scrubbed {
+                generation,
+                cursor,
+                damaged_offsets,
+                has_new_placeholder,
+                unindexed_offset,
+            } => {
+                self.scrub.record_placeholders(has_new_placeholder, unindexed_offset);
                 if unindexed_offset.is_some() {
                     self.start_read(Read::SaveTailIndex, actions);
                 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use leafsign_protocol::operator::{
     Checkpoint, ChunkRequest, OperatorFrame, OperatorReply, OperatorRequest,
 };
-use leafsign_protocol::{Mark, Priority, Refusal, TreeId};
+use leafsign_protocol::{Mark, Priority, Refusal};
 
 use super::maintenance::{CheckpointEvent, Chunk, ExportEvent, ScrubEvent, is_ledger_full};
 use super::messages::{PeerMessage, Request};
@@ -121,6 +121,7 @@ impl Replica {
     pub(super) fn poll_scrub(&mut self, actions: &mut Vec<Action>) {
         let event = self.scrub.poll(self.now.monotonic, self.summary.archive_len);
         self.route_scrub_event(event, actions);
+        self.request_tree_checks(actions);
     }
 
     /// Makes the signer submit each retry again whose damaged record a peer may still supply.
@@ -139,14 +140,16 @@ impl Replica {
         }
     }
 
-    /// Makes every replica read a tree that this one could not, once no repair is pending here.
-    pub(super) fn request_tree_checks(&mut self, tree_id: TreeId, actions: &mut Vec<Action>) {
-        let sources = self.peers.list_repair_sources(self.now.monotonic);
-        if self.summary.header.has_version_4()
-            && sources.len() + 1 == usize::from(self.config.replica_count)
-            && self.scrub.has_only_lost_records(&sources)
-            && self.scrub.start_tree_check(self.now.monotonic, tree_id)
-        {
+    /// Makes every replica read the trees that this one could not, once no repair is pending here.
+    fn request_tree_checks(&mut self, actions: &mut Vec<Action>) {
+        for tree_id in self.scrub.poll_tree_checks(self.now.monotonic) {
+            let sources = self.peers.list_repair_sources(self.now.monotonic);
+            if !self.summary.header.has_version_4()
+                || sources.len() + 1 != usize::from(self.config.replica_count)
+                || !self.scrub.has_only_lost_records(&sources)
+            {
+                return;
+            }
             self.start_read(Read::CheckTree(tree_id), actions);
             for slot in sources {
                 self.send_to_peer(slot, Priority::Log, PeerMessage::CheckTree(tree_id), actions);

@@ -162,6 +162,7 @@ pub enum JobOutput {
         damaged_offsets: BTreeSet<u64>,
         /// The first of those for which the job could create no placeholder.
         unindexed_offset: Option<u64>,
+        has_new_placeholder: bool,
     },
     /// A read met damage in the archive. The signer repeats it, once `waiter` is declined.
     ReadFailed {

@@ -30,12 +30,13 @@ impl Job {
     ) -> Self {
         Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
+            let mut has_new_placeholder = false;
             for &offset in &lost_offsets {
                 match archive.insert_placeholders(offset) {
                     Err(error) if error.is_corruption() => {
                         tracing::error!(%error, offset, "the index of a damaged record is damaged too")
                     }
-                    result => result?,
+                    result => has_new_placeholder |= result?,
                 }
             }
             archive.scrub(&mut cursor, byte_count)?;
@@ -43,7 +44,13 @@ impl Job {
             let unindexed_offset = (lost_offsets.into_iter()).find(|offset| {
                 damaged_offsets.contains(offset) && !archive.is_placeholder(*offset)
             });
-            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets, unindexed_offset })
+            Ok(JobOutput::Scrubbed {
+                generation,
+                cursor,
+                damaged_offsets,
+                has_new_placeholder,
+                unindexed_offset,
+            })
         })
     }
 
@@ -69,7 +76,13 @@ impl Job {
             }
             drop(checkpoint_file);
             let damaged_offsets = archive.list_damage()?;
-            Ok(JobOutput::Scrubbed { generation, cursor, damaged_offsets, unindexed_offset: None })
+            Ok(JobOutput::Scrubbed {
+                generation,
+                cursor,
+                damaged_offsets,
+                has_new_placeholder: false,
+                unindexed_offset: None,
+            })
         })
     }
 }

@@ -88,11 +88,22 @@ impl World {
         slots: &[Slot],
         blob_kinds: &[BlobKind],
     ) -> Result<(), StorageError> {
+        self.damage_blobs_from(0, slots, blob_kinds)
+    }
+
+    /// As [`Self::damage_replica_blobs`], but only for the blobs at or after `min_offset`.
+    pub fn damage_blobs_from(
+        &mut self,
+        min_offset: u64,
+        slots: &[Slot],
+        blob_kinds: &[BlobKind],
+    ) -> Result<(), StorageError> {
         let process = self.replicas.values().next().and_then(|replica| replica.process.as_ref());
         let archive = process.expect("it runs").workers.applier.get_archive();
         let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
         for item in parse_records_at(&records, 0) {
             if let (range, Record::Blob { kind, .. }) = item?
+                && range.start as u64 >= min_offset
                 && blob_kinds.iter().any(|blob_kind| kind == *blob_kind as u8)
             {
                 self.flip_archive_bit(slots, range.start as u64);

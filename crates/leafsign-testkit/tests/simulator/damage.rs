@@ -79,6 +79,31 @@ fn refuses_only_the_retry_of_a_record_that_no_replica_has() {
     });
 }
 
+/// Loses `lost_count` recent bindings, of which no two are adjacent, and restarts every replica.
+fn restart_without_bindings(world: &mut World, lost_count: usize) -> Outcome {
+    // The last 420 request IDs have equal lengths, so none is a prefix of another.
+    let (requests, slots) = (sign_requests::<520>(world)?, world.list_slots());
+    // No file has a request ID that crosses the end of a segment.
+    let pairs = requests
+        .chunks(2)
+        .rev()
+        .filter(|pair| slots.iter().all(|slot| damage_record(world, *slot, "archive-0", &pair[0])));
+    let pairs = Vec::from_iter(pairs.take(lost_count));
+    assert_eq!(pairs.len(), lost_count);
+    kill(world, list_replicas(world), 100);
+    assert!(try_sign_within(world, 10_000)?, "{lost_count} lost records stop signing");
+    pairs.iter().try_for_each(|pair| {
+        assert_lost(world, &pair[0])?;
+        assert_signed(world, &pair[1])
+    })
+}
+
+#[test]
+fn signs_soon_after_a_restart_with_many_records_that_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| restart_without_bindings(world, 12));
+    assert_passes(&create_checkpointing_settings(), |world| restart_without_bindings(world, 200));
+}
+
 #[test]
 fn repairs_a_record_after_one_that_no_replica_has() {
     assert_passes(&create_checkpointing_settings(), |world| {
@@ -172,15 +197,35 @@ fn signs_with_leaf_hashes_that_no_replica_has() {
 /// Asserts that a key with `params` still signs after every replica has lost its blobs of `blob_kinds`.
 fn assert_signs_without(world: &mut World, params: &str, blob_kinds: &[BlobKind]) -> Outcome {
     let [request] = sign_requests(world)?;
+    // A tree without its certificate is skipped and answers no retry, so `MAIN_KEY` keeps its own.
+    let other_key_offset = world.get_archive_len(Slot(0));
+    let is_certificate_lost = blob_kinds.iter().any(|kind| matches!(kind, BlobKind::Certificate));
     create_key(world, "other", params)?;
     // The first request certifies a tree.
     sign(world, "other")?;
     world.run_for(2000)?;
-    world.damage_blobs(blob_kinds).unwrap();
+    let min_offset = if is_certificate_lost { other_key_offset } else { 0 };
+    world.damage_blobs_from(min_offset, &world.list_slots(), blob_kinds).unwrap();
     kill(world, vec![NodeId::Signer(0)], 100);
     world.run_for(2000)?;
-    assert!(try_sign(world, 0, "other", 10_000)?, "{params} needs {blob_kinds:?}");
+    if is_certificate_lost {
+        assert_skips_first_tree(world)?;
+    } else {
+        assert!(try_sign(world, 0, "other", 10_000)?, "{params} needs {blob_kinds:?}");
+        assert_eq!(get_key_status(world, "other")?.skipped, 0);
+    }
     assert_signed(world, &request)
+}
+
+/// Asserts that the key `other` signs within 10 s, and skips only the rest of its first tree of 32
+/// leaves. Only the request that reveals the loss may spend another leaf of that tree.
+fn assert_skips_first_tree(world: &mut World) -> Outcome {
+    let expected_count = 32 - get_key_status(world, "other")?.spent - 1;
+    let is_signed = try_sign_with_key_within(world, "other", 10_000)?;
+    let status = get_key_status(world, "other")?;
+    assert!(is_signed, "{status:?}");
+    assert_eq!((status.skipped, status.skipped_by_faulty_tree), (expected_count, expected_count));
+    Ok(())
 }
 
 #[test]
@@ -196,11 +241,29 @@ fn signs_with_a_summary_that_no_replica_has() {
 }
 
 #[test]
-fn signs_after_the_loss_of_a_tree_s_summary_and_leaf_hashes() {
-    use BlobKind::{Leaves, Summary};
+fn signs_after_the_loss_of_any_two_kinds_of_records_of_a_tree() {
+    use BlobKind::{Certificate, Leaves, Summary};
     let settings = &create_checkpointing_settings();
     assert_passes(settings, |world| assert_signs_without(world, "h5w2", &[Summary, Leaves]));
     assert_passes(settings, |world| assert_signs_without(world, "h5w2/h5w2", &[Summary, Leaves]));
+    assert_passes(settings, |world| {
+        assert_signs_without(world, "h5w2/h5w2", &[Summary, Certificate])
+    });
+    assert_passes(settings, |world| {
+        assert_signs_without(world, "h5w2/h5w2", &[Leaves, Certificate])
+    });
+}
+
+#[test]
+fn binds_no_request_in_a_tree_that_every_replica_reports_as_lost() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        sign_requests::<1>(world)?;
+        world.damage_blobs(&[BlobKind::Certificate]).unwrap();
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(2000)?;
+        assert!(!try_sign(world, 0, MAIN_KEY, 3000)?);
+        sign(world, MAIN_KEY)
+    });
 }
 
 /// Returns whether a retry succeeds after the key has skipped its trees without a certificate.
@@ -213,13 +276,7 @@ fn retry_without_certificate(world: &mut World) -> Outcome<bool> {
     world.damage_blobs(&[BlobKind::Certificate]).unwrap();
     kill(world, vec![NodeId::Signer(0)], 100);
     world.run_for(2000)?;
-    let deadline_ms = world.now_ms + 60_000;
-    while !try_sign(world, 0, "other", 3000)? {
-        assert!(world.now_ms < deadline_ms, "{:?}", get_key_status(world, "other"));
-        world.run_for(500)?;
-    }
-    let status = get_key_status(world, "other")?;
-    assert!(status.skipped_by_faulty_tree > 0, "a top leaf signed again: {status:?}");
+    assert_skips_first_tree(world)?;
     Ok(matches!(world.call_signer(0, request, 3000)?, Some(Answer::Signature(..))))
 }
 

@@ -129,9 +129,17 @@ pub fn try_sign(
 
 /// Sends new requests until one is signed, and returns whether that took at most `timeout_ms`.
 pub fn try_sign_within(world: &mut World, timeout_ms: u64) -> Outcome<bool> {
+    try_sign_with_key_within(world, MAIN_KEY, timeout_ms)
+}
+
+pub fn try_sign_with_key_within(
+    world: &mut World,
+    key_name: &str,
+    timeout_ms: u64,
+) -> Outcome<bool> {
     let deadline_ms = world.now_ms + timeout_ms;
     while world.now_ms < deadline_ms {
-        if try_sign(world, 0, MAIN_KEY, deadline_ms - world.now_ms)? {
+        if try_sign(world, 0, key_name, deadline_ms - world.now_ms)? {
             return Ok(true);
         }
         world.run_for(50)?;

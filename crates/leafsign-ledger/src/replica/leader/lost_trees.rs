@@ -15,14 +15,22 @@ use crate::state::Decision;
 const MIN_LOSS_DURATION: Duration = Duration::from_secs(5);
 /// A replica's reports no longer count if it sends none for this long.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A tree gets no binding for this long after every replica has reported it.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LostTrees {
     /// The times of each replica's first report of the tree's key, and of its latest report of the tree.
     report_times: BTreeMap<(TreeId, Slot), (Duration, Duration)>,
+    suspension_deadlines: BTreeMap<TreeId, Duration>,
 }
 
 impl LostTrees {
+    /// Returns whether every replica reports `tree_id`, so that a binding in it might never be signed.
+    pub fn is_suspended(&self, now: Duration, tree_id: TreeId) -> bool {
+        self.suspension_deadlines.get(&tree_id).is_some_and(|deadline| now < *deadline)
+    }
+
     /// Skips `tree_id` once each of the `replica_count` replicas has reported it for long enough.
     pub fn record_report(
         &mut self,
@@ -39,10 +47,12 @@ impl LostTrees {
             .filter(|((id, origin), _)| id.key_id == key_id && *origin == slot);
         let first = key_reports.map(|(_, (first, _))| *first).min().unwrap_or(now);
         self.report_times.insert((tree_id, slot), (first, now));
-        let is_lost = (0..replica_count).all(|slot| {
-            let times = self.report_times.get(&(tree_id, Slot(slot)));
-            times.is_some_and(|(first, latest)| *latest >= *first + MIN_LOSS_DURATION)
-        });
+        let times = (0..replica_count).map(|slot| self.report_times.get(&(tree_id, Slot(slot))));
+        let Some(times) = times.collect::<Option<Vec<_>>>() else { return };
+        let reported_at = times.iter().map(|(_, latest)| *latest).fold(now, Duration::min);
+        self.suspension_deadlines.retain(|_, deadline| now < *deadline);
+        self.suspension_deadlines.insert(tree_id, reported_at + SUSPENSION_DURATION);
+        let is_lost = times.iter().all(|(first, latest)| *latest >= *first + MIN_LOSS_DURATION);
         let Some(&key_index) = entry.get_state().key_ids.get(&key_id) else { return };
         let key = entry.get_state().get_key(key_index);
         if is_lost && key.can_skip_tree(tree_index) {

@@ -214,6 +214,10 @@ impl Leader {
             return Err(self.defer_request(item, id));
         };
         self.reserving.remove_waiting(item.key_index, item.team_id, id);
+        let (tree_id, _) = self.entry.get_state().get_key(item.key_index).locate_leaf(leaf);
+        if self.lost_trees.is_suspended(self.entry.get_now().monotonic, tree_id) {
+            return Err(Verdict::Defer { awaits_tree: false });
+        }
         Ok(leaf)
     }
 

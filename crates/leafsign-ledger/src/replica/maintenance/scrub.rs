@@ -4,6 +4,7 @@
 //! only copy of other records.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 const MIN_STEP_BYTES: u64 = 1 << 20;
 /// Each check of a lost tree logs one report per replica.
 const TREE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A tree is checked for this long after a failed read, so that its skip needs no further request.
+const TREE_CHECK_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct Scrub {
@@ -26,7 +29,10 @@ pub struct Scrub {
     request_counts: BTreeMap<u64, usize>,
     /// The first lost record without a placeholder, in the previous step and in the latest.
     unindexed_offsets: [Option<u64>; 2],
-    tree_check_times: BTreeMap<TreeId, Duration>,
+    /// By unreadable tree: from the time of its next check to the end of its checks.
+    tree_check_times: BTreeMap<TreeId, Range<Duration>>,
+    /// From the last reply of a step to the next step.
+    step_interval: Duration,
     next_sequence: u64,
     /// Whether a task of the applier waits for a repair.
     is_applier_blocked: bool,
@@ -70,6 +76,7 @@ impl Scrub {
             request_counts: BTreeMap::new(),
             unindexed_offsets: [None; 2],
             tree_check_times: BTreeMap::new(),
+            step_interval: SCRUB_INTERVAL,
             next_sequence: entropy,
             is_applier_blocked: false,
         }
@@ -88,9 +95,17 @@ impl Scrub {
     }
 
     /// Call it before [`Self::handle_scrubbed`]. It ignores a repair, which creates no placeholder.
-    pub fn record_unindexed_offset(&mut self, offset: Option<u64>) {
+    ///
+    /// A new placeholder can reveal the next damaged record, so the next step starts without a pause.
+    pub fn record_placeholders(
+        &mut self,
+        has_new_placeholder: bool,
+        unindexed_offset: Option<u64>,
+    ) {
         if matches!(self.step, Step::Verifying) {
-            self.unindexed_offsets = [self.unindexed_offsets[1], offset];
+            self.unindexed_offsets = [self.unindexed_offsets[1], unindexed_offset];
+            let is_advancing = has_new_placeholder && unindexed_offset.is_none();
+            self.step_interval = if is_advancing { Duration::ZERO } else { SCRUB_INTERVAL };
         }
     }
 
@@ -117,12 +132,18 @@ impl Scrub {
             && self.request_counts.keys().all(|offset| self.is_record_lost(*offset, sources))
     }
 
-    /// Returns false if a check of `tree_id` has started within [`TREE_CHECK_INTERVAL`].
-    pub fn start_tree_check(&mut self, now: Duration, tree_id: TreeId) -> bool {
-        self.tree_check_times.retain(|_, started_at| now < *started_at + TREE_CHECK_INTERVAL);
-        let is_due = !self.tree_check_times.contains_key(&tree_id);
-        self.tree_check_times.entry(tree_id).or_insert(now);
-        is_due
+    pub fn record_unreadable_tree(&mut self, now: Duration, tree_id: TreeId) {
+        self.tree_check_times.entry(tree_id).or_insert(now..now).end = now + TREE_CHECK_DURATION;
+    }
+
+    /// Returns each unreadable tree once per [`TREE_CHECK_INTERVAL`].
+    pub fn poll_tree_checks(&mut self, now: Duration) -> Vec<TreeId> {
+        self.tree_check_times.retain(|_, times| now < times.end);
+        let due_checks = self.tree_check_times.iter_mut().filter(|(_, times)| times.start <= now);
+        Vec::from_iter(due_checks.map(|(tree_id, times)| {
+            times.start = now + TREE_CHECK_INTERVAL;
+            *tree_id
+        }))
     }
 
     pub fn awaits_reply(&self, frame: &OperatorReplyFrame) -> bool {
@@ -213,7 +234,7 @@ impl Scrub {
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
         let is_new_step = matches!(self.step, Step::Verifying);
-        self.step = Step::Waiting { until: now + SCRUB_INTERVAL };
+        self.step = Step::Waiting { until: now + self.step_interval };
         let (&offset, request_count) = (self.request_counts.iter_mut())
             .min_by_key(|(_, count)| **count)
             .filter(|(_, count)| is_new_step || **count < sources.len())?;

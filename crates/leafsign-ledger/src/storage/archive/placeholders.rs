@@ -23,27 +23,37 @@ type RecordStarts = BTreeMap<u64, Option<RequestHash>>;
 impl ArchiveReader {
     /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
     /// that no intact index covers, since any request could be among them.
-    pub fn insert_placeholders(&self, offset: u64) -> Result<()> {
-        let segments = &self.catalog.segments;
+    ///
+    /// Returns whether it inserted one. [`Self::list_damage`] then has the next damaged record within
+    /// a chunk's length, which no scan could reach before.
+    pub fn insert_placeholders(&self, offset: u64) -> Result<bool> {
+        let (segments, mut is_inserted) = (&self.catalog.segments, false);
         let (mut start, mut record_starts) = (self.find_record_start(offset)?, RecordStarts::new());
         loop {
             let end = segments.get_flushed_len().min(offset.max(start) + 1);
             start = match segments.verify_records(start..end) {
                 Err(StorageError::DamagedRecord { offset, .. }) => offset,
-                result => return result.map(drop),
+                Err(error) => return Err(error),
+                Ok(_) => break,
             };
             if record_starts.range(start + 1..).next().is_none() {
                 record_starts = self.list_record_starts(start)?;
             }
-            let Some((&next_start, _)) = record_starts.range(start + 1..).next() else {
-                return Ok(());
-            };
+            let Some((&next_start, _)) = record_starts.range(start + 1..).next() else { break };
             let end = self.find_intact_record(start + 1..next_start).unwrap_or(next_start);
             let request = record_starts.get(&start).copied().flatten();
-            let Some(placeholder) = encode_placeholder(start..end, request) else { return Ok(()) };
+            let Some(placeholder) = encode_placeholder(start..end, request) else { break };
             segments.insert_overlay(start, placeholder);
             self.catalog.record_repair();
-            start = end;
+            (start, is_inserted) = (end, true);
+        }
+        if !is_inserted {
+            return Ok(false);
+        }
+        let end = segments.get_flushed_len().min(start + segments.get_chunk_len());
+        match segments.verify_records(start..end) {
+            Ok(_) | Err(StorageError::DamagedRecord { .. }) => Ok(true),
+            Err(error) => Err(error),
         }
     }
 
