@@ -263,11 +263,18 @@ impl World {
     }
 
     /// Returns whether the status offers to finish the upgrade from 0.2.0 while one slot has no vote,
-    /// and a store fails. The ledger cannot tell whether that store will return.
+    /// and failing stores leave the others no majority. The ledger cannot tell whether they will return.
     fn is_upgrade_blocked_by_store(&self) -> bool {
+        let stores = &self.checker.stores;
+        let voters = self.replicas.values().filter(|replica| {
+            !(replica.truth.may_lack_vote
+                || stores.has_lost_head(replica.slot)
+                || stores.has_failing_head_store(self.now_ms, replica.slot))
+        });
         self.find_seal().is_some_and(|advice| advice.contains("finishes the upgrade"))
             && self.now_ms < self.store_failure_until_ms
             && self.count_replicas_without_vote() > 0
+            && voters.count() < self.settings.get_majority_count()
     }
 
     pub(super) fn count_replicas_without_vote(&self) -> usize {

@@ -5,11 +5,11 @@ use std::hash::Hash;
 use bytes::Bytes;
 use leafsign_ledger::ReplicaError;
 use leafsign_ledger::replica::Input as ReplicaInput;
-use leafsign_ledger::reservations::{ObjectName, StoreRequest, StoreResponse, StoreResult};
+use leafsign_ledger::reservations::{Content, StoreRequest, StoreResponse, StoreResult};
 use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::operator::OperatorCertificate;
 use leafsign_protocol::signer::{Readiness, SignerMessage};
-use leafsign_protocol::{Address, ConnectionId, Priority, Slot, decode, encode};
+use leafsign_protocol::{Address, ConnectionId, Priority, decode, encode};
 use leafsign_signer::core::{CallId, Input};
 
 use super::call::Request;
@@ -165,12 +165,13 @@ impl World {
         } else if let Ok(StoreResult::Written { .. }) = result {
             trace::set_context(now_ms, Some(NodeId::Store(store_index)));
             tracing::debug!(?caller, "write {}", address.name);
-            if let ObjectName::Head(slot) = address.name
-                && caller.get_slot() != Some(Slot(slot))
+            let content = store.read_object(address.name);
+            if let Content::Head(head) = &content
+                && caller.get_slot() != Some(head.id.slot)
             {
-                self.checker.stores.record_proxy_write(now_ms, Slot(slot));
+                self.checker.stores.record_proxy_write(now_ms, store_index, head);
             }
-            self.checker.check_store_write(now_ms, store_index, store.read_object(address.name))?;
+            self.checker.check_store_write(now_ms, store_index, content)?;
         }
         if self.rng.u8(..100) < degradation.lost_reply_percent {
             result = Err("the connection was closed before the reply".into());

@@ -55,6 +55,7 @@ fn keeps_the_promises_under_random_faults() {
         "exemption.RetryChanged.LostInRestore",
         "fault.ForceMove",
         "fault.MoveStores",
+        "fault.RevertConfiguration",
         "identical_retries",
         "raised_versions",
         "refills",

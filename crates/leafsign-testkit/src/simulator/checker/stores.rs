@@ -99,8 +99,20 @@ impl StoreContents {
         self.lost_heads.contains_key(&slot)
     }
 
-    pub fn record_proxy_write(&mut self, now_ms: u64, slot: Slot) {
-        self.proxied_heads.insert(slot, now_ms);
+    /// Call it before [`Checker::check_store_write`], if another slot's replica has written `head`.
+    /// A claim by a cold start or a retirement changes the epoch, and does not count.
+    pub fn record_proxy_write(&mut self, now_ms: u64, store_index: usize, head: &Head) {
+        let earlier = self.heads.get(&(store_index, head.id.slot));
+        if earlier.is_some_and(|it| it.vote.term.epoch == head.vote.term.epoch)
+            && !head.is_claimed()
+        {
+            self.proxied_heads.insert(head.id.slot, now_ms);
+        }
+    }
+
+    /// Returns whether the requests of `slot` to a store that holds a head of it may fail at `now_ms`.
+    pub fn has_failing_head_store(&self, now_ms: u64, slot: Slot) -> bool {
+        self.heads.keys().any(|key| key.1 == slot && self.failure_ends_ms.get(key) > Some(&now_ms))
     }
 
     pub fn has_proxied_head(&self) -> bool {
