@@ -138,11 +138,20 @@ fn exits_without_the_destructors_that_race_with_running_threads() {
 
 #[test]
 fn replacing_an_output_does_not_widen_its_mode() {
+    assert_replaced_modes(&[("600", "600"), ("640", "640"), ("777", "644")]);
+}
+
+#[test]
+#[ignore = "needs root, for chown"]
+fn replacing_an_output_of_another_group_does_not_widen_its_mode() {
+    assert_replaced_modes(&[("640 -g 65534", "600")]);
+}
+
+/// Each of `cases` has the options after `install -m` that create the output, and its expected new mode.
+fn assert_replaced_modes(cases: &[(&str, &str)]) {
     let fixture = Fixture::start("h5w4");
     for command in ["audit export", "key public key", "sign --key key a"] {
-        for (install_options, expected_mode) in
-            [("600", "600"), ("640", "640"), ("777", "644"), ("640 -g 65534", "600")]
-        {
+        for &(install_options, expected_mode) in cases {
             let actual_mode = fixture.run_shell(&format!(
                 "umask 022; echo a > a; install -m {install_options} /dev/null output
                 leafsign {command} --output output >&2; test -s output; stat -c %a output"
