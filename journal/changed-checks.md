@@ -90,6 +90,31 @@ A third model reviewed 3b0569c, 7798aa8, 13abc52 and 5ca4729 to a976697 by readi
 | Simulator: a sixth set of stores | Random seeds draw from the same five. |
 | The fixtures of `formats.rs` and `diagnosis_tests.rs` | They only fill new fields. |
 
+## The changes after 13666da
+
+A fourth model reviewed these, b94aa15 and 6ebe1f4, and wrote none of them. The verdicts rest on reading unless they name a run.
+
+| loosened check | what it could hide | now |
+|---|---|---|
+| Simulator: a proxy write excuses H10's wait (385aa30) | Any peer's write to a head counted, also a claim in a retired store. | Claims do not count. Seed 91005125 still passes at bc695b6. |
+| Simulator: a failed store excuses a blocked upgrade (5a78344) | A seal although a majority could vote, as when one slot's own store fails. | The remaining voters must be a minority. |
+| `signs_after_the_loss_of_any_two_kinds_*` (3e98e01) | It omitted both pairs with a lost certificate. | They are back, with 10 s and the exact count of skipped leaves. The request that reveals the loss may fail, and only the tested key is damaged, since a certificate is never signed again. |
+
+| changed check | verdict |
+|---|---|
+| `known_issue_keeps_the_range_of_every_restart` (d42d448) | Its assertion would still fail: an evicted range proves no rollback. Its two replacements require what the README's issue named, that the lost mark is not covered and seals. |
+| `known_issue_restore_retires_stores_whose_credentials_*` (8f77ef2) | The same fault now requires a refusal, and the retirement once the URLs are given. An unreachable store with that fault is still a known issue. |
+| Simulated stores deny revoked credentials | They were silent. `stores/denials.rs` shows that real servers deny, and scenarios with isolated stores keep the silence. |
+| `checker/changes.rs` (5a78344) | It exempts a refusal or an update only across a branch that a rollback of the stores lost. `limits.rs` shows that a later conflict is caught. |
+| Simulator: restores on old stores in the schedule | It changes the seeds with copies, and takes about 2% of their weight. The fixed seeds must now reach it. |
+| `continues_only_while_a_signer_renews_the_build` | The old timeout applies once the caller has left. A silent signer gets 30 s more on purpose; that bound and the withheld key are tested. |
+| `consensus/tests/forks.rs` (9e97f64) | Unchanged with H12. Without it, and with five or more voters, any refusal passes, so it would not show a needless one. |
+| The flood test (b94aa15) | Three times the requests and a larger queue, with the same assertions. Only the overload can now cause the refusal. |
+| `is_move_finished` (6ebe1f4) | It ignores a URL's credentials, and still requires the same stores in the same order, and no pending destination. |
+| The tests that call `chown` (0c88c50) | `scripts/test` selects them as root, and they passed. The case of another group's output failed for other users, and now needs root too. |
+
+The retirement model and `resumed_snapshot_commits_nothing_on_retired_stores` are stricter. Only the unreleased version's golden log changed.
+
 ## Checks that earlier releases loosened
 
 | check | verdict |

@@ -59,8 +59,8 @@ None of these accepts a reused leaf or a changed retry.
 | The same, or `--stores-lost` | A leaf that only an earlier set of stores reserves | The run's end |
 | A copy or a revert of a replica | Two entries at one position of that slot's ballots, and a seal | The run's end |
 | A restart beside a partition, a restart of a majority, or damaged stores | A reported seal; the remedy is still checked. | The run's end |
-| A failing store beside a replica that has restarted, or whose head took a proxy write (seed 91005125 at bc695b6), and that has not served since | A reported seal, if it names H10's wait | The run's end |
-| A failed store beside a slot without a vote, while the status offers to finish the upgrade from 0.2.0 | A reported seal; the remedy is still checked. | The run's end |
+| A failing store beside a replica that has restarted, or whose head took a proxy write (seed 91005125 at bc695b6), and that has not served since, while the status names H10's wait | A reported seal; the remedy is still checked. | The run's end |
+| A slot without a vote, and failing stores that leave the others no majority, while the status offers to finish the upgrade from 0.2.0 | A reported seal; the remedy is still checked. | The run's end |
 | A rollback, a copy or a restore | A logged seal. It may freeze keys only after stores were damaged as above. | The run's end |
 | Altered memory | Refused decisions, the leaves that they skip, and an exit by the counters' assertion or for divergence | The run's end |
 | A damaged archive segment | `skipped_by_faulty_tree`, in a history with a `SkipTree` | The run's end |
