@@ -63,7 +63,7 @@ impl GroupView<'_> {
             self.log.get_members().has_quorum(|id| self.predict_vote(id) <= *worst)
         };
         let outcomes = [VoteOutcome::Counted, VoteOutcome::Delayed, VoteOutcome::Absent];
-        Diagnosis::Sealed(match outcomes.into_iter().find(has_quorum) {
+        let cause = match outcomes.into_iter().find(has_quorum) {
             Some(VoteOutcome::Counted) if self.may_campaign => return self.diagnose_candidate(),
             Some(VoteOutcome::Counted) => self.describe_closed_gate(),
             Some(VoteOutcome::Delayed) => match self.later_stores_loss {
@@ -72,6 +72,13 @@ impl GroupView<'_> {
             },
             Some(_) => self.describe_disk_count(self.list_counted_statuses().count()),
             None => self.describe_refusals(),
+        };
+        // A restore uses the configured stores, whatever has become of those that the log names.
+        Diagnosis::Sealed(match (cause, self.later_stores_loss) {
+            (SealCause::StoresEmpty | SealCause::StoresRolledBack, Some(loss)) => {
+                SealCause::RolledBack(loss)
+            }
+            (cause, _) => cause,
         })
     }
 

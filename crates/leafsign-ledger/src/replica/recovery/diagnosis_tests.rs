@@ -24,6 +24,7 @@ struct Fixture {
     cluster_version: u32,
     delayed_slots: Vec<Slot>,
     may_campaign: bool,
+    later_stores_loss: Option<Loss>,
 }
 
 impl Fixture {
@@ -41,6 +42,7 @@ impl Fixture {
             cluster_version: HEADS_VERSION,
             delayed_slots: Vec::new(),
             may_campaign: true,
+            later_stores_loss: None,
         }
     }
 
@@ -59,7 +61,7 @@ impl Fixture {
             may_campaign: self.may_campaign,
             slots_blocking_upgrade: &[],
             is_refill_pending: false,
-            later_stores_loss: None,
+            later_stores_loss: self.later_stores_loss,
         };
         view.diagnose_group()
     }
@@ -181,4 +183,17 @@ fn counts_no_voter_of_an_earlier_epoch() {
     assert_eq!(fixture.diagnose_owned(), Diagnosis::Sealed(SealCause::StoresEmpty));
     fixture.heads[1].vote = vote;
     assert_eq!(fixture.diagnose_owned(), Diagnosis::Electable);
+}
+
+#[test]
+fn ignores_emptied_stores_that_a_later_history_has_left() {
+    let mut fixture = Fixture::new();
+    let loss = Loss::LaterEpoch(Epoch { number: 1, nonce: 0 });
+    fixture.later_stores_loss = Some(loss);
+    for node_loss in [None, Some(Loss::MissingEntry(fixture.marks[2].position))] {
+        fixture.nodes.loss = node_loss;
+        let accesses =
+            [HeadAccess::Owned(fixture.heads[0]), HeadAccess::Missing, HeadAccess::Missing];
+        assert_eq!(fixture.diagnose(&accesses), Diagnosis::Sealed(SealCause::RolledBack(loss)));
+    }
 }

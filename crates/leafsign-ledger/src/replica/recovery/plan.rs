@@ -549,7 +549,11 @@ fn check_stores(
     let has_valid_majority = stores.is_majority(stores.records.len());
     // A move that retired only a minority has not begun to use its destination.
     let is_move_relevant = !has_valid_majority || (needs_all_stores && !trusts_stores);
-    if let Some(record) = stores.moved_records.first().filter(|_| is_move_relevant) {
+    let moved_record = stores
+        .moved_records
+        .iter()
+        .max_by_key(|record| (record.successor_urls.is_some(), record.generation));
+    if let Some(record) = moved_record.filter(|_| is_move_relevant) {
         return Err(record
             .successor_urls
             .clone()

@@ -341,7 +341,9 @@ fn refuses_every_recovery_on_retired_or_silent_stores() {
     let log = add_heads(Fixture::with_lease(10));
     let mut retired = create_report(log.wall_time_ms, Some(&log));
     retired.stores.moved_records = std::mem::take(&mut retired.stores.records);
-    Arc::make_mut(&mut retired.stores.moved_records[0]).successor_urls = Some(vec!["new".into()]);
+    // The move kept the first store, whose record names no successor.
+    retired.stores.moved_records.push(retired.stores.moved_records[0].clone());
+    Arc::make_mut(&mut retired.stores.moved_records[1]).successor_urls = Some(vec!["new".into()]);
     let mut silent = create_report(log.wall_time_ms, Some(&log));
     silent.stores.heads.truncate(1);
     for stores in [None, Some(StoresAssertion::Intact), Some(StoresAssertion::Lost)] {
