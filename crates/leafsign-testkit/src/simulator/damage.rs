@@ -147,6 +147,15 @@ impl World {
         })
     }
 
+    /// Overwrites all leaf hashes of `slot` with those of its first subtree.
+    pub fn misplace_leaf_hashes(&mut self, slot: Slot) -> Result<(), StorageError> {
+        self.misplace_records(
+            slot,
+            usize::MAX,
+            |record| matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Leaves as u8),
+        )
+    }
+
     /// Overwrites up to `max_count` of the last selected records with the selected one before them.
     fn misplace_records(
         &mut self,

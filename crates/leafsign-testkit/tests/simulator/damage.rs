@@ -593,6 +593,38 @@ fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
 }
 
 #[test]
+fn misplaced_leaf_hashes_change_no_retry() {
+    assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
+        choose_home(world, 1)?;
+        let requests = sign_requests::<40>(world)?;
+        world.misplace_leaf_hashes(rank_slots(world)[1]).unwrap();
+        kill(world, vec![NodeId::Signer(0)], 0);
+        world.run_for(500)?;
+        requests.iter().try_for_each(|request| assert_signed(world, request))?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+/// The checksum of a span with a damaged record shows nothing about its valid ones.
+#[test]
+fn certifies_no_misplaced_summary_beside_a_damaged_record() {
+    let settings =
+        Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
+    assert_passes(&settings, |world| {
+        sign_requests::<1>(world)?;
+        let leader = rank_slots(world)[0];
+        world.misplace_summaries(leader).unwrap();
+        world.damage_replica_blobs(&[leader], &[BlobKind::Leaves]).unwrap();
+        for _ in 0..100 {
+            assert!(try_sign_within(world, 20_000)?);
+        }
+        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn certifies_no_misplaced_summary() {
     let settings =
         Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
