@@ -57,3 +57,9 @@ A majority of replicas that still run 0.2.0 cannot be fixed either. They commit 
 
 A later model-made test interrupted two skips by time, the second before its receipt, and a true `--stopped-at` was refused again. The second claim had replaced the first in the record,
 which now lists every claim since a leader wrote it (`accepts_a_stop_time_after_two_interrupted_restores`).
+
+## Advice beside replaced stores
+
+A model-made test of the operator's tools emptied two stores, replaced all three, and restored an earlier backup. The status advised the skip by time, which exhausted a key, although the configured stores were intact.
+The diagnosis had counted the missing heads in the stores that the backup names. Proof from the later stores now takes precedence (`ignores_emptied_stores_that_a_later_history_has_left`).
+The same test found that a refusal omitted a move's destination if the move had kept the first store (`refuses_every_recovery_on_retired_or_silent_stores`).

@@ -33,3 +33,8 @@ The bootstrap's token is permanent, as the manual of 0.3.0 says.
 **Cost.** About 42 bytes for each forwarded batch, and a lookup for each frame of a signer; neither was measured. Revocations stay in the state for ever, at 41 bytes each.
 
 **Tests.** `revocations.rs` of the cluster tests and of the simulator, and `holder_revocation_covers_an_earlier_certificate_with_a_random_serial_number`.
+
+## A false revocation after a return to 0.3.0
+
+A model-made test of the operator's tools replaced the operator, returned to 0.3.0, renewed with it, and upgraded. The ledger then refused the current certificate, since a serial number of 0.3.0 has no time of issue, and counts as earlier than every revocation.
+This is open (`known_issue_accepts_an_operator_that_release_0_3_issued_after_a_revocation`). A fix must send that time to the leader, in a new request, and store it with each token.

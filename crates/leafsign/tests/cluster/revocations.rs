@@ -233,6 +233,24 @@ fn coordinator_refuses_an_operator_of_release_0_3_that_its_peers_have_revoked_by
 }
 
 #[test]
+#[should_panic(expected = "known issue: a later certificate of release 0.3.0 counts as revoked")]
+fn known_issue_accepts_an_operator_that_release_0_3_issued_after_a_revocation() {
+    let (binary, earlier_binary) =
+        (Path::new(env!("CARGO_BIN_EXE_leafsign")), Release::V0_3.get_binary());
+    let mut cluster = ClusterBuilder::new(&earlier_binary).signer_count(1).start();
+    cluster.set_binary(binary);
+    run_shell(&cluster, REPLACE);
+    cluster.set_binary(&earlier_binary);
+    // A certificate has its time of issue in seconds.
+    run_shell(&cluster, &format!("sleep 2 && {INIT} . --renew"));
+    cluster.upgrade_replicas(binary);
+    let output = cluster.create_command(["cluster", "admin-token", "create"]).output().unwrap();
+    let is_revoked = String::from_utf8_lossy(&output.stderr).contains("revoked");
+    assert!(!is_revoked, "known issue: a later certificate of release 0.3.0 counts as revoked");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn restore_revives_no_admin_token_that_only_the_coordinator_s_peers_have_revoked() {
     let cluster = create_builder().signer_count(1).start();
     let token = run_shell(&cluster, "leafsign cluster admin-token create");
