@@ -92,7 +92,7 @@ A third model reviewed 3b0569c, 7798aa8, 13abc52 and 5ca4729 to a976697 by readi
 
 ## The changes after 13666da
 
-A fourth model reviewed these, b94aa15 and 6ebe1f4, and wrote none of them. The verdicts rest on reading unless they name a run.
+A fourth model reviewed these up to 8fc039b, as well as b94aa15 and 6ebe1f4, and wrote none of them. The verdicts rest on reading unless they name a run.
 
 | loosened check | what it could hide | now |
 |---|---|---|
@@ -113,7 +113,7 @@ A fourth model reviewed these, b94aa15 and 6ebe1f4, and wrote none of them. The 
 | `is_move_finished` (6ebe1f4) | It ignores a URL's credentials, and still requires the same stores in the same order, and no pending destination. |
 | The tests that call `chown` (0c88c50) | `scripts/test` selects them as root, and they passed. The case of another group's output failed for other users, and now needs root too. |
 
-The retirement model and `resumed_snapshot_commits_nothing_on_retired_stores` are stricter. Only the unreleased version's golden log changed.
+The retirement model, `refuses_every_recovery_on_retired_or_silent_stores` and `resumed_snapshot_commits_nothing_on_retired_stores` are stricter. Only the unreleased version's golden log changed.
 
 ## Checks that earlier releases loosened
 
