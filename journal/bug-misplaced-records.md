@@ -30,7 +30,28 @@ gives a placeholder another record's request, which hides a lost binding.
 
 Record boundaries now come only from the records, and spans are validated when the file is read. If no span ends at the checkpoint's length, and the last one before it
 lacks its checksum, the file is ignored and `archive-tail` is removed. The latter also happens if a span crosses that length.
-If a stale span ends exactly there, the segments could be the foreign files, so a peer's copy decides, and `archive-tail` stays until the next checkpoint.
+If a stale span ends exactly there, the segments could be the foreign files, so a peer's copy decides.
+
+A model's review suspected that case, and a unit test confirmed it: the stale tail index stayed, and the lookup of a lost binding found none, which allows a second one.
+The file is now `archive-index-tail`, since release 0.3.0 removes every `archive-index-*` file but its runs when it starts.
+A placeholder also uses it only if no intact record of its range contradicts it, which costs one read of that range.
+That closed a second path: a placeholder disabled its span's checksum, so the indexing passed a misplaced block beside it. Lookups now fail instead.
+The tests are `files_that_release_0_3_keeps_hide_no_lost_last_binding`, `tail_index_of_another_history_of_equal_length_hides_no_lost_binding`
+and `placeholder_hides_no_overwritten_binding_of_its_span`.
+
+## Another misplaced record on each replica
+
+A model-made test of these fixes wrote a ledger's first record, which has no anchor, over another binding on each replica. None was repaired in 45 s.
+The damage was reported where the misplaced record ends, at which no peer has a record. A copy from an earlier offset had the peer's misplaced record, and was refused whole.
+
+The cluster version never decreases, so a record without an anchor that follows an anchored one is misplaced. A repair now starts at the local one, and ignores a copy from the peer's on.
+The test is `repairs_anchored_records_that_each_replica_has_overwritten_in_one_span`.
+
+Among records of release 0.3.0, only the span's checksum tells which of two valid ones was appended, and no replica sends a span that lacks it.
+Combining such copies needs another peer request, which is not built: `known_issue_repairs_a_span_in_which_each_replica_has_another_misplaced_record`.
+
+A span always fits into a peer's reply of 4 MiB: its records start within 1 MiB, and a blob has at most 2 MiB in every release.
+The file's validation allowed 17 MiB, and now has that bound, which the compiler compares with the reply's. The test is `one_copy_repairs_the_longest_span`.
 
 ## Records of trees
 

@@ -19,7 +19,6 @@ use crate::storage::{
     ArchiveReader, StorageError, has_placeholder, skip_records, verify_received_records,
 };
 
-const MAX_READ_BYTES: usize = 4 << 20;
 /// The free space beyond `min_free_bytes` that a copy needs for one append, its indexes and the log.
 const COPY_MARGIN_SEGMENT_COUNT: u64 = 4;
 
@@ -196,13 +195,7 @@ fn read_first_records(
     if let Some(placeholder) = archive.read_placeholder_suffix(start) {
         return Ok((start + placeholder.len() as u64 <= end).then(|| placeholder.into()));
     }
-    // A failed read makes the scrub examine that record. The records before it are of use.
-    let result = (archive.read_raw(start, end, MAX_READ_BYTES))
-        .or_else(|_| archive.read_intact(start, end, MAX_READ_BYTES));
-    let mut records = keep_io_error(result)?.unwrap_or_default();
-    if let Some(offset) = archive.find_misplaced_span(start..start + records.len() as u64)? {
-        records.truncate(offset.saturating_sub(start) as usize);
-    }
+    let records = Bytes::from(archive.read_copy(start..end)?);
     Ok(Some(records).filter(|records| !records.is_empty()))
 }
 

@@ -37,8 +37,7 @@ impl World {
     }
 
     pub(super) fn record_damaged_file(&mut self, name: &str) {
-        self.checker.causes.has_damaged_index |=
-            name.contains("archive-index") || name.contains("archive-tail");
+        self.checker.causes.has_damaged_index |= name.contains("archive-index");
         self.checker.causes.has_damaged_segment |= name.contains("archive-0");
     }
 

@@ -462,8 +462,8 @@ fn known_issue_applies_the_rebind_of_a_lost_binding() {
 }
 
 fn damage_indexes(world: &mut World, slot: Slot) {
-    assert!(world.damage_text(slot, "archive-tail", "leafsign").unwrap());
-    world.damage_text(slot, "archive-index", "leafsign").unwrap();
+    assert!(world.damage_text(slot, "archive-index-tail", "leafsign").unwrap());
+    world.damage_text(slot, "archive-index-0", "leafsign").unwrap();
 }
 
 /// Loses a record and its index on `copy_count` replicas, and the whole disks of the others.
@@ -498,7 +498,7 @@ fn copies_the_only_archive_while_the_index_of_a_lost_record_is_only_in_memory() 
     assert_passes(&create_checkpointing_settings(), |world| {
         let [lost, intact] = sign_requests(world)?;
         assert!(damage_record(world, Slot(0), "archive-0", &lost));
-        assert!(world.damage_text(Slot(0), "archive-tail", "leafsign").unwrap());
+        assert!(world.damage_text(Slot(0), "archive-index-tail", "leafsign").unwrap());
         world.inject_fault(Fault::EraseDisks(list_replicas(world)[1..].into()));
         world.wait_for_recovery()?;
         assert_lost(world, &lost)?;

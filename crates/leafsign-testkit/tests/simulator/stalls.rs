@@ -213,8 +213,8 @@ fn elects_a_replica_whose_applier_waits_for_a_lagging_peer_s_record() {
         (0..3).try_for_each(|_| sign(world, MAIN_KEY))?;
         let Request::Sign(body, _) = &request else { panic!("{request} has no request ID") };
         assert!(world.damage_text(slots[0], "archive-0", &body.request_id).unwrap());
-        assert!(world.damage_text(slots[0], "archive-tail", "leafsign").unwrap());
-        world.damage_text(slots[0], "archive-index", "leafsign").unwrap();
+        assert!(world.damage_text(slots[0], "archive-index-tail", "leafsign").unwrap());
+        world.damage_text(slots[0], "archive-index-0", "leafsign").unwrap();
         world.inject_fault(Fault::EraseDisks(vec![nodes[1]]));
         // The signer's uptime allows a campaign only after the lagging peer has reported its mark.
         kill(world, vec![nodes[0]], 1000);

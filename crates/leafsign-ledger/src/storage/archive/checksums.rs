@@ -14,8 +14,8 @@ use leafsign_protocol::{decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{HEADER_LEN, get_frame_len, get_whole_records_len};
-use super::record::{has_placeholder, is_placeholder_frame};
+use super::frame::{ANCHORED_OVERHEAD_LEN, get_frame_len, get_whole_records_len};
+use super::record::{MAX_BLOB_LEN, MAX_COPY_LEN, has_placeholder, is_placeholder_frame};
 use super::segments::Segments;
 use crate::storage::{Result, StorageError, read_document, write_document};
 
@@ -23,8 +23,9 @@ pub const FILE_NAME: &str = "archive-checksums";
 const FORMAT_VERSION: u32 = 1;
 /// A span's records start within one window, so a peer's reply holds it with any last record.
 const MAX_WINDOW_LEN: u64 = 1 << 20;
-/// A window, and a last record whose payload length fills its 24 bits.
-const MAX_SPAN_LEN: u64 = MAX_WINDOW_LEN + HEADER_LEN as u64 + (1 << 24);
+/// Reached if the longest blob, with its kind byte, starts at the last byte of a window.
+const MAX_SPAN_LEN: u64 = MAX_WINDOW_LEN + (ANCHORED_OVERHEAD_LEN + MAX_BLOB_LEN) as u64;
+const _: () = assert!(MAX_SPAN_LEN <= MAX_COPY_LEN as u64, "a repair needs a span in one reply");
 /// Spans end at the lengths of this many checkpoints, to one of which a restart truncates the archive.
 const CHECKPOINT_COUNT: usize = 8;
 /// Covers the concurrent reads of a few copies.

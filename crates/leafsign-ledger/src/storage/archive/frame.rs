@@ -65,6 +65,11 @@ pub fn get_frame_tag(bytes: &[u8]) -> Option<u8> {
     Some(bytes.get(HEADER_LEN - 1)? & !ANCHORED_FLAG)
 }
 
+/// Returns whether the unverified frame whose header starts `bytes` has an anchor.
+pub fn is_anchored_frame(bytes: &[u8]) -> bool {
+    bytes.get(HEADER_LEN - 1).is_some_and(|tag| tag & ANCHORED_FLAG != 0)
+}
+
 /// Returns the length of the complete frames at the start of `bytes`, without verifying them.
 pub fn get_whole_records_len(bytes: &[u8]) -> usize {
     let mut len = 0;

@@ -9,9 +9,11 @@ use std::ops::{ControlFlow, Range};
 
 use super::ArchiveReader;
 use super::frame::Frame;
-use super::index::terms::{Table, ZONE_LEN, mix_bits};
-use super::index::{Placeholder, Run, TailIndex};
-use super::record::{Record, RequestHash, encode_placeholder, parse_records_at, skip_records};
+use super::index::terms::{Table, TermHasher, ZONE_LEN, mix_bits};
+use super::index::{Placeholder, Run, TailIndex, compute_binding_hash};
+use super::record::{
+    MAX_BINDING_RECORD_LEN, Record, RequestHash, encode_placeholder, parse_records_at, skip_records,
+};
 use crate::storage::{Result, StorageError};
 
 const SECTOR_LEN: usize = 512;
@@ -121,7 +123,7 @@ impl ArchiveReader {
         }
     }
 
-    /// Returns none if no index covers `offset`.
+    /// Returns none if no index covers `offset`, or if an intact record contradicts the tail index.
     fn list_record_starts(&self, offset: u64) -> Result<RecordStarts> {
         let runs = self.catalog.list_runs();
         if let Some(run) = runs.iter().find(|run| run.get_coverage().range.contains(&offset)) {
@@ -139,7 +141,28 @@ impl ArchiveReader {
             bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
         );
         add_placeholders(&mut starts, &placeholders);
+        // An overlay disables its span's checksum, which reveals misplaced or foreign records.
+        let bytes = self.read_zero_filled(range.start..range.end.min(self.get_flushed_len()))?;
+        if let Some(offset) = find_contradiction(&starts, &bytes, range.start) {
+            tracing::warn!(offset, "ignoring the tail index: an intact record contradicts it");
+            starts.clear();
+        }
         Ok(starts)
+    }
+
+    /// Returns the unverified bytes of `range`, with zeros around each unreadable sector.
+    fn read_zero_filled(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let len = range.end.saturating_sub(range.start) as usize;
+        match self.catalog.segments.read_unverified(range.start, len) {
+            Err(error) if error.is_corruption() && len <= SECTOR_LEN => Ok(vec![0; len]),
+            Err(error) if error.is_corruption() => {
+                let middle = range.start.midpoint(range.end);
+                let mut bytes = self.read_zero_filled(range.start..middle)?;
+                bytes.extend(self.read_zero_filled(middle..range.end)?);
+                Ok(bytes)
+            }
+            result => result,
+        }
     }
 
     /// Returns the offset of the first valid record within `range`, after any unreadable sector.
@@ -154,6 +177,35 @@ impl ArchiveReader {
             records.next().is_some_and(|record| record.is_ok())
         })
     }
+}
+
+/// Returns the offset of the first valid record in `bytes`, read at `base_offset`, that has one of
+/// `starts` inside it, or another request than `starts` lists. Placeholders contradict nothing.
+fn find_contradiction(starts: &RecordStarts, bytes: &[u8], base_offset: u64) -> Option<u64> {
+    let (mut offset, mut max_len) = (base_offset, usize::MAX);
+    while let rest @ [_, ..] = &bytes[(offset - base_offset) as usize..] {
+        let rest = &rest[..rest.len().min(max_len)];
+        let Some(Ok((range, record))) = parse_records_at(rest, offset).next() else {
+            // The limit bounds the bytes that are checksummed for each damaged byte.
+            (offset, max_len) = (offset + 1, MAX_BINDING_RECORD_LEN);
+            continue;
+        };
+        let end = offset + range.end as u64;
+        let has_inner_start = starts.range(offset + 1..end).next().is_some();
+        let is_consistent = match (record, starts.get(&offset).copied().flatten()) {
+            (Record::Placeholder(_), _) => true,
+            _ if has_inner_start => false,
+            (Record::Blob { .. }, request) => request.is_none(),
+            (Record::Binding(binding), request) => request.is_some_and(|request| {
+                compute_binding_hash(&TermHasher::new(&request.hash_key), &binding) == request.hash
+            }),
+        };
+        if !is_consistent {
+            return Some(offset);
+        }
+        (offset, max_len) = (end, usize::MAX);
+    }
+    None
 }
 
 /// Covers at least the part of `range` that is in `run`. It reads the run's whole table of requests.

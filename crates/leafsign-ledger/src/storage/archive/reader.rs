@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::frame::Frame;
 use super::index::Catalog;
 use super::record::{
-    BLOB_OVERHEAD_LENS, BLOB_PREFIX_LEN, Record, describe_damage, parse_records_at,
+    BLOB_OVERHEAD_LENS, BLOB_PREFIX_LEN, MAX_COPY_LEN, Record, describe_damage, parse_records_at,
 };
 use super::segments::PLACEHOLDER_DETAIL;
 use crate::storage::{Result, StorageError};
@@ -46,6 +46,22 @@ impl ArchiveReader {
     /// Like [`Self::read_raw`], but damage after the first record only shortens the result.
     pub fn read_intact(&self, offset: u64, end: u64, max_len: usize) -> Result<Vec<u8>> {
         self.catalog.segments.read_records(offset, end, max_len)
+    }
+
+    /// Returns the first intact records of `range` for a peer, up to `MAX_COPY_LEN` bytes.
+    /// Damage, a misplaced span or an invalid `range` shortens the result, possibly to no bytes.
+    pub fn read_copy(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
+        // A failed read makes the scrub examine that record. The records before it are of use.
+        let result = (self.read_raw(start, end, MAX_COPY_LEN))
+            .or_else(|_| self.read_intact(start, end, MAX_COPY_LEN));
+        let mut records = match result {
+            Err(error @ StorageError::Io { .. }) => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        if let Some(offset) = self.find_misplaced_span(start..start + records.len() as u64)? {
+            records.truncate(offset.saturating_sub(start) as usize);
+        }
+        Ok(records)
     }
 
     /// Returns the bytes of the blob that `append_blob` put at `offset`.

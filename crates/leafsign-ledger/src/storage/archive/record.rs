@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{
     ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, HEADER_LEN, append_frame, get_frame_tag,
+    is_anchored_frame,
 };
 use crate::storage::{Result, StorageError};
 
 pub const MAX_BLOB_LEN: usize = 2 << 20;
+/// The maximum length of the records in one reply to a peer.
+pub const MAX_COPY_LEN: usize = 4 << 20;
 /// A limit of the format; the API's limit is lower.
 pub const MAX_REQUEST_ID_LEN: usize = 4096;
 pub const MAX_ATTRIBUTION_LEN: usize = 4096;
@@ -20,6 +23,9 @@ pub const MAX_ATTRIBUTION_LEN: usize = 4096;
 pub const EVENT_BLOB_KIND: u8 = 3;
 /// Payload bytes of a binding before its request ID.
 pub const BINDING_FIELDS_LEN: usize = 60;
+/// With an attribution, whose credential ID and length take 10 bytes.
+pub const MAX_BINDING_RECORD_LEN: usize =
+    ANCHORED_OVERHEAD_LEN + BINDING_FIELDS_LEN + 10 + MAX_ATTRIBUTION_LEN + MAX_REQUEST_ID_LEN;
 /// The bytes of a record before its blob: the frame's header and the blob's kind.
 pub const BLOB_PREFIX_LEN: usize = HEADER_LEN + 1;
 /// The bytes that a record adds to its blob, with and without an anchor.
@@ -111,6 +117,15 @@ pub fn verify_received_records(records: &[u8], offset: u64) -> Result<()> {
 /// Returns whether the valid start of `records`, which were read at `offset`, has a placeholder.
 pub fn has_placeholder(records: &[u8], offset: u64) -> bool {
     parse_records_at(records, offset).any(|item| matches!(item, Ok((_, Record::Placeholder(_)))))
+}
+
+/// Returns the index in `records`, read at `offset`, of the first valid record without an anchor that
+/// follows an appended one with an anchor. It is misplaced, since the cluster version never decreases.
+pub fn find_missing_anchor(records: &[u8], offset: u64) -> Option<usize> {
+    let starts = parse_records_at(records, offset).flatten().map(|(range, _)| range.start);
+    let is_unanchored = |start: &usize| !is_anchored_frame(&records[*start..]);
+    let appended_starts = starts.filter(|start| !is_placeholder_frame(&records[*start..]));
+    appended_starts.skip_while(is_unanchored).find(is_unanchored)
 }
 
 /// Returns whether the valid record at the start of `records` is a placeholder.

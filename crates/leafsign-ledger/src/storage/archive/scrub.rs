@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::ArchiveReader;
-use super::frame::Frame;
+use super::frame::is_anchored_frame;
 use super::index::terms::ZONE_LEN;
-use super::record::{Record, parse_records_at, verify_received_records};
+use super::record::{Record, find_missing_anchor, parse_records_at, verify_received_records};
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
 
@@ -67,6 +67,8 @@ impl ArchiveReader {
             }) {
                 Err(StorageError::DamagedRecord { offset, .. }) => {
                     offsets.insert(offset);
+                    // A misplaced record ends at an `offset` at which no peer's record need start.
+                    offsets.extend(self.report_missing_anchor(start..offset)?);
                     // No scan passes `offset`, which every peer may lack too.
                     let result = segments.read_records(suspect, flushed_len, 0);
                     offsets.extend(
@@ -91,13 +93,16 @@ impl ArchiveReader {
     /// If one is invalid, or differs from an intact record, it returns `InvalidArgument`, and writes
     /// only the spans that have their checksums.
     /// A record without an anchor is valid at any offset. It does not count as
-    /// intact if the index contradicts it, or if it lies between damage and an equal record.
+    /// intact if the index contradicts it, or if it follows damage and either precedes an equal
+    /// record or has an anchored copy. `records` are ignored from the first one that lacks its anchor.
     pub fn repair(&self, offset: u64, records: &[u8]) -> Result<()> {
         let segments = &self.catalog.segments;
         let (end, flushed_len) = (offset + records.len() as u64, self.get_flushed_len());
         ensure_argument!(end <= flushed_len, "the copy ends at {end}, beyond {flushed_len}");
         verify_received_records(records, offset)?;
         self.catalog.checksums.repair_spans(offset, records)?;
+        let records = &records[..find_missing_anchor(records, offset).unwrap_or(records.len())];
+        let end = offset + records.len() as u64;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
         let mut conflict_offset = None;
         let received = parse_records_at(records, offset).flatten();
@@ -124,12 +129,14 @@ impl ArchiveReader {
                 }
                 Ok(_) if segments.is_misplaced(start) => {}
                 Ok(_) if let Ok(local) = self.read_raw(start, flushed_len, 0) => {
-                    conflict_offset = Some(start);
+                    let is_anchored = is_anchored_frame(&local);
+                    let lacks_anchor = !is_anchored && is_anchored_frame(&records[range.clone()]);
                     let follows_damage =
                         damaged_ranges.last().is_some_and(|last| last.end == range.start);
-                    if !follows_damage
-                        || Frame::decode(&local, start).is_ok_and(|frame| frame.is_anchored)
-                    {
+                    if !(follows_damage && lacks_anchor) {
+                        conflict_offset = Some(start);
+                    }
+                    if !follows_damage || is_anchored {
                         break;
                     }
                 }
@@ -159,6 +166,18 @@ impl ArchiveReader {
         segments.add_suspect(end);
         self.catalog.record_repair();
         Ok(())
+    }
+
+    /// Reports the first of the valid records that fill `range` that lacks its anchor, and returns its offset.
+    fn report_missing_anchor(&self, range: std::ops::Range<u64>) -> Result<Option<u64>> {
+        let segments = &self.catalog.segments;
+        let records = match segments.read_records(range.start, range.end, usize::MAX) {
+            Err(error @ StorageError::Io { .. }) => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        let offset =
+            find_missing_anchor(&records, range.start).map(|index| range.start + index as u64);
+        Ok(offset.inspect(|offset| _ = segments.report_misplaced(*offset)))
     }
 
     /// Returns the start of a record from which a scan reaches the one at `offset`.

@@ -197,7 +197,7 @@ impl RequestIndex {
             self.zone_end = (range.start + 1).next_multiple_of(ZONE_LEN);
         }
         if let Some(binding) = binding {
-            let hash = self.compute_hash(binding);
+            let hash = compute_binding_hash(&self.hasher, binding);
             self.open_memtable.insert_request(hash, range.start);
             self.recent_filter.insert_request(hash);
             self.offset_cache.insert_offset(hash, range.start);
@@ -274,11 +274,6 @@ impl RequestIndex {
             self.runs.iter_mut().for_each(|view| _ = view.filters.remove(&key_id));
             self.catalog.unload_filters(key_id);
         }
-    }
-
-    fn compute_hash(&self, binding: &BindingRecord) -> u64 {
-        let term = self.hasher.compute_request_term(binding.team_id, &binding.request_id);
-        mix_bits(term, binding.key_id)
     }
 
     fn publish_closed_chunks(&mut self) -> Result<()> {
@@ -477,7 +472,11 @@ impl RequestIndex {
     ) -> Result<Option<(u64, BindingRecord)>> {
         for &offset in offsets.iter().rev() {
             let binding = match read_binding(writer, offset)? {
-                Some(binding) if self.compute_hash(&binding) >> 32 == hash >> 32 => binding,
+                Some(binding)
+                    if compute_binding_hash(&self.hasher, &binding) >> 32 == hash >> 32 =>
+                {
+                    binding
+                }
                 None if self.catalog.segments.find_placeholder_end(offset)?.is_some() => {
                     return Err(self.catalog.segments.report_damage(offset, PLACEHOLDER_DETAIL));
                 }
@@ -548,6 +547,11 @@ fn read_binding(writer: &Writer, offset: u64) -> Result<Option<BindingRecord>> {
         Some(Ok((_, Record::Binding(binding)))) => Some(binding),
         _ => None,
     })
+}
+
+/// Returns the hash of the request of `binding`, with its key ID.
+pub fn compute_binding_hash(hasher: &TermHasher, binding: &BindingRecord) -> u64 {
+    mix_bits(hasher.compute_request_term(binding.team_id, &binding.request_id), binding.key_id)
 }
 
 fn get_request(binding: &BindingRecord) -> Request<'_> {

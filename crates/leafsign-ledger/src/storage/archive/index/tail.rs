@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::Placeholder;
 use crate::storage::{FileSystem, Result, StorageError, read_document, write_document};
 
-pub const FILE_NAME: &str = "archive-tail";
+/// Release 0.3.0 removes every `archive-index-*` file but its runs when it opens the archive.
+/// So this file never outlasts a history that that release replaces.
+pub const FILE_NAME: &str = "archive-index-tail";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]

@@ -120,7 +120,7 @@ fn workers_resume_a_rebuild_after_a_repair() {
     let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
     let options = StorageOptions { thread_count: 2, ..create_options() };
     let archive = Archive::open(share_disk(&disk), &options, len).unwrap();
-    disk.flip_bit(&list_files(&disk, "archive-index")[0], 8 * 100);
+    disk.flip_bit(&list_files(&disk, RUN_PREFIX)[0], 8 * 100);
     disk.flip_bit("archive-00000001", 8 * 100);
     let error = (0..BINDING_COUNT).find_map(|number| find_number(&archive, number).err());
     assert!(matches!(error, Some(StorageError::DamagedRecord { .. })), "{error:?}");
@@ -187,7 +187,7 @@ proptest! {
         for name in list_files(&peer_disk, "archive-0") {
             prop_assert!(read_file(&disk, &name).starts_with(&read_file(&peer_disk, &name)), "{}", name);
         }
-        for name in list_files(&disk, "archive-index").iter().filter(|name| index_names.contains(name)) {
+        for name in list_files(&disk, RUN_PREFIX).iter().filter(|name| index_names.contains(name)) {
             prop_assert!(read_file(&disk, name) == read_file(&peer_disk, name), "{}", name);
         }
         check_bindings(&archive, BINDING_COUNT, 1);

@@ -53,7 +53,7 @@ impl Fixture {
     }
 
     fn remove_indexes(&self) {
-        for name in list_files(&self.disk, "archive-index") {
+        for name in list_files(&self.disk, RUN_PREFIX) {
             self.disk.remove_file(&name).unwrap();
         }
     }
@@ -238,7 +238,7 @@ fn tail_index_of_a_replaced_history_hides_no_lost_binding() {
         let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
         (disk, fill_archive(&mut archive, numbers))
     });
-    for name in [CHECKSUMS_FILE, "archive-tail"] {
+    for name in [CHECKSUMS_FILE, TAIL_FILE] {
         replace_file(&disk, name, &read_file(&stale_disk, name));
     }
     disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
@@ -312,7 +312,139 @@ fn checksums_of_joined_spans_outlast_a_restart_at_an_earlier_checkpoint() {
 #[test]
 fn rebuilds_index_of_another_history_that_ends_with_the_same_blob() {
     let [(disk, len), (other_disk, _)] = create_two_histories();
-    let [name] = &list_files(&other_disk, "archive-index")[..] else { panic!("expected one run") };
+    let [name] = &list_files(&other_disk, RUN_PREFIX)[..] else { panic!("expected one run") };
     replace_file(&disk, name, &read_file(&other_disk, name));
     assert!(find_number(&open_archive(&disk, len).unwrap(), 401).unwrap().is_some());
+}
+
+/// Returns an archive of one span with the bindings `numbers`, and its disk.
+fn create_single_span(
+    history_hash: Option<[u8; 4]>,
+    numbers: impl IntoIterator<Item = u64>,
+) -> (MemoryFileSystem, Archive) {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_large_archive(&disk, 0);
+    archive.set_history_hash(history_hash);
+    for number in numbers {
+        archive.append_binding(&create_binding(number, number)).unwrap();
+    }
+    fill_archive(&mut archive, 0..0);
+    (disk, archive)
+}
+
+/// Its spans have the maximum window length.
+fn open_large_archive(disk: &MemoryFileSystem, len: u64) -> Archive {
+    let options = StorageOptions { archive_segment_len: 4 << 20, ..create_options() };
+    Archive::open(share_disk(disk), &options, len).unwrap()
+}
+
+fn get_record_offset(archive: &Archive, index: usize) -> u64 {
+    let stream = read_stream(&archive.create_reader());
+    parse_records_at(&stream, 0).nth(index).unwrap().unwrap().0.start as u64
+}
+
+/// Looks up the damaged binding `numbers[1]`. Beside its segment are only those files of the history
+/// `stale_numbers` whose names pass `is_kept`.
+fn find_with_stale_files(
+    numbers: &[u64],
+    stale_numbers: &[u64],
+    is_kept: fn(&str) -> bool,
+) -> Result<Option<BindingRecord>> {
+    let [(source_disk, archive), (disk, stale_archive)] =
+        [numbers, stale_numbers].map(|numbers| create_single_span(None, numbers.iter().copied()));
+    let (offset, len) = (get_record_offset(&archive, 1), archive.len());
+    assert_eq!(stale_archive.len(), len);
+    drop(stale_archive);
+    for name in list_files(&disk, "").iter().filter(|name| !is_kept(name)) {
+        disk.remove_file(name).unwrap();
+    }
+    replace_file(&disk, FIRST_SEGMENT, &read_file(&source_disk, FIRST_SEGMENT));
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20));
+    let archive = open_large_archive(&disk, len);
+    archive.create_reader().insert_placeholders(offset).unwrap();
+    find_number(&archive, numbers[1])
+}
+
+#[test]
+fn tail_index_of_another_history_of_equal_length_hides_no_lost_binding() {
+    // In the second case, no record after the damage starts at an offset of the stale index.
+    for numbers in [[401, 402, 403], [401, 4002, 43]] {
+        assert!(is_corrupt(find_with_stale_files(&numbers, &[401, 502, 503], |_| true)));
+    }
+}
+
+#[test]
+fn files_that_release_0_3_keeps_hide_no_lost_last_binding() {
+    let is_kept = |name: &str| !name.starts_with("archive-index-");
+    assert!(is_corrupt(find_with_stale_files(&[401, 402], &[401, 502], is_kept)));
+}
+
+#[test]
+fn placeholder_hides_no_overwritten_binding_of_its_span() {
+    let (disk, archive) = create_single_span(None, NUMBERS);
+    let (offset, len) = (get_record_offset(&archive, 50), archive.len());
+    let fixture = Fixture { disk, peer: archive.create_reader(), len };
+    fixture.misplace_block(0);
+    fixture.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20));
+    let archive = open_large_archive(&fixture.disk, len);
+    archive.create_reader().insert_placeholders(offset).unwrap();
+    assert!(list_hidden_numbers().all(|number| is_corrupt(find_number(&archive, number))));
+}
+
+/// Overwrites another binding of each of three replicas with `block`, and returns whether repairs
+/// from each other restore all three.
+fn repairs_three_replicas(history_hash: Option<[u8; 4]>, block: &[u8]) -> bool {
+    let expected = read_stream(&create_single_span(history_hash, NUMBERS).1.create_reader());
+    let archives = [20, 50, 80].map(|index| {
+        let (disk, archive) = create_single_span(history_hash, NUMBERS);
+        let position = SEGMENT_HEADER_LEN + get_record_offset(&archive, index);
+        disk.open_file(FIRST_SEGMENT).unwrap().unwrap().write_at(position, block).unwrap();
+        archive
+    });
+    let (readers, len) = (archives.each_ref().map(Archive::create_reader), expected.len());
+    for (index, peer_index) in [(0, 1), (0, 2), (1, 2), (1, 0), (2, 0), (2, 1)].repeat(3) {
+        let (reader, peer) = (&readers[index], &readers[peer_index]);
+        scrub_once(reader);
+        for offset in reader.list_damage().unwrap() {
+            let records = peer.read_copy(offset..len as u64).unwrap();
+            if !records.is_empty() {
+                _ = reader.repair(offset, &records);
+            }
+        }
+    }
+    let mut streams = readers.iter().map(|reader| reader.read_raw(0, len as u64, len));
+    streams.all(|stream| stream.is_ok_and(|stream| stream == expected))
+}
+
+#[test]
+fn repairs_anchored_records_that_each_replica_has_overwritten_in_one_span() {
+    for numbers in [1..2, 1..4] {
+        let block = read_stream(&create_single_span(None, numbers).1.create_reader());
+        assert!(repairs_three_replicas(Some([1; 4]), &block));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no replica has the whole span")]
+fn known_issue_repairs_a_span_in_which_each_replica_has_another_misplaced_record() {
+    let block = read_stream(&create_single_span(None, [401]).1.create_reader());
+    assert!(repairs_three_replicas(None, &block), "known issue: no replica has the whole span");
+}
+
+#[test]
+fn one_copy_repairs_the_longest_span() {
+    let [(disk, archive), (other_disk, _), (_, peer)] = [1, 2, 1].map(|hash_byte| {
+        let (disk, mut archive) = create_single_span(Some([hash_byte; 4]), []);
+        archive.append_blob(1, &vec![0; (1 << 20) - 14]).unwrap();
+        // It starts at the last byte of the first window.
+        assert_eq!(archive.append_blob(1, &vec![0; MAX_BLOB_LEN]).unwrap(), (1 << 20) - 1);
+        fill_archive(&mut archive, NUMBERS);
+        (disk, archive)
+    });
+    replace_file(&disk, FIRST_SEGMENT, &read_file(&other_disk, FIRST_SEGMENT));
+    let (reader, peer) = (archive.create_reader(), peer.create_reader());
+    reader.scrub(&mut Default::default(), 1).unwrap();
+    assert_eq!(reader.list_damage().unwrap().pop_first(), Some(0));
+    reader.repair(0, &peer.read_copy(0..archive.len()).unwrap()).unwrap();
+    assert!(read_stream(&reader) == read_stream(&peer));
 }

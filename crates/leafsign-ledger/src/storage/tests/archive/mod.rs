@@ -14,6 +14,8 @@ use crate::storage::{
 };
 
 const FIRST_SEGMENT: &str = "archive-00000000";
+const RUN_PREFIX: &str = "archive-index-0";
+const TAIL_FILE: &str = "archive-index-tail";
 const SEGMENT_HEADER_LEN: u64 = 32;
 
 fn list_files(disk: &dyn FileSystem, prefix: &str) -> Vec<String> {
@@ -189,8 +191,8 @@ fn builds_and_reloads_indexes_on_threads_with_real_files() {
     archive.wait_for_indexes().unwrap();
     drop(archive);
     // The filters of this run are too large to be loaded by a lookup.
-    assert_eq!(list_files(&*file_system, "archive-index")[0], "archive-index-00000000-00000064");
-    let index_files = read_files(&*file_system, "archive-index");
+    assert_eq!(list_files(&*file_system, RUN_PREFIX)[0], "archive-index-00000000-00000064");
+    let index_files = read_files(&*file_system, RUN_PREFIX);
 
     let options = StorageOptions { hash_seed: [2; 16], ..options };
     let mut archive = Archive::open(file_system.clone(), &options, len).unwrap();
@@ -199,7 +201,7 @@ fn builds_and_reloads_indexes_on_threads_with_real_files() {
     archive.wait_for_indexes().unwrap();
     assert!((2 * COUNT..COUNT * 5 / 2).contains(&archive.create_reader().get_filter_len()));
     check_bindings(&archive, COUNT, 7);
-    assert!(read_files(&*file_system, "archive-index") == index_files, "an index was rebuilt");
+    assert!(read_files(&*file_system, RUN_PREFIX) == index_files, "an index was rebuilt");
 }
 
 #[test]
@@ -250,14 +252,14 @@ fn retired_key_has_its_filters_while_new_ids_keep_coming() {
 #[test]
 fn postpones_the_merges_that_a_full_disk_has_no_room_for() {
     let (disk, len) = create_filled_disk(3000);
-    let roomy_count = list_files(&disk, "archive-index").len();
+    let roomy_count = list_files(&disk, RUN_PREFIX).len();
     let used_len: usize = read_files(&disk, "").iter().map(Vec::len).sum();
     let disk = MemoryFileSystem::new();
     disk.set_capacity(Some(used_len as u64 * 21 / 20));
     let mut archive = open_archive(&disk, 0).unwrap();
     (0..30).for_each(|step| _ = fill_archive(&mut archive, 100 * step..100 * (step + 1)));
     assert_eq!(archive.len(), len);
-    assert!(list_files(&disk, "archive-index").len() > roomy_count);
+    assert!(list_files(&disk, RUN_PREFIX).len() > roomy_count);
     check_bindings(&archive, 3000, 1);
 }
 
@@ -266,14 +268,14 @@ fn restart_discards_no_index_from_before_the_checkpoint() {
     let (disk, checkpoint_len) = create_filled_disk(1500);
     let mut archive = open_archive(&disk, checkpoint_len).unwrap();
     fill_archive(&mut archive, 1500..8000);
-    let names = list_files(&disk, "archive-index");
+    let names = list_files(&disk, RUN_PREFIX);
     assert!(names.len() < 32, "runs were not merged: {names:?}");
     // A rebuild would use another hash key.
     let options = StorageOptions { hash_seed: [2; 16], ..create_options() };
     let first_run = read_file(&disk, &names[0]);
     check_bindings(&Archive::open(share_disk(&disk), &options, checkpoint_len).unwrap(), 1500, 1);
     assert!(read_file(&disk, &names[0]) == first_run);
-    assert!(names.starts_with(&list_files(&disk, "archive-index")[..5]));
+    assert!(names.starts_with(&list_files(&disk, RUN_PREFIX)[..5]));
 }
 
 #[test]
@@ -282,7 +284,7 @@ fn rebuilds_index_of_another_archive() {
     // Request IDs of equal length give both archives the same record boundaries.
     let len = fill_archive(&mut open_archive(&disk, 0).unwrap(), 4000..5000);
     fill_archive(&mut open_archive(&other_disk, 0).unwrap(), 5000..6000);
-    for name in list_files(&other_disk, "archive-index") {
+    for name in list_files(&other_disk, RUN_PREFIX) {
         replace_file(&disk, &name, &read_file(&other_disk, &name));
     }
     let archive = open_archive(&disk, len).unwrap();

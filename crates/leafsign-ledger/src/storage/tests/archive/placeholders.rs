@@ -129,7 +129,7 @@ fn keeps_the_blob_after_a_lost_binding() {
 #[test]
 fn binds_nothing_if_no_index_knows_the_lost_request() {
     let (disk, len) = create_filled_disk(3);
-    disk.remove_file("archive-tail").unwrap();
+    disk.remove_file(TAIL_FILE).unwrap();
     disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
     let archive = open_archive(&disk, len).unwrap();
     insert_placeholders(&archive);

@@ -184,7 +184,7 @@ fn fails_on_damaged_index_until_the_next_flush() {
     let (disk, len) = create_filled_disk(500);
     let mut archive = open_archive(&disk, len).unwrap();
     // The first page of the request table.
-    disk.flip_bit(&list_files(&disk, "archive-index")[0], 8 * 100);
+    disk.flip_bit(&list_files(&disk, RUN_PREFIX)[0], 8 * 100);
     let reader = archive.create_reader();
     let search = |number| {
         let filter =
