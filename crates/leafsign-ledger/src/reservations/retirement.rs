@@ -139,6 +139,7 @@ impl Retirement {
                     }
                     let mut record = placement.create_placeholder(stored, owner);
                     record.generation = generation.max(stored.generation + 1);
+                    record.lost_epoch = record.lost_epoch.max(lost_epoch);
                     record.known_urls = logged_urls.to_vec();
                     record.merge_urls(stored, &BTreeSet::new());
                     objects.write_record(now, &address, record);

@@ -171,6 +171,96 @@ fn refuses_a_stop_time_before_the_last_write_of_a_head_in_an_old_store() {
     });
 }
 
+/// Erases every node, and starts the replicas on `store_set` with `backup`.
+fn restore_backup_on(world: &mut World, store_set: usize, backup: usize) -> Outcome {
+    drop_frames_in_flight(world)?;
+    world.configure_stores(store_set);
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+    wait_for_seal(world).map(drop)
+}
+
+fn create_time_skip_request(world: &World) -> RestoreRequest {
+    RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() }
+}
+
+fn restore_and_sign(world: &mut World, request: RestoreRequest) -> Outcome {
+    world.recover_restored(request)?.expect("the restore is accepted");
+    world.run_for(UNSEAL_NOTICE_MS)?;
+    keep_signing(world, 2000)
+}
+
+/// Skips by time twice, so that the frontier is a burst above any skip from the first backup. The
+/// second restore uses `store_set`. Returns their requests: one without a receipt, one with the first.
+fn skip_by_time_twice(world: &mut World, store_set: usize) -> Outcome<[RestoreRequest; 2]> {
+    restore_backup_on(world, 0, 0)?;
+    let first = create_time_skip_request(world);
+    restore_and_sign(world, first.clone())?;
+    take_backup(world)?;
+    restore_backup_on(world, store_set, 1)?;
+    let second = create_time_skip_request(world);
+    restore_and_sign(world, second.clone())?;
+    Ok([first, second])
+}
+
+fn restore_without_the_latest_receipt(world: &mut World, request_index: usize) -> Outcome {
+    let request = skip_by_time_twice(world, 0)?[request_index].clone();
+    let omitted_receipt = world.create_restore_request().earlier_receipt.unwrap();
+    restore_backup_on(world, 2, 0)?;
+    world.prepare_restore(request.clone())?.expect("the old records bound the skip");
+    restore_and_sign(world, request)?;
+    let receipt = world.create_restore_request().earlier_receipt.unwrap();
+    assert!(receipt.keys[0].ceiling > omitted_receipt.keys[0].ceiling, "{receipt:?}");
+    Ok(())
+}
+
+#[test]
+fn record_in_an_old_store_replaces_a_missing_receipt() {
+    assert_passes(&create_settings(), |world| restore_without_the_latest_receipt(world, 0));
+    assert_passes(&create_settings(), |world| restore_without_the_latest_receipt(world, 1));
+}
+
+#[test]
+fn names_a_lost_key_that_only_an_old_store_lists() {
+    assert_passes(&create_settings(), |world| {
+        create_key(world, "second", "h10w2/h5w2")?;
+        world.run_for(5000)?;
+        restore_backup_on(world, 2, 0)?;
+        let plan = world.recover_restored(create_time_skip_request(world))?.unwrap();
+        assert_eq!(plan.missing_keys.0, ["second"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_a_denial_of_the_restore_that_retired_an_old_store() {
+    assert_passes(&create_settings(), |world| {
+        let stale_requests = skip_by_time_twice(world, 2)?;
+        assert!((0..3).all(|store_index| world.is_record_retired(store_index)));
+        restore_backup_on(world, 2, 0)?;
+        world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+        restore_backup_on(world, 2, 0)?;
+        for request in stale_requests {
+            assert_refused(world.recover_restored(request)?, "a retired store shows");
+        }
+        restore_and_sign(world, create_time_skip_request(world))
+    });
+}
+
+#[test]
+fn accepts_no_earlier_restore_after_interrupted_restores_on_both_store_sets() {
+    assert_passes(&create_settings(), |world| {
+        restore_backup_on(world, 0, 0)?;
+        let stopped_at_ms = Some(get_wall_time_ms(world));
+        let request = RestoreRequest { stopped_at_ms, ..create_time_skip_request(world) };
+        for store_set in [0, 0, 2] {
+            restore_backup_on(world, store_set, 0)?;
+            world.prepare_restore(request.clone())?.expect("no restore has taken effect");
+        }
+        restore_and_sign(world, request)
+    });
+}
+
 #[test]
 #[should_panic(expected = "known issue: a denial of the latest restore is accepted")]
 fn known_issue_refuses_a_denial_of_the_latest_restore() {

@@ -15,14 +15,14 @@ use super::diagnosis::find_loss;
 use super::kept_history::{KeptHistory, count_stored_commits};
 use super::old_stores::OldStoreSearch;
 use super::plan::{Plan, Recovery, RecoveryError, plan_recovery};
-use super::receipt::check_stop_time;
+use super::receipt::{check_placeholders, check_stop_time};
 use super::report::{ClusterReport, NodeReport, StoresReport};
 use crate::consensus::{Log, is_majority};
 use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{
-    Head, ObjectAddress, Objects, SkippedRange, StoreLayout, StorePlacement,
+    Head, ObjectAddress, Objects, Record, SkippedRange, StoreLayout, StorePlacement,
 };
 use crate::state::{Decision, LedgerState};
 use crate::timing::{
@@ -103,6 +103,8 @@ struct Attempt {
     /// Whether it uses the log's stores in place of the configured ones.
     has_other_stores: bool,
     kept: Option<Arc<KeptHistory>>,
+    /// See [`StoresReport::old_records`]. `None` until they are read.
+    old_records: Option<Vec<Arc<Record>>>,
     step: Step,
     deadline: Duration,
 }
@@ -257,6 +259,7 @@ impl ColdStart {
             known_epoch,
             has_other_stores,
             kept: None,
+            old_records: None,
             step,
             deadline,
         });
@@ -334,7 +337,11 @@ impl ColdStart {
             attempt.step = match attempt.step.clone() {
                 Step::Reading(sequence) => {
                     let (report, plan) = self.plan_attempt(attempt, context, sequence, None)?;
-                    self.check_old_stores(attempt, context, sequence, &plan)?;
+                    if attempt.old_records.is_none() {
+                        attempt.old_records =
+                            Some(self.read_old_stores(attempt, context, sequence, &plan)?);
+                        continue;
+                    }
                     if let Recovery::Restore { is_dry_run: true, .. } = attempt.recovery {
                         let reply = OperatorReply::RecoveryPlan(Box::new(plan.description));
                         return Ok(Some(ColdStartEvent::Answer(attempt.caller, Ok(reply))));
@@ -446,6 +453,7 @@ impl ColdStart {
         let kept = self.replay_kept_entries(attempt, context, &heads)?;
         stores.loss = find_stored_loss(&stores, &kept.state, context)?;
         stores.conflicting_mark = find_conflicting_mark(&stores, &kept, context)?;
+        stores.old_records = attempt.old_records.clone().unwrap_or_default();
         let report = ClusterReport { nodes: context.nodes.clone(), stores };
         // Only an operator who configures other stores asserts that the unreachable ones are lost.
         if attempt.has_other_stores && !report.has_located_most_heads() {
@@ -455,8 +463,12 @@ impl ColdStart {
             || choose_epoch(attempt.started_at, &report, &attempt.recovery),
             Claim::get_epoch,
         );
-        let recovery =
+        let mut recovery =
             attempt.recovery.advance_time(context.now.monotonic - attempt.started_at.monotonic);
+        // Without `old_records`, the plan only names the old stores, and its key losses are incomplete.
+        if let Recovery::Restore { is_dry_run, .. } = &mut recovery {
+            *is_dry_run |= attempt.old_records.is_none();
+        }
         let plan = plan_recovery(&report, &kept, &recovery, epoch, &self.config)?;
         Ok((report, plan))
     }
@@ -491,16 +503,19 @@ impl ColdStart {
     }
 
     /// Refuses `--stores-lost` while a store that it must retire denies access (S9), or disproves
-    /// `--stopped-at` (S8). A recovery that trusts its stores continues a history that has already left the others.
-    fn check_old_stores(
+    /// `--stopped-at` or the receipt (S8). A recovery that trusts its stores continues a history that has
+    /// already left the others. Returns [`StoresReport::old_records`].
+    fn read_old_stores(
         &self,
         attempt: &Attempt,
         context: &mut ColdStartContext<'_>,
         min_sequence: u64,
         plan: &Plan,
-    ) -> Result<(), AttemptError> {
+    ) -> Result<Vec<Arc<Record>>, AttemptError> {
         let old_stores = attempt.recovery.find_old_stores();
-        let Some(old_stores) = old_stores.filter(|_| plan.creates_records) else { return Ok(()) };
+        let Some(old_stores) = old_stores.filter(|_| plan.creates_records) else {
+            return Ok(Vec::new());
+        };
         let search = OldStoreSearch {
             record: &plan.record,
             configured_urls: &self.config.reservation_stores,
@@ -510,13 +525,15 @@ impl ColdStart {
         };
         let report = search.read_stores(context.now.monotonic, context.objects);
         let report = report.ok_or(AttemptError::Pending)?;
-        if let Recovery::Restore { request, .. } = &attempt.recovery
-            && let Some(written_time_ms) = report.written_time_ms
-        {
-            check_stop_time(request, written_time_ms).map_err(RecoveryError::from)?;
-        }
         let text = String::from_iter(report.denials.into_iter().map(describe_store));
-        if text.is_empty() { Ok(()) } else { Err(RecoveryError::OldStoresDenyAccess(text).into()) }
+        if !text.is_empty() {
+            return Err(RecoveryError::OldStoresDenyAccess(text).into());
+        }
+        let Recovery::Restore { request, .. } = &attempt.recovery else { return Ok(Vec::new()) };
+        check_stop_time(request, report.written_time_ms.unwrap_or(0))
+            .and_then(|()| check_placeholders(request, &report.records))
+            .map_err(RecoveryError::from)?;
+        Ok(report.records)
     }
 
     /// Refuses while another copy of the ledger may be running (S7).
@@ -688,7 +705,6 @@ fn choose_epoch(now: Now, report: &ClusterReport, recovery: &Recovery) -> Epoch 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::reservations::Record;
     use crate::vault::KeyEncryptionKey;
 
     #[test]

@@ -1,8 +1,9 @@
-//! Whether the first leader of a cold start could retire the old stores (S9), and when they were last written (S8).
+//! Whether the first leader of a cold start could retire the old stores (S9), and what they show of the lost history (S8).
 //!
 //! A leader retries an unreachable store until it returns, but no retry helps with an outdated URL.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::reservations::{
@@ -27,6 +28,8 @@ pub struct OldStoreReport {
     pub denials: Vec<(String, String)>,
     /// When a ledger of this cluster last wrote a mark to one of them.
     pub written_time_ms: Option<u64>,
+    /// This cluster's, of any generation.
+    pub records: Vec<Arc<Record>>,
 }
 
 impl OldStoreSearch<'_> {
@@ -66,6 +69,7 @@ impl OldStoreSearch<'_> {
             if let ReadState::Done(Content::Record(stored)) = &reads[0]
                 && stored.origin == self.record.origin
             {
+                report.records.push(stored.clone());
                 // The leader tries every URL of a store, so one that works is enough.
                 if reads.iter().all(|read| matches!(read, ReadState::Done(_))) {
                     exempt_ids.insert(store_id);

@@ -610,7 +610,8 @@ fn check_stores(
 fn collect_ceilings(report: &ClusterReport, state: &LedgerState) -> Record {
     let mut record = Record::default();
     record.merge_keys(state.list_absent_keys());
-    for stored in report.stores.records.iter().filter(|_| !is_mutant!(IgnoresStoredCeilings)) {
+    let records = report.stores.records.iter().chain(&report.stores.old_records);
+    for stored in records.filter(|_| !is_mutant!(IgnoresStoredCeilings)) {
         record.merge_keys(stored.keys.iter().cloned());
     }
     record

@@ -1,6 +1,7 @@
 //! The skip by time, for a restore that cannot trust the stores (S8), and the receipts that it needs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use leafsign_protocol::operator::{RECEIPT_VERSION, Receipt, ReceiptLine, RestoreRequest};
 use leafsign_protocol::{Epoch, Slot, encode, is_mutant};
@@ -37,6 +38,11 @@ pub enum TimeSkipError {
          restore's receipt with --receipt"
     )]
     StaleReceipt { known: Epoch, presented: Epoch },
+    #[error(
+        "a retired store shows the restore that started epoch {0}, and no store that answers has its ceilings; pass \
+         the receipt of that restore, or of a later one, with --receipt"
+    )]
+    UncoveredRestore(Epoch),
     #[error(
         "the clock of {slot} differs from the others by more than {tolerance_ms} ms; correct it"
     )]
@@ -120,7 +126,8 @@ impl<'a> TimeSkip<'a> {
         let stop_time_ms =
             request.stopped_at_ms.unwrap_or(nodes.wall_time_ms).min(nodes.wall_time_ms);
         let known_epoch = receipt.map_or(header.epoch, |receipt| receipt.epoch.max(header.epoch));
-        let records = stores.records.iter().chain(&stores.moved_records).map(|record| &**record);
+        let records = stores.records.iter().chain(&stores.moved_records).chain(&stores.old_records);
+        let records = records.map(|record| &**record);
         let later_records =
             records.filter(|it| it.owner > known_epoch && it.pending_restore.is_none());
         Ok(Self {
@@ -163,6 +170,25 @@ pub fn check_stop_time(
 ) -> Result<(), TimeSkipError> {
     match request.stopped_at_ms.filter(|time_ms| *time_ms < activity_time_ms) {
         Some(time_ms) => Err(TimeSkipError::LaterActivity(activity_time_ms - time_ms)),
+        None => Ok(()),
+    }
+}
+
+/// Refuses a skip by time that a placeholder in `records` shows, unless the request's receipt or another
+/// record covers it. The placeholder's own ceilings are from before that skip.
+///
+/// Only a leader writes a placeholder, so an interrupted restore never owns one.
+pub fn check_placeholders(
+    request: &RestoreRequest,
+    records: &[Arc<Record>],
+) -> Result<(), TimeSkipError> {
+    let (placeholders, others): (Vec<_>, Vec<_>) =
+        records.iter().partition(|record| record.store_ids.is_empty());
+    let owners = others.iter().filter(|it| it.pending_restore.is_none()).map(|it| it.owner);
+    let covered_epoch = owners.chain(request.earlier_receipt.as_ref().map(|it| it.epoch)).max();
+    let time_skips = placeholders.iter().filter(|it| it.lost_epoch == Some(it.owner));
+    match time_skips.map(|it| it.owner).max().filter(|epoch| Some(*epoch) > covered_epoch) {
+        Some(epoch) => Err(TimeSkipError::UncoveredRestore(epoch)),
         None => Ok(()),
     }
 }

@@ -63,6 +63,8 @@ pub struct StoresReport {
     pub generation: Option<u64>,
     pub empty_count: usize,
     pub moved_records: Vec<Arc<Record>>,
+    /// For a skip by time: this cluster's record in each store that the log or another record names.
+    pub old_records: Vec<Arc<Record>>,
     /// The record of the highest generation, in these stores and in those of the heads.
     pub latest_record: Option<Arc<Record>>,
     /// What stands in `records` for those that an interrupted move has not filled.
