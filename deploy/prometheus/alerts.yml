@@ -39,6 +39,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A replica sees no current record in store {{ $labels.store }}.
+      # Only the leader reports a denial. A lost or empty store stays unretired, and needs no action.
+      - alert: LeafsignOldStoreDenied
+        expr: max by (job, cluster, store) (leafsign_store_unretired{denied="true"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The old store {{ $labels.store }} denies access, so it is not retired, and a restore on it can reuse leaves.
       - alert: LeafsignHeadUnusable
         expr: leafsign_ledger_head_usable == 0
         for: 2m

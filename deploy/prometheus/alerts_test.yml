@@ -368,3 +368,17 @@ tests:
           - exp_labels: { severity: warning, instance: b }
             exp_annotations:
               summary: The store of b takes more than 200 ms to write its head.
+  - interval: 1m
+    input_series:
+      - { series: 'leafsign_store_unretired{instance="a", store="s3://old", denied="true"}', values: 1x3 stale }
+      - { series: 'leafsign_store_unretired{instance="b", store="s3://old", denied="true"}', values: _x4 1x5 stale }
+      - { series: 'leafsign_store_unretired{instance="b", store="s3://lost", denied="false"}', values: 1x20 }
+    alert_rule_test:
+      - { alertname: LeafsignOldStoreDenied, eval_time: 4m }
+      - alertname: LeafsignOldStoreDenied
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, store: "s3://old" }
+            exp_annotations:
+              summary: The old store s3://old denies access, so it is not retired, and a restore on it can reuse leaves.
+      - { alertname: LeafsignOldStoreDenied, eval_time: 12m }

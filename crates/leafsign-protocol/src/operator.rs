@@ -358,6 +358,8 @@ pub struct UnretiredStore {
     pub error: Option<String>,
     /// Whether `error` is a denial, so that the retirement needs another URL.
     pub is_denied: bool,
+    /// Whether the latest request found no record.
+    pub is_empty: bool,
 }
 
 /// A stage in which work has waited too long, without any of it finishing.

@@ -347,7 +347,7 @@ impl Stores {
     ) -> Vec<UnretiredStore> {
         let describe_store = |url: &String| self.describe_unretired_store(url, is_leader);
         let mut stores = Vec::from_iter(logged_urls.iter().map(describe_store));
-        stores.sort_by_key(|store| store.is_denied);
+        stores.sort_by_key(|store| (store.is_denied, store.error.is_some(), store.is_empty));
         let mut store_ids = BTreeSet::new();
         stores.retain(|store| store_ids.insert(compute_store_id(&store.url)));
         stores
@@ -362,6 +362,10 @@ impl Stores {
             url: url.to_owned(),
             error: object.and_then(Object::get_error).map(str::to_owned),
             is_denied: object.is_some_and(Object::is_denied),
+            is_empty: object.is_some_and(|object| {
+                object.get_error().is_none()
+                    && matches!(object.get_content(), Some(Content::Missing))
+            }),
         }
     }
 

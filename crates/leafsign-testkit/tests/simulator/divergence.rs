@@ -129,6 +129,21 @@ fn skips_from_the_snapshot_and_freezes_keys_without_a_leader_to_log_the_seal() {
 }
 
 #[test]
+fn refill_after_a_suspect_seal_advises_the_skip_by_time() {
+    let reply = run_to_result(|world| {
+        diverge(world, true)?;
+        wait_for_seal(world)?;
+        world.run_for(8000)?;
+        let request = leafsign_protocol::operator::OperatorRequest::RefillStores {
+            are_stores_lost: true,
+            old_stores: Default::default(),
+        };
+        Ok(world.call_coordinator(request)?.1)
+    });
+    assert_refused(reply, "--restored --stores-lost");
+}
+
+#[test]
 fn distrusts_the_stores_after_a_seal_although_its_witness_is_gone() {
     let (advice, reply) = run_to_result(|world| {
         diverge(world, true)?;

@@ -210,6 +210,43 @@ fn operator_retires_the_stores_that_a_restore_could_not() {
     }
 }
 
+/// Restores on other stores with a true `--abandon-store` for each old one, whose logged URL is denied.
+fn abandon_emptied_stores(world: &mut World) -> Outcome {
+    restore_after_credentials_change(world)?;
+    world.inject_fault(Fault::EraseDisks((0..3).map(NodeId::Store).collect()));
+    let old_stores = OldStores { abandoned_urls: list_urls(0..3, ""), ..OldStores::default() };
+    skip_by_time(world, old_stores)?.expect("the old stores are abandoned");
+    world.run_for(15_000)
+}
+
+#[test]
+fn current_url_of_an_empty_store_ends_its_denial() {
+    assert_passes(&create_settings(), |world| {
+        abandon_emptied_stores(world)?;
+        for url in list_urls(0..3, SECOND_QUERY) {
+            world.call_coordinator(OperatorRequest::RetireStore { url })?.1.expect("it is listed");
+        }
+        world.run_for(8000)?;
+        assert_eq!(count_denied_stores(world), 0);
+        let stores = world.list_statuses().flat_map(|status| &status.unretired_stores.0);
+        assert_eq!(stores.filter(|store| store.error.is_none()).count(), 9, "a record can return");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the status warns of an abandoned store")]
+fn known_issue_reports_no_denial_of_an_abandoned_store() {
+    let mut denied_count = 0;
+    let report = run_scenario(0, create_settings(), |world| {
+        abandon_emptied_stores(world)?;
+        denied_count = count_denied_stores(world);
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    assert_eq!(denied_count, 0, "known issue: the status warns of an abandoned store");
+}
+
 fn retire_after_restore(world: &mut World, old_stores: OldStores) -> Outcome {
     world.run_for(1000)?;
     skip_by_time(world, old_stores)?.expect("the old stores are unreachable or abandoned");

@@ -123,6 +123,32 @@ fn recovery_on_other_stores_needs_the_current_urls_of_the_old_ones() {
 }
 
 #[test]
+fn retire_store_accepts_an_empty_store_only_if_it_is_listed() {
+    let [old_directory, new_directory, other_directory] =
+        [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let mut stores = Stores::start(0);
+    stores.urls = list_directory_stores(old_directory.path());
+    let recorded = stores.start_cluster();
+    recorded.copy_all_data("old");
+    restore_with_stores(&recorded, &list_directory_stores(new_directory.path()));
+    for entry in std::fs::read_dir(old_directory.path()).unwrap().collect::<Vec<_>>() {
+        let path = entry.unwrap().path();
+        std::fs::rename(&path, other_directory.path().join(path.file_name().unwrap())).unwrap();
+        std::fs::create_dir_all(path).unwrap();
+    }
+    recorded.run_shell(
+        "leafsign recover --restored --stores-lost --no-earlier-restore --yes --accept-key-loss key",
+    );
+    let output = recorded.run_shell(&format!("leafsign cluster retire-store '{}'", stores.urls[0]));
+    assert!(output.contains("is empty"), "{output}");
+    let unlisted_url = stores.server.get_store_url("unlisted");
+    recorded.assert_failure(
+        &format!("leafsign cluster retire-store '{unlisted_url}'"),
+        "holds no record",
+    );
+}
+
+#[test]
 fn recovery_on_other_stores_detects_write_access_revoked_after_a_dry_run() {
     let (stores, directory) = (Stores::start(3), tempfile::tempdir().unwrap());
     let mut recorded = stores.start_cluster();

@@ -227,7 +227,8 @@ impl StoreCommands {
 }
 
 /// Logs `url` as unretired once it has returned this cluster's record, so a wrong URL replaces no
-/// working one. Returns `None` until a read from `min_sequence` on has ended.
+/// working one. The URL of a listed store that is empty is only added, since its record can return.
+/// Returns `None` until a read from `min_sequence` on has ended.
 fn log_unretired_url(
     entry: &mut EntryBuilder,
     context: &mut Context<'_>,
@@ -240,10 +241,9 @@ fn log_unretired_url(
     if has_store(&placement.layout.record_urls) {
         return Some(Err(format!("the ledger uses the store {url}")));
     }
+    let is_listed = has_store(&state.extension_4.store_commands.unretired_urls);
     // A restore can finish a pending move from the old records, but not from placeholders.
-    if placement.pending_move.is_some()
-        && !has_store(&state.extension_4.store_commands.unretired_urls)
-    {
+    if placement.pending_move.is_some() && !is_listed {
         return Some(Err(format!("the unfinished move may need the store {url}; finish it first")));
     }
     let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
@@ -254,6 +254,13 @@ fn log_unretired_url(
             if (Some(stored.origin), stored.store_id) == (state.header.origin, store_id) =>
         {
             update_state(entry, |state| state.replace_urls(&[url.to_owned()]));
+            return Some(Ok(()));
+        }
+        Some(Content::Missing) if is_listed => {
+            update_state(entry, |state| {
+                state.unretired_urls.retain(|logged_url| logged_url != url);
+                state.unretired_urls.push(url.to_owned());
+            });
             return Some(Ok(()));
         }
         Some(_) => "it holds no record that this cluster wrote there",

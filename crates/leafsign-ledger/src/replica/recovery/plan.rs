@@ -461,7 +461,10 @@ fn check_recovery(
                 }
             }
         }
-        _ if let Some(loss) = loss => return Err(SealCause::RolledBack(loss).into()),
+        _ if let Some(loss) = loss => {
+            let cause = header.seal.map(|seal| SealCause::from_seal(seal, header.has_heads()));
+            return Err(cause.unwrap_or(SealCause::RolledBack(loss)).into());
+        }
         _ if !is_majority(eligible_count, nodes.replica_count) => {
             let (eligible_count, replica_count) = (eligible_count as u8, nodes.replica_count);
             return Err(SealCause::TooFewDisks { eligible_count, replica_count }.into());

@@ -94,23 +94,24 @@ pub async fn run_retire(args: RetireArgs, options: &GlobalOptions) -> anyhow::Re
     let (slot, _) =
         operator.call_cluster(|| OperatorRequest::RetireStore { url: url.clone() }).await?;
     // Only `slot` is known to have applied the command.
-    let is_retired = |status: &ClusterStatus| {
-        let status = status.replicas[usize::from(slot.0)].status.as_ref();
-        status.is_some_and(|it| {
-            it.unretired_stores
-                .0
-                .iter()
-                .all(|store| compute_store_id(&store.url) != compute_store_id(&url))
-        })
+    let find_result = |status: &ClusterStatus| {
+        let stores = &status.replicas[usize::from(slot.0)].status.as_ref()?.unretired_stores.0;
+        match stores.iter().find(|store| compute_store_id(&store.url) == compute_store_id(&url)) {
+            None => Some(("retired_store", "is retired; keep its record")),
+            Some(store) => store.is_empty.then_some((
+                "empty_store",
+                "is empty. It stays listed, and the ledger retires its record if that returns",
+            )),
+        }
     };
-    let status = ClusterStatus::wait_until(&operator, operator.timeout, is_retired).await;
-    ensure!(
-        is_retired(&status),
-        "{url} is not retired after {:?}; the ledger keeps trying\n{status}",
-        operator.timeout
-    );
-    let document = serde_json::json!({ "retired_store": url });
-    print_result(options, &document, |_| format!("{url} is retired; keep its record."))?;
+    let has_result = |status: &ClusterStatus| find_result(status).is_some();
+    let status = ClusterStatus::wait_until(&operator, operator.timeout, has_result).await;
+    let (field, description) = find_result(&status).with_context(|| {
+        let timeout = operator.timeout;
+        format!("{url} is not retired after {timeout:?}; the ledger keeps trying\n{status}")
+    })?;
+    let document = serde_json::json!({ field: url });
+    print_result(options, &document, |_| format!("{url} {description}."))?;
     Ok(())
 }
 
