@@ -80,6 +80,26 @@ A model-made test of that check reused 100 to 200 leaves in each of the first th
 Rewriting the old record as the test of access was rejected, since a dry run must not change it. Each attempt now costs a probe and one more round trip per old store.
 A directory on a failed disk, or one that the replica may not create again, needs `--abandon-store`. Access that is revoked between the check and the retirement shows only in the status.
 
+## Records in the old stores
+
+A model-made review of that check noticed that it used only the times in the old stores. In the simulator, a restore on other stores with a false `--no-earlier-restore` then resumed a key at leaf 1888, although leaves below 2748 were leased.
+
+- The old records now enter the plan like the configured ones: their ceilings, the keys that the backup lacks, and the extension that replaces a missing receipt (`record_in_an_old_store_replaces_a_missing_receipt`, `names_a_lost_key_that_only_an_old_store_lists`).
+- A placeholder has the ceilings from before the restore that wrote it. It now has that leader's `lost_epoch`, and a skip that neither a receipt nor a record covers is refused (`refuses_a_denial_of_the_restore_that_retired_an_old_store`).
+- `lost_epoch` alone is no proof, since an interrupted restore writes it too, perhaps without a saved receipt (`accepts_no_earlier_restore_after_interrupted_restores_on_both_store_sets`). So a placeholder counts only if its owner is the skip itself. One that a later epoch wrote shows no restore.
+
+Such a restore now skips at least to the old ceilings, and can ask for `--accept-key-loss`.
+
+A model-made test of the check also found these:
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| `retire-store` refused an empty store, so its denial stayed in the status | It adds the URL of a listed store. It writes no placeholder, since the record can return with its disk | `current_url_of_an_empty_store_ends_its_denial`, `retire_store_accepts_an_empty_store_only_if_it_is_listed` |
+| After a suspect seal, a refill advised a plain restore, which is refused | It gives the seal's advice | `refill_after_a_suspect_seal_advises_the_skip_by_time` |
+| No alert used `leafsign_store_unretired` | `LeafsignOldStoreDenied` | `alerts_test.yml` |
+
+The warning of a deleted store that denies access remains: the log does not record `--abandon-store`, and that warning is the only sign of a false one.
+
 ## Heads in retired stores
 
 A model-made test noticed that old disks on retired stores elect a leader before they seal. A cold start on other stores claimed no old head, and the retirement wrote only the records.
