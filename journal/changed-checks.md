@@ -128,5 +128,6 @@ The retirement model, `refuses_every_recovery_on_retired_or_silent_stores` and `
 | The flood test | Restored: both teams share a connection. |
 | The client's balancing and silence | Restored: they also send small calls, whose imbalance is bounded by one run. The exact counts for long calls remain. |
 | The metric of a store's certificate | It exists only with TLS, and `store_certificates.rs` requires it there. |
+| The metric of an unretired store | It exists only with such a store, and `recovery_moves.rs` requires it there, with the alert's labels. |
 | An exhausted key's filter | One loaded filter is the precondition. Every replica must have none afterwards. |
 | The overload model's 250 ms | It equals the signer's `REFUSAL_DELAY`, for which the HTTP layer holds that refusal. |

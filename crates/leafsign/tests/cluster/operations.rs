@@ -125,8 +125,10 @@ fn exports_the_metrics_that_alerts_and_dashboard_use() {
     assert!(names.len() > 30, "only {names:?} were found");
     for name in names {
         // A forecast needs a recent rate, and a store's certificate TLS; postgres.rs checks the latter.
+        // This cluster has no unretired store; recovery_moves.rs requires that series.
         let is_exported = exported.contains(name)
             || name.ends_with("exhaustion_timestamp_seconds")
+            || name == "leafsign_store_unretired"
             || name == "leafsign_store_certificate_expiry_timestamp_seconds";
         assert!(is_exported, "no node exports {name}");
     }
