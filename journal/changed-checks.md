@@ -19,7 +19,7 @@ between release 0.3.0 (00a21e5) and commit 74ac50d, including the known issues t
 | `refill_works_between_a_move_and_its_rolling_restart` | A signature with empty stores. | It expects 503 again. |
 | `move_does_not_finish_before_the_old_stores_are_retired` | Nothing showed that its search of the records can match. | It must match after the move. |
 | `store_certificate_metric_follows_a_renewal` | It began with a certificate near its expiry. | The original case **fails**, and is a known issue again. |
-| Simulator: `AlteredCountersBeforeVersion4` | It is narrower than the exemption of 0.3.0, but no test showed the wrong answer that it excuses. | That case **fails**, and is a known issue. |
+| Simulator: `AlteredCountersBeforeVersion4` | It is narrower than the exemption of 0.3.0, but no test showed the wrong answer that it excuses. | That case failed. It is [fixed](bug-altered-counters.md#before-cluster-version-4), and the exemption is removed. |
 
 ## Changed by a stated cost or a new mechanism
 

@@ -9,7 +9,6 @@ A seed passes despite everything on this page. An exemption should cover only th
 | `RetryChanged.LostInRestore`, `RevocationLostInRestore` | A second signature for a request, or one with a revoked token | The two entries are on different branches, with a restore since their fork. |
 | `RetryChanged.VoidedByRestore` | A second signature for a request | A restore of 0.2.0's data voided the first binding. |
 | `UnreportedStoreRollback`, `RetryChanged.UnreportedStoreRollback` | A reused leaf, a lost binding, lease, revocation, update or refusal, or counters without them | One side of that conflict is on a branch that a rollback of the stores lost, and the other side's history lacks that branch. The rollback of one store with a minority of the heads never counts. **No other exemption accepts a reused leaf.** |
-| `AlteredCountersBeforeVersion4` | A status with too few spent leaves | Memory was altered, and the reply precedes cluster version 4. |
 | `HeadInFailedStore` | A slot without a vote until its new ID is promoted | A fault hit that slot's requests to the store of its head, or to either store of its transfer, within the last 5 s. |
 | `KeyFrozen` | A recovery after which the main key is frozen | A committed entry froze it: a seal with a cause, a client's request, or a restore of data from before version 4 that lost a key. Every signer must sign with a new key instead. |
 | `KeyExhausted` | The same for an exhausted key | The committed entries have bound or skipped every leaf. Each skip has an upper bound, that by time too. |

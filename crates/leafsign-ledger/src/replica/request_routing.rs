@@ -10,7 +10,8 @@ use leafsign_protocol::{Appended, Mark};
 use super::messages::{PeerMessage, Request};
 use super::migration::RecordCheck;
 use super::requests::{
-    Content, Forward, PendingProposal, Proposer, Recipient, ReplyLimits, WaitingReply, match_reply,
+    Content, Forward, PendingProposal, Proposer, Recipient, ReplyLimits, WaitingReply,
+    confirms_refused_change, match_reply,
 };
 use super::{Action, Replica};
 use crate::state::{Answer, Reply};
@@ -49,12 +50,14 @@ impl Replica {
     }
 
     /// Turns an applied decision into a reply. It may rest on own decisions up to `unchecked_index`.
+    /// `has_logged_checks` is false if its entry may precede cluster version 4.
     pub(super) fn complete_proposal(
         &mut self,
         counter: u64,
         reply: Reply,
         snapshot: Option<&Arc<Snapshot>>,
         unchecked_index: Option<u64>,
+        has_logged_checks: bool,
         actions: &mut Vec<Action>,
     ) {
         let Some(PendingProposal { proposer, request, deadline, copy_count, .. }) =
@@ -62,6 +65,12 @@ impl Replica {
         else {
             return;
         };
+        if !has_logged_checks
+            && let Some(snapshot) = snapshot
+            && confirms_refused_change(request.get_signer_command(), &reply, &snapshot.state)
+        {
+            return self.decline_proposal(proposer, actions);
+        }
         let is_protective =
             matches!(reply, Reply::Answer(Answer::Admin { is_protective: true, .. }));
         let operation_id = request.get_operator_operation_id();

@@ -132,7 +132,7 @@ impl LedgerState {
         }
     }
 
-    pub(super) fn record_failure(&mut self, failure: CheckFailure, item: Option<&SignItem>) {
+    pub(crate) fn record_failure(&mut self, failure: CheckFailure, item: Option<&SignItem>) {
         let index = self.header.clock.index;
         let digest = Sha256::digest(encode(&(self.header.refusal_hash, index, item)));
         self.header.refusal_hash =
@@ -225,12 +225,13 @@ impl LedgerState {
             }
             Decision::RecordOutcome { key, result } => {
                 ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                // A change that failed its check has no outcome yet. Any other failure must keep the
-                // outcome, since the leader answers further copies with it.
-                let is_applied = effects.refused_change_index != Some(clock.index)
+                // A change that failed its check has no outcome yet. Every other outcome must be kept,
+                // since the leader answers further copies with it.
+                let is_final = result.is_err()
+                    || effects.refused_change_index != Some(clock.index)
                     || self.recent_operations.front()
                         == Some(&(key.operation_id, key.credential_id));
-                if is_applied {
+                if is_final {
                     self.extension_4.operations.record_outcome(key, result, clock.wall_time_ms)?;
                 }
             }

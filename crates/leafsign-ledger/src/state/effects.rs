@@ -37,6 +37,13 @@ pub struct SignedItem {
 }
 
 impl Effects {
+    /// Returns whether any of `replies` is built from the state.
+    pub fn needs_state(&self) -> bool {
+        self.replies
+            .iter()
+            .any(|(.., reply)| matches!(reply, Reply::Answer(answer) if answer.needs_state()))
+    }
+
     pub(super) fn needs_reply(&self, origin: Origin) -> bool {
         self.replying_slot == Some(origin.slot)
     }

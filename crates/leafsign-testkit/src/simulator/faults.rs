@@ -125,7 +125,7 @@ impl World {
                 self.get_replica(NodeId::Replica(slot)).build = build;
                 self.stop_node(NodeId::Replica(slot), Stop::Terminate, 0);
             }
-            Fault::AlterState { slot, state } => self.alter_state(slot, state),
+            Fault::AlterState { slot, state } => self.alter_state(slot, state, rewind_leases),
         }
     }
 
@@ -270,16 +270,22 @@ impl World {
         Ok(())
     }
 
-    fn alter_state(&mut self, slot: Slot, state: AlteredState) {
+    /// Runs `alter` on the selected states of `slot`, as a memory fault would.
+    pub fn alter_state(
+        &mut self,
+        slot: Slot,
+        state: AlteredState,
+        mut alter: impl FnMut(&mut LedgerState),
+    ) {
         self.checker.causes.has_altered_state = true;
         let replica = self.get_replica(NodeId::Replica(slot));
         let Some(process) = &mut replica.process else { return };
         if state != AlteredState::Applied {
-            process.memory.replica.get_speculative_state_mut().into_iter().for_each(rewind_leases);
+            process.memory.replica.get_speculative_state_mut().into_iter().for_each(&mut alter);
         }
         if state != AlteredState::Speculative {
             replica.truth.is_altered = true;
-            rewind_leases(process.workers.applier.get_state_mut());
+            alter(process.workers.applier.get_state_mut());
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Replicas whose builds or memory differ: policy, cluster versions and altered state (D1 to D5).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use leafsign_ledger::Policy;
@@ -182,35 +183,41 @@ fn read_altered_counters(world: &mut World, rank: usize, state: AlteredState) ->
     assert_replaced(world, slot)
 }
 
-#[test]
-fn reports_no_altered_counter() {
+fn assert_no_altered_counter_is_reported(settings: &Settings) {
     for scenario in [
         (|world| read_altered_counters(world, 0, AlteredState::Applied)) as Scenario,
         |world| read_altered_counters(world, 0, AlteredState::Both),
         |world| read_altered_counters(world, 1, AlteredState::Applied),
     ] {
-        assert_passes(&create_settings(), scenario);
+        assert_passes(settings, scenario);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: altered counters are reported before cluster version 4")]
-fn known_issue_reports_no_altered_counter_before_version_4() {
+fn reports_no_altered_counter() {
+    assert_no_altered_counter_is_reported(&create_settings());
+}
+
+#[test]
+fn reports_no_altered_counter_before_version_4() {
+    assert_no_altered_counter_is_reported(&Settings { first_version: 3, ..create_settings() });
+}
+
+/// The fault changes no counter, but the follower then refuses bindings that its peers record.
+#[test]
+fn reports_no_counter_after_an_unshared_refusal_before_version_4() {
     assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
-        let slot = rank_slots(world)[0];
-        choose_home(world, 0)?;
+        let slot = rank_slots(world)[1];
+        choose_home(world, 1)?;
         keep_signing(world, 2000)?;
-        world.run_for(200)?;
-        world.inject_fault(Fault::AlterState { slot, state: AlteredState::Both });
-        world.call_signer(
-            0,
-            Request::Admin(AdminRequest::GetKey { name: MAIN_KEY.into() }),
-            3000,
-        )?;
-        assert!(
-            !world.get_counters().contains_key("exemption.AlteredCountersBeforeVersion4"),
-            "known issue: altered counters are reported before cluster version 4"
-        );
+        let spent = get_key_status(world, MAIN_KEY)?.spent;
+        world.alter_state(slot, AlteredState::Applied, |state| state.sessions = Arc::default());
+        let request = world.create_sign_request(MAIN_KEY);
+        world.send_request(0, request);
+        world.run_until(1000, |world| {
+            world.list_statuses().any(|status| status.last_refused_index.is_some())
+        })?;
+        assert_eq!(get_key_status(world, MAIN_KEY)?.spent, spent + 1);
         Ok(())
     });
 }

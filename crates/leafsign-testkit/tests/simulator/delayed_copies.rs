@@ -274,17 +274,68 @@ fn refusal_by_a_leader_with_altered_counters_is_final() {
         let slots = rank_slots(world);
         slots.iter().for_each(|slot| world.set_disk_delay(*slot, 50));
         world.inject_fault(Fault::AlterState { slot: slots[0], state: AlteredState::Speculative });
-        let started_at_ms = world.list_statuses().next().unwrap().wall_time_ms;
-        let identity = CallIdentity { started_at_ms, nonce: "update".into() };
-        let attempt = Request::Attempt(create_quota_update("late", 1), identity);
-        world.send_request(0, Request::Admin(AdminRequest::GetKey { name: MAIN_KEY.into() }));
+        assert_refusal_is_final(
+            world,
+            Request::Admin(AdminRequest::GetKey { name: MAIN_KEY.into() }),
+        )
+    });
+}
+
+/// Sends a refused update right after `first_request`, and a copy for a later entry. Asserts that a
+/// third copy is refused too, although the cause of the refusal has ended.
+fn assert_refusal_is_final(world: &mut World, first_request: Request) -> Outcome {
+    let attempt = create_attempt(world, create_quota_update("late", 1));
+    world.send_request(0, first_request);
+    world.send_request(0, attempt.clone());
+    world.run_for(20)?;
+    assert_eq!(call_signer(world, 0, attempt.clone())?, Some(ErrorCode::NotFound));
+    assert_eq!(call_signer(world, 0, Request::Admin(create_team_request("late")))?, None);
+    assert_eq!(call_signer(world, 0, attempt)?, Some(ErrorCode::NotFound));
+    Ok(())
+}
+
+fn create_team_request(name: &str) -> AdminRequest {
+    AdminRequest::CreateTeam(TeamSpec { name: name.into(), ..TeamSpec::default() })
+}
+
+/// Returns a change that the leader's speculative state accepts and that every applied state refuses.
+/// Delays the disks, so that the leader decides further entries before it applies that refusal.
+fn prepare_failing_change(world: &mut World) -> Outcome<Request> {
+    keep_signing(world, 500)?;
+    let (slots, mut original_teams) = (rank_slots(world), Default::default());
+    world.alter_state(slots[0], AlteredState::Speculative, |state| {
+        original_teams = state.teams.clone()
+    });
+    assert_eq!(call_signer(world, 0, Request::Admin(create_team_request("existing")))?, None);
+    slots.iter().for_each(|slot| world.set_disk_delay(*slot, 50));
+    world.alter_state(slots[0], AlteredState::Speculative, |state| {
+        state.teams.clone_from(&original_teams)
+    });
+    Ok(create_attempt(world, create_team_request("existing")))
+}
+
+fn create_attempt(world: &World, request: AdminRequest) -> Request {
+    let started_at_ms = world.list_statuses().next().unwrap().wall_time_ms;
+    Request::Attempt(request, CallIdentity { started_at_ms, nonce: "update".into() })
+}
+
+/// The leader's unit tests cover cluster version 4.
+#[test]
+fn confirms_no_copy_of_a_failed_change_before_version_4() {
+    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+        let attempt = prepare_failing_change(world)?;
         world.send_request(0, attempt.clone());
         world.run_for(20)?;
-        assert_eq!(call_signer(world, 0, attempt.clone())?, Some(ErrorCode::NotFound));
-        let team = TeamSpec { name: "late".into(), ..TeamSpec::default() };
-        assert_eq!(call_signer(world, 0, Request::Admin(AdminRequest::CreateTeam(team)))?, None);
-        assert_eq!(call_signer(world, 0, attempt)?, Some(ErrorCode::NotFound));
+        assert_eq!(call_signer(world, 0, attempt)?, Some(ErrorCode::AlreadyExists));
         Ok(())
+    });
+}
+
+#[test]
+fn refusal_after_a_failed_change_in_its_entry_is_final() {
+    assert_passes(&create_settings(), |world| {
+        let failing_change = prepare_failing_change(world)?;
+        assert_refusal_is_final(world, failing_change)
     });
 }
 

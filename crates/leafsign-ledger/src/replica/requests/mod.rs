@@ -4,7 +4,7 @@ mod matching;
 mod proposal_tracker;
 mod reply_queue;
 
-pub use self::matching::{Content, match_reply};
+pub use self::matching::{Content, confirms_refused_change, match_reply};
 pub use self::proposal_tracker::{
     Forward, PendingProposal, ProposalTracker, Proposer, compute_shortcut_counter,
 };

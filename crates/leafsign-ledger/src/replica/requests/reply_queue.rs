@@ -80,7 +80,8 @@ impl ReplyQueue {
     }
 
     /// Returns the last applied own entry, unless a peer has checked it. Any reply may repeat a
-    /// decision of it, since a retry is answered from the state. `own_index` is a newly applied one.
+    /// decision of it, since a retry is answered from the state. `own_index` is a newly applied one,
+    /// or an entry with a refusal that a peer must share.
     pub fn update_unchecked(
         &mut self,
         own_index: Option<u64>,

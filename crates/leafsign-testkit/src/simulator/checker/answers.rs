@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_ledger::state::{Decision, EXTENSION_4_VERSION};
+use leafsign_ledger::state::Decision;
 use leafsign_lms::{HssPublicKey, HssSignature, SignError, verify_hss};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, KeyStatus};
 use leafsign_protocol::signer::SignRequest;
@@ -251,18 +251,10 @@ impl Checker {
         let kept = used
             .clone()
             .filter(|((_, binding), _)| !self.is_lost_in_rollback(*binding, observation.mark));
-        let mut used_count = BTreeSet::from_iter(kept.map(|((leaf, _), _)| leaf)).len() as u64;
+        let used_count = BTreeSet::from_iter(kept.map(|((leaf, _), _)| leaf)).len() as u64;
         let total_count = BTreeSet::from_iter(used.map(|((leaf, _), _)| leaf)).len() as u64;
         if (used_count..total_count).contains(&(spent + skipped_by_restore)) {
             self.count_event("exemption.UnreportedStoreRollback");
-        }
-        // A ledger that release 0.3.0 must be able to apply logs no check of the counters.
-        if used_count > spent + skipped_by_restore
-            && self.causes.has_altered_state
-            && self.history.get_outline(observation.mark).cluster_version < EXTENSION_4_VERSION
-        {
-            used_count = 0;
-            self.count_event("exemption.AlteredCountersBeforeVersion4");
         }
         let has_cold_start = self.history.get_outline(observation.mark).cold_start_count > 0;
         let has_lost_tree = || {
