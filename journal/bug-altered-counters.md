@@ -25,7 +25,7 @@ Such an entry has up to 11 more bytes, and the leader and each replica read thre
 
 **Fix.** The applier keeps a local checksum of the counters and the leases' lengths. It adds the change that each run of entries causes, and compares the result with all keys before a reply is built from the state.
 A difference counts as a failed check. A fault elsewhere in memory can make a replica refuse a binding, so after a refusal a follower too answers only once a peer has refused the same decisions. No format changes.
-Unlike the logged checksum, the local one misses a fault in a key while entries are being applied to its chunk of 64 keys. Replicas that still run 0.3.0 check nothing.
+Unlike the logged checksum, the local one misses a fault in a key during a run of entries that changes that key: it looks like the entries' own change. That remains a known issue. Replicas that still run 0.3.0 check nothing.
 
 **Cost,** only before version 4, with 100,000 keys in a test build on a loaded machine: 7 ms for a run of entries with such a reply. Any run costs 0.03 ms if it changes one key, and 0.6 ms for 100.
 After a refusal, a follower's replies wait for a peer's next status report.

@@ -56,6 +56,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the checksum includes an alteration during an entry")]
+    fn known_issue_detects_an_alteration_during_an_entry() {
+        let mut fixture = Fixture::with_lease(4);
+        let previous_keys = fixture.state.keys.clone();
+        let mut checksum = LocalChecksum::from_keys(&previous_keys);
+        fixture.sign_one("a", Verdict::Bind(0)).unwrap();
+        let leaves = &mut Arc::make_mut(&mut fixture.state.keys[0]).leaves;
+        (leaves.spent, leaves.frontier) = (leaves.spent - 1, leaves.frontier - 1);
+        checksum.record_changes(&previous_keys, &fixture.state.keys);
+        assert_ne!(
+            checksum,
+            LocalChecksum::from_keys(&fixture.state.keys),
+            "known issue: the checksum includes an alteration during an entry"
+        );
+    }
+
+    #[test]
     fn follows_entries_but_no_alteration() {
         assert!(matches_after_entries(|_| {}));
         assert!(!matches_after_entries(|leaves| (leaves.spent, leaves.leased) = (1, 3)));
