@@ -50,4 +50,4 @@ So a restore refuses while a follower's head conflicts with an entry that is not
 
 A model-made test of that rule lost a confirmed binding on real processes, with a reverted leader of release 0.3.0. Its followers mark at once, so two inferences from H12 were false, and discarded the committed fork.
 They now apply only from cluster version 4. Before it, three voters can have the tie too, even if all answer; the model disproved the guess that they cannot. `restore_keeps_every_commit_of_a_leader_of_release_0_3_or_refuses` runs the model without H12.
-The same test lost the binding if a replica of 0.3.0 coordinated the restore. Beside an upgraded replica, `recover --restored` now refuses that coordinator (`replica_of_0_3_coordinates_no_restore_beside_an_upgraded_one`).
+The same test lost the binding if a replica of 0.3.0 coordinated the restore. Beside an upgraded replica, or a silent one that is not abandoned (a second such test), `recover --restored` now refuses that coordinator (`replica_of_0_3_coordinates_no_restore_beside_an_upgraded_one`).

@@ -450,22 +450,33 @@ fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
     assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }
 
-#[test]
-fn restore_covers_a_mark_from_before_a_refill() {
-    let seal = run_to_result(|world| {
+fn find_seal_after_refills(refill_count: usize) -> Option<String> {
+    run_to_result(|world| {
         take_backup(world)?;
         kill(world, vec![WITNESS], 100);
         keep_signing(world, 2000)?;
         let return_ms = world.now_ms + 60_000;
         kill(world, vec![WITNESS], 60_000);
-        world.inject_fault(Fault::EraseDisks(world.list_stores()));
-        crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
-        world.run_for(3000)?;
+        for _ in 0..refill_count {
+            world.inject_fault(Fault::EraseDisks(world.list_stores()));
+            crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
+            world.run_for(3000)?;
+        }
         kill(world, list_replicas(world), 100);
         world.run_for(3000)?;
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         world.run_for(return_ms + 5000 - world.now_ms)?;
         Ok(world.find_seal().map(str::to_owned))
-    });
-    assert_eq!(seal, None);
+    })
+}
+
+#[test]
+fn restore_covers_a_mark_from_before_a_refill() {
+    assert_eq!(find_seal_after_refills(1), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a missing range seals the ledger")]
+fn known_issue_restore_covers_a_mark_from_before_two_refills() {
+    assert!(find_seal_after_refills(2).is_none(), "known issue: a missing range seals the ledger");
 }

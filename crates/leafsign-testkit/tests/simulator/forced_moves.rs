@@ -408,6 +408,27 @@ fn resumed_snapshot_commits_nothing_after_a_move_back_to_unretired_stores() {
 }
 
 #[test]
+fn resumed_snapshot_commits_nothing_after_a_move_to_stores_that_a_restore_forgot() {
+    // The checker allows a fork after a skip by time, so only the scenario's assertion fails.
+    assert_needs_head_claim(Mutant::DropsEnteredStores, Property::Stability, |world| {
+        move_stores(world, 5)?;
+        world.run_for(8000)?;
+        take_backup(world)?;
+        move_stores(world, 0)?;
+        world.run_for(8000)?;
+        restart_after_snapshot(world, 5, 0)?;
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(5)]));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 1 });
+        world.run_for(8000)?;
+        skip_by_time(world)?;
+        world.run_for(3000)?;
+        move_stores(world, 6)?;
+        world.run_for(12_000)?;
+        assert_snapshot_cannot_sign(world)
+    });
+}
+
+#[test]
 fn resumed_snapshot_commits_nothing_after_a_refill_of_reordered_stores_without_records() {
     assert_needs_head_claim(Mutant::DropsEnteredStores, Property::Consensus, |world| {
         restart_after_snapshot(world, 2, 3)?;

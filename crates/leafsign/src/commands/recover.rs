@@ -171,7 +171,7 @@ async fn recover_restored(
     check_highest_log(operator, None).await?;
     let (slot, reply) =
         operator.call_cluster(|| OperatorRequest::PlanRestore(stamp_request())).await?;
-    check_coordinator_release(operator, slot).await?;
+    check_coordinator_release(operator, slot, &request.abandoned_replicas.0).await?;
     let shown_plan = expect_reply!(reply, RecoveryPlan)?;
     if args.stores_lost {
         check_receipt_is_latest(args, &request, &shown_plan)?;
@@ -203,7 +203,7 @@ async fn recover_restored(
     );
 
     check_highest_log(operator, Some(slot)).await?;
-    check_coordinator_release(operator, slot).await?;
+    check_coordinator_release(operator, slot, &request.abandoned_replicas.0).await?;
 
     // The receipt must be durable before any leaf past the skip can be used.
     let default_path =
@@ -251,12 +251,20 @@ async fn check_highest_log(operator: &Operator, coordinator: Option<Slot>) -> an
 }
 
 /// Earlier releases can drop confirmed entries in a restore, even those of an upgraded replica.
-async fn check_coordinator_release(operator: &Operator, coordinator: Slot) -> anyhow::Result<()> {
-    let statuses = operator.get_statuses().await.into_iter().flatten();
-    let (upgraded, earlier): (Vec<_>, Vec<_>) =
-        statuses.partition(|status| status.version.max_cluster_version >= EXTENSION_4_VERSION);
+/// A replica that does not answer may be upgraded too, unless it is in `abandoned_replicas`.
+async fn check_coordinator_release(
+    operator: &Operator,
+    coordinator: Slot,
+    abandoned_replicas: &[String],
+) -> anyhow::Result<()> {
+    let statuses = Vec::from_iter(operator.get_statuses().await.into_iter().flatten());
+    let may_be_upgraded = |slot: Slot| match statuses.iter().find(|status| status.id.slot == slot) {
+        Some(status) => status.version.max_cluster_version >= EXTENSION_4_VERSION,
+        None => !abandoned_replicas.contains(&slot.to_string()),
+    };
     ensure!(
-        upgraded.is_empty() || earlier.iter().all(|status| status.id.slot != coordinator),
+        may_be_upgraded(coordinator)
+            || !(0..operator.addresses.len() as u8).map(Slot).any(may_be_upgraded),
         "nothing was restored: {coordinator} would coordinate the restore with an earlier release, which \
          can drop confirmed entries; restart {coordinator} on this release, and run the command again"
     );

@@ -372,7 +372,13 @@ fn start_filling(
     mut placement: StorePlacement,
     destination: StoreLayout,
 ) {
-    update_state(entry, |state| state.enter_stores(&destination));
+    if entry.get_state().header.has_version_4() {
+        // A history that this log does not name can have left its heads there.
+        update_state(entry, |state| {
+            state.replace_urls(&destination.record_urls);
+            state.enter_stores(&destination)
+        });
+    }
     placement.layout.record_urls.clone_from(&destination.record_urls);
     placement.generation += 1;
     placement.pending_move = Some(StoreMove { destination, step: MoveStep::Filling });

@@ -88,8 +88,17 @@ fn replica_of_0_3_coordinates_no_restore_beside_an_upgraded_one() {
     let error = expect_failure(&mut cluster.create_command(arguments), 1);
     assert!(error.contains("restart ledger-0 on this release"), "{error}");
 
-    cluster.get_ledger(0).kill();
-    cluster.get_ledger(0).start();
+    cluster.ledgers[1..].iter().for_each(Node::kill);
+    cluster.get_ledger(1).wipe_data();
+    fixture.cluster.set_binary(&Release::V0_3.get_binary());
+    fixture.cluster.get_ledger(1).start();
+    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    let cluster = &fixture.cluster;
+    let error = expect_failure(&mut cluster.create_command(arguments), 1);
+    assert!(error.contains("restart ledger-0 on this release"), "{error}");
+
+    cluster.ledgers[..2].iter().for_each(Node::kill);
+    cluster.ledgers.iter().for_each(Node::start);
     cluster.run_command(arguments);
     cluster.wait_until_ready();
     assert_eq!(sign_round(&fixture, &signatures, "kept"), kept_signatures);

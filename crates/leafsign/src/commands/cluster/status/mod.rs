@@ -390,4 +390,29 @@ mod tests {
         let text = ClusterStatus::combine(rows.collect()).to_string();
         assert!(text.starts_with("unavailable: replicas have another wire version"), "{text}");
     }
+
+    #[test]
+    fn calls_no_store_in_use_old() {
+        use leafsign_protocol::operator::{StoreState, StoreStatus};
+
+        let row = create_row(0, |status| {
+            status.stores = vec![StoreStatus {
+                url: "s3://used".into(),
+                state: StoreState::Unavailable,
+                error: None,
+                written_at_ms: None,
+                latency_us: None,
+            }];
+            let create_store = |url: &str| UnretiredStore {
+                url: url.into(),
+                error: None,
+                is_denied: true,
+                is_empty: false,
+            };
+            status.unretired_stores.0 = ["s3://used", "s3://left"].map(create_store).into();
+        });
+        let warnings = list_warnings(&[], &[row.status.as_ref().unwrap()], &[], &[]).join("\n");
+        assert!(warnings.contains("old store s3://left"), "{warnings}");
+        assert!(!warnings.contains("old store s3://used"), "{warnings}");
+    }
 }
