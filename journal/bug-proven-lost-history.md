@@ -78,8 +78,11 @@ the same stores with or without a rollback before it. That case is open, as `kno
 
 `seals_after_restarts_have_evicted_the_range_of_the_rollback` fails without the fix. The cost: a node that was offline since before such a step seals a ledger that is restored from still older data, even if no store went back.
 More than 32 failovers without a range count as such a step.
-Model-made tests met this false seal after a restore with 0.3.0, and after two refills (`known_issue_restore_covers_a_mark_from_before_two_refills`). Simulator seeds 93003207 and 93005882, at 8fc039b, met it in the second restore after a restart whose leader wrote no record.
-The simulator does not exempt it. The rule stays, since the bug that it fixes reuses leaves. A range in each head, and in the state, would remove these cases except the first.
+Model-made tests met this false seal after a restore with 0.3.0, and after two refills (`known_issue_restore_covers_a_mark_from_before_two_refills`).
+The rule stays, since the bug that it fixes reuses leaves. Ranges in the state would outlive the refills.
+
+Four of 14,000 simulator seeds at 8fc039b (93003207, 93005882, 93011318, 93012065) met it in the second restore after a restart whose leader wrote no record: the first restore's range ended the exemption.
+A restore that trusts the stores now records from where it found them to have passed (`later_restore_passes_what_an_earlier_one_has_passed`), and those seeds pass. So the open case above extends to later restores.
 
 ## Coverage by time
 

@@ -28,6 +28,8 @@ pub struct SkippedRange {
     pub previous: LogPosition,
     /// False if intact heads rule out any commit in the range. A skip by time, for example, expects some.
     pub allows_other_histories: bool,
+    /// For a restore that trusts the stores, the start of the passed part that ends at `previous`.
+    pub passed_from: Option<LogPosition>,
 }
 
 impl SkippedRange {
@@ -73,12 +75,19 @@ impl Lineage {
         marks.rfind(|mark| mark.epoch() == position.term.epoch && mark.position <= position)
     }
 
+    /// Returns the [`SkippedRange::passed_from`] of a restore whose heads end at `highest`.
+    pub fn find_passed_start(&self, highest: LogPosition) -> Option<LogPosition> {
+        let ranges = self.list_passed_ranges(LogPosition::default(), highest);
+        ranges.into_iter().find_map(|(start, end)| (end == highest).then_some(start))
+    }
+
     /// Returns the parts of the positions after `kept` and up to `highest` that the stores have passed,
     /// in the same form.
     ///
     /// Before a recorded range, a part that spans a restart or a cold start has lost the range of it.
     /// A lost history can have any position before that step, so the part starts after it. The part that
-    /// ends at `highest` is exempt, since its leaders may not have written a record yet.
+    /// ends at `highest` is exempt, since its leaders may not have written a record yet. So is one that an
+    /// earlier restore has found to be passed.
     pub fn list_passed_ranges(
         &self,
         kept: LogPosition,
@@ -87,11 +96,12 @@ impl Lineage {
         let mut skipped_ranges = Vec::from_iter(&self.ranges);
         skipped_ranges.sort_by_key(|range| range.previous);
         let (mut passed_ranges, mut start) = (Vec::new(), kept);
-        for SkippedRange { ballot, previous, .. } in skipped_ranges {
+        for SkippedRange { ballot, previous, passed_from, .. } in skipped_ranges {
             if *ballot <= highest.ballot() {
                 let number = previous.term.number.saturating_sub(MAX_FAILOVER_TERM_COUNT);
                 let term = Term { number, ..previous.term };
-                start = start.max(LogPosition { term, ..LogPosition::default() });
+                start = start
+                    .max(passed_from.unwrap_or(LogPosition { term, ..LogPosition::default() }));
             }
             passed_ranges.push((start, highest.min(*previous)));
             // Only a bootstrap has index 0.
@@ -116,7 +126,12 @@ mod tests {
 
     fn create_range(previous: (u8, u64), number: u8) -> SkippedRange {
         let ballot = create_position((number, 0)).ballot();
-        SkippedRange { ballot, previous: create_position(previous), allows_other_histories: false }
+        SkippedRange {
+            ballot,
+            previous: create_position(previous),
+            allows_other_histories: false,
+            passed_from: None,
+        }
     }
 
     #[test]
@@ -153,7 +168,12 @@ mod tests {
                 highest.term.number += term_step;
                 highest.index += 10;
                 let ballot = highest.ballot();
-                lineage.add_range(SkippedRange { ballot, previous, allows_other_histories: false });
+                lineage.add_range(SkippedRange {
+                    ballot,
+                    previous,
+                    allows_other_histories: false,
+                    passed_from: None,
+                });
             }
             let mut erased_lineage = Lineage::default();
             erased_lineage.add_range(*lineage.ranges.last().unwrap());
@@ -162,6 +182,27 @@ mod tests {
                 assert!(lineage.ranges.iter().all(|it| is_passed(lineage, it.previous, highest)));
                 assert!(is_passed(lineage, highest, highest));
             }
+        }
+    }
+
+    #[test]
+    fn later_restore_passes_what_an_earlier_one_has_passed() {
+        let [lost, passed, highest] = [(1, 5), (100, 7), (200, 9)].map(create_position);
+        let (mut lineage, mut evicted_lineage) = (Lineage::default(), Lineage::default());
+        let mut range = SkippedRange {
+            ballot: passed.ballot(),
+            previous: create_position((1, 4)),
+            allows_other_histories: false,
+            passed_from: None,
+        };
+        lineage.add_range(range);
+        let mut restored = highest;
+        restored.term.epoch.number += 1;
+        (range.ballot, range.previous) = (restored.ballot(), highest);
+        range.passed_from = lineage.find_passed_start(highest);
+        for lineage in [&mut lineage, &mut evicted_lineage] {
+            lineage.add_range(range);
+            assert!(is_passed(lineage, passed, restored) && !is_passed(lineage, lost, restored));
         }
     }
 

@@ -386,8 +386,9 @@ fn list_election_ranges(log: &Log) -> impl Iterator<Item = SkippedRange> {
     log.iter_from(log.get_first_index()).filter_map(|entry| {
         let ballot = entry.mark.position.ballot();
         let previous = log.get_mark_before(entry.mark.position.index)?.position;
-        (previous.ballot() != ballot && previous.term.epoch == ballot.term.epoch)
-            .then_some(SkippedRange { ballot, previous, allows_other_histories: false })
+        (previous.ballot() != ballot && previous.term.epoch == ballot.term.epoch).then_some(
+            SkippedRange { ballot, previous, allows_other_histories: false, passed_from: None },
+        )
     })
 }
 

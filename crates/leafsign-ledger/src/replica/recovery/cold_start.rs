@@ -428,6 +428,8 @@ impl ColdStart {
             ballot: claim.vote,
             previous,
             allows_other_histories: covered_position.is_none(),
+            passed_from: covered_position
+                .and_then(|_| stores.merge_lineages().find_passed_start(previous)),
         })
     }
 
