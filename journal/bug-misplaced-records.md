@@ -64,6 +64,17 @@ or if one of its hashes is the seed's. A summary must also match its certificate
 Each read of such leaf hashes costs one more hash per leaf (computed). A tree above height 15 with a slice whose every root was built wrongly now counts as lost.
 The tests are `misplaced_leaf_hashes_change_no_retry` and `certifies_no_misplaced_summary_beside_a_damaged_record`.
 
+A model-made test of that fix found three more cases on real processes.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Leaf hashes of release 0.3.0 overwrote anchored ones, and 32 retries got new leaves. | `read_blob_run` accepted a record that was 4 bytes short. | The blob and its record must have the expected lengths. | `repairs_an_unanchored_blob_in_a_run_of_anchored_ones` |
+| A binding at a blob's offset stopped the replica. | The read returned `InvalidArgument`. | It reports the record as misplaced. | `repairs_a_binding_at_the_offset_of_a_blob` |
+| A first tree above height 15 stopped its key, or was skipped, once every replica had lost its roots. | It has one record, of which only slice 0 was computed. | All its subtrees are computed, which costs a build of the tree on one thread. | `computes_every_slice_of_a_tree_that_has_one_record` |
+
+Stored hashes that contradict a certified root are now damage, and no proof of a faulty subtree, if the seed gives that root.
+The test is `reports_no_faulty_leaves_in_a_subtree_whose_seed_gives_the_certified_root`.
+
 ## Rejected
 
 - **Verify the audit log's hash chain at the upgrade.** It locates nothing, and a mismatch in the only backup would make that useless.

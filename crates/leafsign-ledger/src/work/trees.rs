@@ -205,7 +205,11 @@ impl StoredTree {
         slice_index: u32,
     ) -> Option<Vec<u8>> {
         let id = (self.key.public_key.clone(), Some((self.tree_index, slice_index)));
-        let subtrees = SliceLayout(secret.params()).locate_subtrees(slice_index);
+        let subtrees = match self.tree.slice_offsets.len() {
+            // A key's first tree without stored leaves has all its roots in one record.
+            1 => 0..secret.params().subtree_count(),
+            _ => SliceLayout(secret.params()).locate_subtrees(slice_index),
+        };
         context
             .computed_summaries
             .get_or_compute(id, || Some(secret.compute_subtree_roots(subtrees)))
@@ -397,8 +401,17 @@ impl StoredTree {
                 stored_hashes[start..][..node_len] != computed.leaf_hashes()[start..][..node_len];
             return Ok(is_wrong.then_some(leaf_index..leaf_index + 1));
         }
-        // Signers use stored hashes if there are any, and these contradict the summary.
-        let is_wrong = !stored_hashes.is_empty() || Some(computed.root()) != root;
+        let is_wrong = Some(computed.root()) != root;
+        // The roots derive from the committed hashes, so other replicas may have correct ones.
+        if !is_wrong && !stored_hashes.is_empty() {
+            let slice_index = subtree_index / SliceLayout(params).get_subtrees_per_slice();
+            let offset = self.tree.slice_offsets[slice_index as usize];
+            let detail = format!("contradicts the leaf hashes of subtree {subtree_index}");
+            return Err(StorageError::DamagedRecord { offset, detail }.into());
+        }
         Ok(is_wrong.then(|| first_leaf..first_leaf + params.subtree_leaf_count()))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -180,7 +180,7 @@ impl Archive {
 
     /// Returns the bytes of the blob at `offset`, flushed or not.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
-        reader::extract_blob(&self.writer.read_records(offset, 0)?, offset)
+        self.reader.extract_blob(&self.writer.read_records(offset, 0)?, offset)
     }
 
     /// Appends, indexes and flushes whole records from another archive. If any is invalid, it

@@ -66,7 +66,14 @@ impl ArchiveReader {
 
     /// Returns the bytes of the blob that `append_blob` put at `offset`.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
-        extract_blob(&self.read_raw(offset, self.get_flushed_len(), 0)?, offset)
+        self.extract_blob(&self.read_raw(offset, self.get_flushed_len(), 0)?, offset)
+    }
+
+    /// Returns the blob in `record`, which was read at a blob's `offset`. Any other record is misplaced.
+    pub(super) fn extract_blob(&self, record: &[u8], offset: u64) -> Result<Vec<u8>> {
+        let (bytes, _) =
+            parse_blob(record, offset)?.ok_or_else(|| self.report_misplaced(offset))?;
+        Ok(bytes.to_vec())
     }
 
     /// Returns whether the files have `expected` at `position` of the blob at `offset`, even if that
@@ -85,7 +92,7 @@ impl ArchiveReader {
         indices: Range<u32>,
     ) -> Result<Vec<u8>> {
         let segments = &self.catalog.segments;
-        let read_blobs = |overhead_len: usize| {
+        let read_blobs = |overhead_len: usize, is_overhead_known: bool| {
             let record_len = blob_len + overhead_len;
             let start =
                 offset + (first_len + overhead_len + indices.start as usize * record_len) as u64;
@@ -95,23 +102,34 @@ impl ArchiveReader {
                 false => error,
             })?;
             let records = records.chunks(record_len).zip((start..).step_by(record_len));
-            let blobs = records.map(|(record, offset)| extract_blob(record, offset));
+            let blobs = records.map(|(record, offset)| match parse_blob(record, offset)? {
+                Some((bytes, len)) if (bytes.len(), len) == (blob_len, record_len) => Ok(bytes),
+                _ if is_overhead_known => Err(self.report_misplaced(offset)),
+                // No appended record need start at `offset`, so no repair may start there.
+                _ => Err(describe_damage(offset, format!("is no blob of {record_len} bytes"))),
+            });
             Ok(blobs.collect::<Result<Vec<_>>>()?.concat())
         };
         // The blobs of one entry have the same format, and so the same overhead.
-        match self
-            .read_raw(offset, self.get_flushed_len(), 0)
-            .and_then(|record| extract_blob(&record, offset).map(|_| record.len()))
-        {
-            Ok(record_len) => {
-                read_blobs(record_len.saturating_sub(first_len)).inspect_err(|error| {
-                    if let StorageError::DamagedRecord { offset, .. } = error {
-                        segments.add_suspect(*offset);
-                    }
-                })
+        let first_record = self.read_raw(offset, self.get_flushed_len(), 0);
+        match first_record.and_then(|record| match parse_blob(&record, offset)? {
+            Some((bytes, record_len)) if bytes.len() == first_len => Ok(record_len - first_len),
+            _ => Err(self.report_misplaced(offset)),
+        }) {
+            Ok(overhead_len) => {
+                // A first record without an anchor may have overwritten an anchored one.
+                let [anchored_overhead_len, _] = BLOB_OVERHEAD_LENS;
+                read_blobs(overhead_len, overhead_len == anchored_overhead_len).inspect_err(
+                    |error| {
+                        if let StorageError::DamagedRecord { offset, .. } = error {
+                            segments.add_suspect(*offset);
+                        }
+                    },
+                )
             }
             Err(error) => {
-                let mut candidates = BLOB_OVERHEAD_LENS.into_iter().flat_map(read_blobs);
+                let mut candidates =
+                    BLOB_OVERHEAD_LENS.into_iter().flat_map(|len| read_blobs(len, false));
                 candidates.find(|bytes| bytes.len() == indices.len() * blob_len).ok_or(error)
             }
         }
@@ -158,11 +176,15 @@ impl ArchiveReader {
     }
 }
 
-/// Returns the blob at the start of `records`, which were read at `offset`.
-pub fn extract_blob(records: &[u8], offset: u64) -> Result<Vec<u8>> {
+/// Returns the bytes and the record length of the blob at the start of `records`, which were read at
+/// `offset`. Returns `None` for a valid record of another type.
+fn parse_blob(records: &[u8], offset: u64) -> Result<Option<(&[u8], usize)>> {
     match parse_records_at(records, offset).next().transpose()? {
-        Some((_, Record::Blob { bytes, .. })) => Ok(bytes.to_vec()),
+        Some((range, Record::Blob { bytes, .. })) => Ok(Some((bytes, range.len()))),
         Some((_, Record::Placeholder(_))) => Err(describe_damage(offset, PLACEHOLDER_DETAIL)),
-        _ => Err(StorageError::InvalidArgument(format!("no blob is at archive offset {offset}"))),
+        Some(_) => Ok(None),
+        None => {
+            Err(StorageError::InvalidArgument(format!("no blob is at archive offset {offset}")))
+        }
     }
 }

@@ -448,3 +448,56 @@ fn one_copy_repairs_the_longest_span() {
     reader.repair(0, &peer.read_copy(0..archive.len()).unwrap()).unwrap();
     assert!(read_stream(&reader) == read_stream(&peer));
 }
+
+const RUN_BLOB_LEN: usize = 200;
+
+/// Overwrites blob `target_index` of three anchored ones with the unanchored record that
+/// `append_source` appends. Asserts that `read_target` reports it, and that one repair restores it.
+fn assert_repairs_overwritten_blob(
+    append_source: fn(&mut Archive),
+    target_index: usize,
+    read_target: fn(&ArchiveReader, u64) -> Result<Vec<u8>>,
+) {
+    let disk = MemoryFileSystem::new();
+    let mut archive = open_archive(&disk, 0).unwrap();
+    archive.set_history_hash(None);
+    append_source(&mut archive);
+    archive.set_history_hash(Some([1; 4]));
+    let offsets = [1, 2, 3].map(|byte| archive.append_blob(1, &[byte; RUN_BLOB_LEN]).unwrap());
+    let len = fill_archive(&mut archive, NUMBERS);
+    let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
+    let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
+    let source = file.read_range(SEGMENT_HEADER_LEN, offsets[0] as usize).unwrap();
+    let (reader, target_offset) = (archive.create_reader(), offsets[target_index]);
+    file.write_at(SEGMENT_HEADER_LEN + target_offset, &source).unwrap();
+
+    let result = read_target(&reader, offsets[0]);
+    assert!(matches!(result, Err(StorageError::DamagedRecord { .. })), "{result:?}");
+    assert_eq!(reader.list_damage().unwrap().pop_first(), Some(target_offset));
+    reader.repair(target_offset, &peer.read_copy(target_offset..len).unwrap()).unwrap();
+    assert_eq!(reader.list_damage().unwrap().pop_first(), None);
+    assert!(read_stream(&reader) == read_stream(&peer));
+}
+
+fn read_last_blobs(reader: &ArchiveReader, first_offset: u64) -> Result<Vec<u8>> {
+    reader.read_blob_run((first_offset, RUN_BLOB_LEN), RUN_BLOB_LEN, 0..2)
+}
+
+#[test]
+fn repairs_an_unanchored_blob_in_a_run_of_anchored_ones() {
+    let append_shorter_record: fn(&mut Archive) =
+        |archive| _ = archive.append_blob(1, &[9; RUN_BLOB_LEN]).unwrap();
+    assert_repairs_overwritten_blob(append_shorter_record, 1, read_last_blobs);
+    let append_equal_record: fn(&mut Archive) =
+        |archive| _ = archive.append_blob(1, &[9; RUN_BLOB_LEN + 4]).unwrap();
+    assert_repairs_overwritten_blob(append_equal_record, 2, read_last_blobs);
+}
+
+#[test]
+fn repairs_a_binding_at_the_offset_of_a_blob() {
+    let append_binding: fn(&mut Archive) = |archive| {
+        archive.append_binding(&create_binding(0, 0)).unwrap();
+    };
+    assert_repairs_overwritten_blob(append_binding, 0, ArchiveReader::read_blob);
+    assert_repairs_overwritten_blob(append_binding, 1, read_last_blobs);
+}

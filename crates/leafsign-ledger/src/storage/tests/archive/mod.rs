@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::storage::{
     Archive, ArchiveReader, Attribution, BindingRecord, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
-    OsFileSystem, Record, parse_records_at,
+    OsFileSystem, Record, StorageError, parse_records_at,
 };
 
 const FIRST_SEGMENT: &str = "archive-00000000";
@@ -144,7 +144,7 @@ fn rejects_invalid_arguments() {
     let long_binding = BindingRecord { attribution, ..create_binding(0, 0) };
     assert!(is_invalid_argument(archive.append_binding(&long_binding)));
     assert!(is_invalid_argument(archive.append_blob(0, &vec![0; MAX_BLOB_LEN + 1])));
-    assert!(is_invalid_argument(archive.read_blob(0)));
+    assert!(matches!(archive.read_blob(0), Err(StorageError::DamagedRecord { offset: 0, .. })));
     assert!(is_invalid_argument(archive.read_blob(len)));
     assert!(is_invalid_argument(archive.truncate(len + 1)));
     assert!(is_invalid_argument(archive.create_reader().read_raw(0, len + 1, 100)));
