@@ -115,6 +115,17 @@ A fourth model reviewed these up to 8fc039b, as well as b94aa15 and 6ebe1f4, and
 
 The retirement model, `refuses_every_recovery_on_retired_or_silent_stores` and `resumed_snapshot_commits_nothing_on_retired_stores` are stricter. Only the unreleased version's golden log changed.
 
+## The changes from 3ea28d1 to dad1a90
+
+Another model reviewed these, 7d489d4 and 7ca0470 by reading, and wrote none of them. It found none weaker.
+
+| changed check | verdict |
+|---|---|
+| The metrics that alerts use | Only `leafsign_store_unretired` is exempt, and `recovery_moves.rs` requires it. |
+| `reports_no_altered_counter_before_version_4` | Stricter: three scenarios, and no exemption. |
+| The prefixes of `archive-index-tail` | Each test damages the same file as before. |
+| `rejects_invalid_arguments` | As strict: a binding at a blob's offset must now be reported as damage. |
+
 ## Checks that earlier releases loosened
 
 | check | verdict |
