@@ -94,3 +94,8 @@ Valid records that were misplaced before then pass. An index that is built from 
 ## Tests
 
 `storage/tests/archive/misplacement.rs`, and `scrub_repairs_a_record_that_another_has_overwritten` on real processes.
+
+## Another blob in place of entry hashes
+
+A model-made test of these fixes wrote a record without an anchor over the leader's entry hashes. A returning signer's mark then counted as missing, so the ledger sealed and froze its keys.
+The lookup now requires the blob's kind, and any other is damage, which a peer repairs (`another_blob_in_place_of_the_hashes_is_damage`). Another block of hashes from release 0.3.0 still passes until the scrub finds it.

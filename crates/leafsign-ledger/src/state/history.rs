@@ -57,7 +57,7 @@ impl History {
             return Ok(None);
         };
         let position = (index - first_index) as usize * expected.len();
-        match records.read_blob(*offset) {
+        match records.read_blob(BlobKind::EntryHashes, *offset) {
             // Damage cannot produce the hash, so a match needs no checksum. A mismatch proves nothing.
             Err(StorageError::DamagedRecord { .. })
                 if records.has_unverified_blob_bytes(*offset, position, &expected) =>

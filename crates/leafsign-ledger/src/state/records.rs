@@ -89,9 +89,9 @@ impl Records<'_> {
         }
     }
 
-    pub(super) fn read_blob(&self, offset: u64) -> Result<Vec<u8>, StorageError> {
+    pub(super) fn read_blob(&self, kind: BlobKind, offset: u64) -> Result<Vec<u8>, StorageError> {
         match self {
-            Self::Archive(archive) => archive.read_blob(offset),
+            Self::Archive(archive) => archive.read_blob_of_kind(offset, kind as u8),
             Self::Speculative => panic!("a speculative state has no blobs"),
         }
     }

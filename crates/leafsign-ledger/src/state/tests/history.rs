@@ -9,7 +9,7 @@ use super::fixture::*;
 use crate::consensus::{Entry, Raft};
 use crate::disk::{Disk, write_checkpoint};
 use crate::state::*;
-use crate::storage::{FileSystem, MemoryFileSystem, StorageOptions};
+use crate::storage::{FileSystem, MemoryFileSystem, StorageError, StorageOptions};
 use crate::{KeyEncryptionKey, ReplicaConfig};
 
 #[test]
@@ -30,6 +30,20 @@ fn compares_a_mark_by_hash_however_old() {
     }
     let next = Entry::new(Some(fixture.get_mark()), Default::default(), 0, None, &[]);
     assert_eq!(fixture.contains(&next.mark), Some(false));
+}
+
+#[test]
+fn another_blob_in_place_of_the_hashes_is_damage() {
+    let mut fixture = Fixture::new("h5w8", 1);
+    let mut archive = Fixture::replay(&fixture.entries).archive;
+    let expected_offset = archive.append_blob(0, &[7; 64]).unwrap();
+    (0..5000).for_each(|_| _ = fixture.append_payload(&[]));
+    let result =
+        fixture.state.history.contains(&fixture.entries[0].mark, &Records::Archive(&mut archive));
+    assert!(
+        matches!(result, Err(StorageError::DamagedRecord { offset, .. }) if offset == expected_offset),
+        "{result:?}"
+    );
 }
 
 #[test]
