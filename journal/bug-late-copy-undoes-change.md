@@ -76,3 +76,8 @@ Changes without the header are calls of their own. Before cluster version 4, no 
 
 **Tests.** `tests/simulator/delayed_copies.rs`, with the mutants `ForgetsOperations` and `AcceptsSupersededCopy`; the simulator's `checker/changes.rs` on every seed;
 `leader/operations_tests.rs`; the signer's `identities.rs`; the client's `changes.rs`. The independent check's scenario `changes` had five findings on 0.3.0, and has none now.
+
+## The version rose during a call
+
+`restored_replicas_keep_their_signatures_and_their_receipt` failed once in CI: a change timed out as one that precedes a restore. By reading, `/v1/time` had answered at cluster version 3, without the restore's margin, and version 4 then required that margin.
+The reported time now has it at every version (`call_after_a_restore_outlasts_the_rise_to_version_4`).

@@ -24,14 +24,16 @@ const RECENT_OPERATION_COUNT: usize = 1024;
 const MAX_CLOCK_STEP_MS: u64 = 60_000;
 
 impl Header {
-    /// Returns the start time for a new call.
+    /// Returns the start time for a new call. It stays valid if the cluster version rises meanwhile.
     pub fn get_call_time_ms(&self) -> u64 {
         self.clock.wall_time_ms.max(self.get_min_call_time_ms())
     }
 
     /// Returns whether a history that the latest restore has lost may have answered `operation_id` (I11).
     pub fn may_have_lost_outcome(&self, operation_id: u128) -> bool {
-        get_start_time_ms(operation_id).is_some_and(|time_ms| time_ms < self.get_min_call_time_ms())
+        self.has_version_4()
+            && get_start_time_ms(operation_id)
+                .is_some_and(|time_ms| time_ms < self.get_min_call_time_ms())
     }
 
     /// The lost history's clocks can have been ahead of the restore's. A clock that was far ahead must
@@ -39,7 +41,7 @@ impl Header {
     fn get_min_call_time_ms(&self) -> u64 {
         let restored_at_ms = self.accepted.wall_time_ms;
         let is_corrected = self.clock.wall_time_ms + MAX_CLOCK_STEP_MS < restored_at_ms;
-        match self.has_version_4() && self.last_restore.is_some() && !is_corrected {
+        match self.last_restore.is_some() && !is_corrected {
             true => self.covered_until_ms.clamp(restored_at_ms, restored_at_ms + MAX_CLOCK_STEP_MS),
             false => 0,
         }
@@ -444,5 +446,29 @@ impl LedgerState {
 
     fn take_upload(&mut self) -> Result<TreeUpload, CheckFailure> {
         decode(&std::mem::take(&mut self.upload).concat()).map_err(|_| CheckFailure::UnknownSubject)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::operation::CallIdentity;
+
+    use crate::state::{EXTENSION_4_VERSION, HEADS_VERSION, Header};
+
+    #[test]
+    fn call_after_a_restore_outlasts_the_rise_to_version_4() {
+        let mut header = Header {
+            cluster_version: HEADS_VERSION,
+            last_restore: Some(Default::default()),
+            covered_until_ms: 30_000,
+            ..Header::default()
+        };
+        let derive_id = |started_at_ms| {
+            CallIdentity { started_at_ms, nonce: "nonce".into() }.derive_operation_id(&())
+        };
+        let operation_id = derive_id(header.get_call_time_ms());
+        header.cluster_version = EXTENSION_4_VERSION;
+        assert!(!header.may_have_lost_outcome(operation_id));
+        assert!(header.may_have_lost_outcome(derive_id(29_999)));
     }
 }
