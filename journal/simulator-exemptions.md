@@ -86,6 +86,7 @@ And a snapshot ran the queued tasks of a replica with altered memory, so that th
 After a forced move had left two sets of stores with a current record, the operator could configure the earlier one, whose restore is refused. It now takes the later generation.
 It also refused the `--stores-lost` that [an unfilled forced move](../docs/safety.md#limits) needs. And a signer counted as a survivor by a session that it had only requested after a clock gap, which S7 forbids.
 Only a replay of its seed has checked each of these three corrections.
+In seed 94009616, a restore told the operator to restart every replica on this release, and it left out one that had resumed on 0.3.0 from a memory snapshot. `forced_moves.rs` has that case.
 
 Two more corrections accept more than commit 13666da did. In seeds 81516187 and 90014684, every disk and store went back, and lost a refusal or a confirmed update.
 `UnreportedStoreRollback` now covers those two, if the lost branch has them. `limits.rs` shows both, and that a later refusal is still final.

@@ -260,10 +260,15 @@ impl World {
         Ok(())
     }
 
-    fn finish_upgrade(&mut self) {
+    /// Restarts every replica of an earlier release on this one. After a memory revert, a process can be
+    /// older than the installed build.
+    pub fn finish_upgrade(&mut self) {
         for slot in self.list_slots() {
-            let build = self.get_replica(NodeId::Replica(slot)).build;
-            if build.max_cluster_version < CLUSTER_VERSION {
+            let replica = self.get_replica(NodeId::Replica(slot));
+            let (build, process) = (replica.build, replica.process.as_ref());
+            if build.max_cluster_version < CLUSTER_VERSION
+                || process.is_some_and(|it| it.memory.config.max_cluster_version < CLUSTER_VERSION)
+            {
                 let build = Build { max_cluster_version: CLUSTER_VERSION, ..build };
                 self.inject_fault(Fault::InstallBuild { slot, build });
             }

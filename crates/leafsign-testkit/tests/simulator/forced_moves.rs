@@ -345,6 +345,33 @@ fn cold_start_leaves_no_stores_beside_a_replica_of_an_earlier_release() {
     });
 }
 
+#[test]
+fn operator_restarts_an_earlier_release_that_resumed_from_a_snapshot() {
+    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+        sign(world, MAIN_KEY)?;
+        isolate(world, vec![NodeId::Store(1), NodeId::Store(2)], 60_000);
+        world.configure_stores(2);
+        world.inject_fault(Fault::EraseDisks(list_replicas(world)));
+        world.inject_fault(Fault::RestoreBackup {
+            slots: world.list_slots()[..1].to_vec(),
+            backup: 0,
+        });
+        wait_for_seal(world)?;
+        world.inject_fault(Fault::TakeSnapshot);
+        upgrade_replicas(world, 3, false)?;
+        let nodes = list_replicas(world).split_off(2);
+        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
+        world.run_for(3000)?;
+        let request =
+            RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
+        let reply = world.call_coordinator(OperatorRequest::PrepareRestore(request))?.1;
+        assert_refused(reply, "Restart every replica on this release");
+        world.finish_upgrade();
+        world.run_for(3000)?;
+        skip_by_time(world)
+    });
+}
+
 fn assert_retires_older_stores(start_epoch: Scenario) {
     assert_retires_stores(Settings { first_version: 3, ..create_settings() }, start_epoch);
 }
