@@ -151,4 +151,4 @@ A forced move needs cluster version 4, and waits for one failed request to each 
 
 A model-made test of the heads' claims reused 5 leaves. A skip by time from an early backup had lost the names of the old stores, a move entered them in another order, and a snapshot resumed on their heads.
 Like a cold start, a move now lists every store that it enters (`resumed_snapshot_commits_nothing_after_a_move_to_stores_that_a_restore_forgot`).
-The same test found that the status called a store in use "old" if it denied access (`calls_no_store_in_use_old`).
+The same test found that the status called a store in use "old" if it denied access (`calls_no_store_in_use_old`). The metric and its alert did too, and now use the same list.

@@ -350,6 +350,14 @@ pub struct ReplicaStatus {
     pub unretired_stores: Appended<Vec<UnretiredStore>>,
 }
 
+impl ReplicaStatus {
+    /// Lists the `unretired_stores` that are not in use. The others only await the claim of their old heads.
+    pub fn list_old_stores(&self) -> impl Iterator<Item = &UnretiredStore> {
+        let is_in_use = |url: &str| self.stores.iter().any(|store| store.url == url);
+        self.unretired_stores.0.iter().filter(move |store| !is_in_use(&store.url))
+    }
+}
+
 /// A store that the ledger has left, and whose record may still allow a restore.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnretiredStore {

@@ -135,7 +135,7 @@ pub fn render_metrics(metrics: &Metrics, host: &SystemHost, credentials: &Creden
     registry.register_collector(Box::new(LinkCollector::new(&host.links)));
     register_stores(&mut registry, &status.stores);
     let unretired_stores = Family::<[(&str, String); 2], Gauge>::default();
-    for store in &status.unretired_stores.0 {
+    for store in status.list_old_stores() {
         let labels = [create_store_label(&store.url), ("denied", store.is_denied.to_string())];
         unretired_stores.get_or_create(&labels).set(1);
     }

@@ -53,10 +53,7 @@ pub fn list_warnings(
                  `leafsign cluster init`, and restart it."
             ));
         }
-        let is_old = |url: &str| status.stores.iter().all(|store| store.url != url);
-        for store in
-            status.unretired_stores.0.iter().filter(|store| store.is_denied && is_old(&store.url))
-        {
+        for store in status.list_old_stores().filter(|store| store.is_denied) {
             warnings.push(format!(
                 "{slot} has no access to the old store {}, and a restore on it can reuse leaves. Unless it is \
                  deleted or empty, run `leafsign cluster retire-store` with its current URL.",
