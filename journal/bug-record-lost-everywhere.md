@@ -50,6 +50,10 @@ The replica repeats its check for 10 s by itself, and the leader defers new requ
 `SkipTree` skips only unspent leaves, and withdraws them from the pacing, so a skip by time still covers every later lease and certificate. The exemption `TreeRecordLost` is gone;
 a recovery may instead take longer by the time that `max_rate` needs for the skipped trees.
 
+A replica needs the replaced binding to check a `Rebind`, so the loss of that record stalled a late follower for ever.
+Once its applier is stalled, a record is lost, and a peer reports a later checkpoint, it now drops the waiting entries and catches up (`applies_the_rebind_of_a_lost_binding`).
+A majority has confirmed what it copies. Its log keeps those entries, so they wait again after a failed copy. Attempts start at least 6 s apart, since each pauses its Raft.
+
 ## Rejected
 
 - **Skip the record.** The copy would treat its retry as new, and spend a second leaf.
@@ -70,8 +74,8 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
   After its loss, signing the seed's root makes the second history's top leaf sign twice, and a new leaf gives the first history's request a second binding. Only a refusal is safe in both.
 - A replica whose state has diverged may supply no record to a peer, which then reports it as lost. With the third disk empty, 1 of 2,000 seeds with about 29 damaged archive files each did not recover from that.
 - Of 1,500 more such seeds, 3 did not recover, for two causes. Two had lost a lower tree before cluster version 4, which `SkipTree` needs (`known_issue_signs_past_a_lost_tree_before_version_4`).
-  In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`known_issue_applies_the_rebind_of_a_lost_binding`).
-  They need that record to check the leader's verdict, and to choose the counter of the old leaf. No fix was tried; they could copy a checkpoint of a peer that has applied the entry.
+  In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`known_issue_replays_the_rebind_of_a_lost_binding`).
+  Without a majority past that entry, no checkpoint after it is confirmed. Only the lost record tells a correct verdict from one that gives a signed request a second leaf.
 - The skip needs every replica and cluster version 4.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.

@@ -12,6 +12,7 @@ use super::{Action, Phase, Replica};
 use crate::ReplicaError;
 use crate::disk::Metadata;
 use crate::state::{EXTENSION_4_VERSION, LedgerState};
+use crate::timing::STEP_TIMEOUT;
 use crate::work::{ApplyTask, LogTask, Task};
 
 impl Replica {
@@ -28,6 +29,39 @@ impl Replica {
             self.enter_phase(Phase::CatchingUp(Box::new(catch_up)));
             self.poll_catch_up(actions);
         }
+    }
+
+    /// Prepares a catch-up past an entry whose check needs a record that no peer supplies.
+    pub(super) fn drop_blocked_entries(&mut self, actions: &mut Vec<Action>) {
+        let now = self.now.monotonic;
+        if matches!(self.phase, Phase::Following)
+            && self.scrub.is_applier_blocked()
+            && self.stalls.is_blocking_peers()
+            && now >= self.next_entry_drop_at
+            && !self.scrub.list_lost_offsets(&self.peers.list_repair_sources(now)).is_empty()
+            && self.find_later_checkpoint_source().is_some()
+        {
+            // A catch-up pauses Raft, so one that fails must leave time for elections and commits.
+            self.next_entry_drop_at = now + STEP_TIMEOUT;
+            self.enter_phase(Phase::Replacing);
+            actions.push(Action::Run(Task::Apply(ApplyTask::DropBlockedEntries)));
+        }
+    }
+
+    /// The log keeps those entries, so they are dispatched again unless a checkpoint covers them.
+    pub(super) fn handle_entries_dropped(&mut self, actions: &mut Vec<Action>) {
+        (self.dispatched_count, self.unapplied_bytes) = (self.summary.get_applied_count(), 0);
+        self.enter_phase(Phase::Following);
+        if let Some(source) = self.find_later_checkpoint_source() {
+            self.start_catch_up(source, actions);
+        }
+    }
+
+    /// Returns a peer that has taken a checkpoint after the applied state. It may be unconfirmed.
+    fn find_later_checkpoint_source(&self) -> Option<Slot> {
+        let mut statuses = self.peers.list_statuses(self.now.monotonic);
+        let status = statuses.find(|it| it.digest.map(|digest| digest.mark) > self.summary.mark)?;
+        Some(status.disk.id.slot)
     }
 
     pub(super) fn poll_catch_up(&mut self, actions: &mut Vec<Action>) {

@@ -50,6 +50,7 @@ impl Replica {
             Completion::Blocked(is_blocked) => {
                 self.scrub.set_applier_blocked(self.now.monotonic, is_blocked)
             }
+            Completion::EntriesDropped => self.handle_entries_dropped(actions),
             Completion::Job { queue_kind, output } => {
                 self.jobs.finish_job(queue_kind);
                 self.handle_job_output(output, actions);

@@ -110,6 +110,8 @@ pub struct Replica {
     dispatched_count: u64,
     /// The bytes of those that it has not applied yet.
     unapplied_bytes: usize,
+    /// The earliest time at which a blocked applier drops its entries again.
+    next_entry_drop_at: Duration,
     /// The lookups and the snapshots that the applier has not finished.
     pending_lookup_count: usize,
     stalls: StallMonitor,
@@ -189,6 +191,7 @@ impl Replica {
             raft: Raft::new(config.get_consensus_config(), id, log, now.monotonic),
             dispatched_count: summary.get_applied_count(),
             unapplied_bytes: 0,
+            next_entry_drop_at: now.monotonic,
             pending_lookup_count: 0,
             stalls: StallMonitor::new(now.monotonic, config.timing.get_commit_timeout()),
             scrub: Scrub::new(now.monotonic, now.entropy, summary.archive_len),
@@ -349,6 +352,7 @@ impl Replica {
         self.decline_stalled_refills(actions);
         self.record_promotion(actions);
         self.compare_digests(actions);
+        self.drop_blocked_entries(actions);
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
         self.replace_stranded_head();

@@ -51,6 +51,8 @@ pub enum ApplyTask {
     Read(Read),
     /// Runs the tasks again that wait for the repair of a record.
     Resume,
+    /// Drops the entries that wait for the repair of a record, and runs the tasks behind them.
+    DropBlockedEntries,
 }
 
 /// A request that starts with a lookup in the applied state, and ends as one job.
@@ -200,6 +202,11 @@ impl Applier {
                     outputs.push(Completion::Blocked(false).into());
                 }
             }
+            ApplyTask::DropBlockedEntries => {
+                self.blocked_tasks.retain(|task| !matches!(task, ApplyTask::Apply(_)));
+                self.run_task(ApplyTask::Resume, outputs)?;
+                outputs.push(Completion::EntriesDropped.into());
+            }
             // A peer's repair and a status must not wait for this replica's repair.
             ApplyTask::Read(_) => _ = self.try_task(task, outputs)?,
             // The repair can need an election, which needs this result. No blocked entry changes it.
@@ -242,7 +249,7 @@ impl Applier {
                 }
                 is_contained => Completion::MarkChecked { mark, is_contained: is_contained? },
             },
-            ApplyTask::Resume => unreachable!("`run_task` resumes"),
+            ApplyTask::Resume | ApplyTask::DropBlockedEntries => unreachable!("`run_task` resumes"),
             ApplyTask::AppendCopy { offset, records } => {
                 Completion::CopyAppended { archive_len: self.append_copy(offset, &records)? }
             }

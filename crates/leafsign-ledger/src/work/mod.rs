@@ -80,6 +80,8 @@ pub enum Completion {
     Replaced(AppliedSummary),
     /// Whether the applier now holds its tasks back, because a lookup needs a damaged record.
     Blocked(bool),
+    /// The applier has applied or dropped every entry that it was given.
+    EntriesDropped,
     /// Ends a job, or a [`Read`].
     Job {
         queue_kind: JobQueueKind,

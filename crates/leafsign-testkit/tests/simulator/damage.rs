@@ -412,9 +412,8 @@ fn known_issue_signs_past_a_lost_tree_before_version_4() {
     });
 }
 
-/// Returns whether a follower applies a `Rebind` that it receives late. If `is_binding_lost`, every
-/// replica has lost the replaced binding by then.
-fn try_apply_late_rebind(world: &mut World, is_binding_lost: bool) -> Outcome<bool> {
+/// Returns a request that is bound to a faulty leaf.
+fn bind_faulty_leaf(world: &mut World) -> Outcome<Request> {
     choose_home(world, 0)?;
     world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
     create_key(world, "other", "h5w2/h5w2")?;
@@ -425,7 +424,13 @@ fn try_apply_late_rebind(world: &mut World, is_binding_lost: bool) -> Outcome<bo
             break request;
         }
     };
-    world.run_for(2000)?;
+    world.run_for(2000).map(|()| request)
+}
+
+/// Returns whether a follower applies a `Rebind` that it receives late. If `is_binding_lost`, every
+/// replica has lost the replaced binding by then.
+fn try_apply_late_rebind(world: &mut World, is_binding_lost: bool) -> Outcome<bool> {
+    let request = bind_faulty_leaf(world)?;
     let follower = rank_replicas(world)[2];
     isolate(world, vec![follower], 10_000);
     // The new leaf can be faulty too.
@@ -452,11 +457,47 @@ fn applies_a_late_rebind() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rebind of a lost binding stops a replica")]
-fn known_issue_applies_the_rebind_of_a_lost_binding() {
+fn applies_the_rebind_of_a_lost_binding() {
     assert_passes(&create_checkpointing_settings(), |world| {
-        let is_applied = try_apply_late_rebind(world, true)?;
-        assert!(is_applied, "known issue: a rebind of a lost binding stops a replica");
+        assert!(try_apply_late_rebind(world, true)?);
+        // Each majority signs, so the late follower serves too.
+        for node in list_replicas(world) {
+            isolate(world, vec![node], 20_000);
+            assert!(try_sign_within(world, 10_000)?);
+            world.wait_for_recovery()?;
+        }
+        assert_eq!(world.list_exit_errors(), []);
+        Ok(())
+    });
+}
+
+/// Returns whether the ledger signs after all replicas restart from a checkpoint before a `Rebind`.
+fn try_replay_rebind(world: &mut World, is_binding_lost: bool) -> Outcome<bool> {
+    let request = bind_faulty_leaf(world)?;
+    take_backup(world)?;
+    let answer = world.call_signer(0, request.clone(), 3000)?;
+    assert!(matches!(answer, Some(Answer::Signature(..) | Answer::SigningError(_))), "{answer:?}");
+    if is_binding_lost {
+        damage_all_copies(world, &request);
+    }
+    kill(world, list_replicas(world), 100);
+    try_sign_within(world, OBSERVATION_MS)
+}
+
+#[test]
+fn replays_a_rebind() {
+    assert_passes(&create_settings(), |world| {
+        assert!(try_replay_rebind(world, false)?);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rebind of a lost binding stops a majority")]
+fn known_issue_replays_the_rebind_of_a_lost_binding() {
+    assert_passes(&create_settings(), |world| {
+        let is_signed = try_replay_rebind(world, true)?;
+        assert!(is_signed, "known issue: a rebind of a lost binding stops a majority");
         Ok(())
     });
 }
