@@ -23,7 +23,8 @@ More gaps were closed later:
 | The admin token of a restore named no certificate. | The epoch's first entry creates it again with the operator's, by decisions that 0.3.0 applies too. | `revocation_ends_the_admin_token_of_a_restore` |
 | Revocation by name missed the tokens of a forgotten certificate of 0.3.0, whose serial number is random. | Such a token counts as the operator's earliest. | `old_output_directory_revokes_the_admin_tokens_of_a_certificate_of_release_0_3` |
 | Such a certificate restored the ledger through a coordinator with old files. | The peers' revocations also count by the operator's name. | `coordinator_refuses_an_operator_of_release_0_3_that_its_peers_have_revoked_by_name` |
-| A revoked operator's token signed for 0.2 s after a restore through a coordinator with old files. | The coordinator adopts the revocations of the peers that answer, and a leader checks the first 4,096 admin tokens before any request. | `restore_revives_no_admin_token_that_only_the_coordinator_s_peers_have_revoked` |
+| A revoked operator's token signed for 0.2 s after a restore through a coordinator with old files. | The coordinator adopts the revocations of the peers that answer, and a leader checks the admin tokens before any request. | `restore_revives_no_admin_token_that_only_the_coordinator_s_peers_have_revoked` |
+| That check covered only the first 4,096 tokens (found by reading). | A new leader keeps all requests queued until its scan has finished. Once a certificate is revoked, each election costs one entry per 4,096 admin tokens. | `new_leader_answers_no_request_before_every_token_of_a_certificate_is_revoked` |
 | A signer with old files trusted a revoked replica for ever. | A heartbeat's reply carries the log's revocations, once per connection and change. The signer saves them. | `signer_refuses_a_replica_that_only_the_ledger_has_revoked` |
 
 **What remains.** A node with old files that reaches only a revoked one reads the same bytes as if nothing were revoked, so it cannot refuse.

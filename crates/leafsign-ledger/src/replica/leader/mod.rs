@@ -161,7 +161,7 @@ impl Leader {
             let bound_ids = signing::list_bound_ids(&id_hasher, batch);
             unapplied.push_back(UnappliedEntry { index, byte_count: 0, bound_ids });
         })?;
-        let mut leader = Self {
+        Ok(Self {
             ballot: context.raft.get_vote(),
             round_started_at: Duration::ZERO,
             rounds: VecDeque::new(),
@@ -189,12 +189,7 @@ impl Leader {
             sealing: Sealing::default(),
             is_ledger_full: false,
             entry: EntryBuilder::new(now, state, log.get_next_index()),
-        };
-        // A restored state can hold tokens of revoked certificates, which must end before any request.
-        if !leader.is_sealing() {
-            leader.revocations.run_step(&mut leader.entry, context.revoked_certificates);
-        }
-        Ok(leader)
+        })
     }
 
     pub fn get_ballot(&self) -> Ballot {
@@ -232,7 +227,8 @@ impl Leader {
         let now = self.entry.get_now().monotonic;
         context.proposal_queue.remove_expired(now);
         while self.rounds.len() < MAX_ROUND_COUNT && self.unapplied_bytes < MAX_UNAPPLIED_BYTES {
-            let is_full = context.proposal_queue.get_byte_count() >= MAX_ENTRY_BYTES;
+            let is_full = context.proposal_queue.get_byte_count() >= MAX_ENTRY_BYTES
+                && self.revocations.has_finished_first_scan();
             let is_sealing = self.is_sealing();
             // A change must not be logged before the requests that were authorized without it.
             if !self.rounds.is_empty() && (is_sealing || !context.proposal_queue.is_next_signing())
@@ -287,6 +283,13 @@ impl Leader {
     /// Decides every input but the requests to sign, which are authorized after those, and looked up.
     fn start_round(&mut self, context: &mut Context<'_>) {
         self.entry.open_batch();
+        // A restored state can hold tokens of revoked certificates, which must end before any request.
+        if !self.revocations.has_finished_first_scan() {
+            self.revocations.run_step(&mut self.entry, context.revoked_certificates);
+            if !self.revocations.has_finished_first_scan() {
+                return self.append_entry(context);
+            }
+        }
         let (mut sign_inputs, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_ENTRY_BYTES
             && !self.entry.is_full()

@@ -22,6 +22,7 @@ pub(super) const STEP_TOKEN_COUNT: usize = 4096;
 pub(super) struct Revocations {
     /// With the scan for their tokens, until it has finished.
     certificates: Option<(Arc<RevokedCertificates>, Option<TokenScan>)>,
+    has_finished_first_scan: bool,
     /// The unfinished requests to revoke all admin tokens, by operation ID.
     requests: BTreeMap<u128, (Vec<Origin>, TokenScan)>,
 }
@@ -59,18 +60,25 @@ impl Revocations {
         }
     }
 
+    /// Returns whether this leader has checked the certificate of every admin token.
+    pub fn has_finished_first_scan(&self) -> bool {
+        self.has_finished_first_scan
+    }
+
     pub fn run_step(&mut self, entry: &mut EntryBuilder, revoked: &Arc<RevokedCertificates>) {
         self.advance_first_request(entry);
         self.certificates.take_if(|(scanned, _)| !Arc::ptr_eq(scanned, revoked));
         let (_, unfinished_scan) = self.certificates.get_or_insert_with(|| {
             (revoked.clone(), (!revoked.is_empty()).then(TokenScan::default))
         });
-        let Some(scan) = unfinished_scan else { return };
-        let token_hashes = scan.select_next_tokens(entry.get_state(), |token| {
-            token.login.as_ref().is_some_and(|login| login.has_revoked_certificate(revoked))
-        });
-        unfinished_scan.take_if(|scan| scan.is_finished);
-        decide_step(entry, token_hashes, "whose operator certificate is revoked");
+        if let Some(scan) = unfinished_scan {
+            let token_hashes = scan.select_next_tokens(entry.get_state(), |token| {
+                token.login.as_ref().is_some_and(|login| login.has_revoked_certificate(revoked))
+            });
+            unfinished_scan.take_if(|scan| scan.is_finished);
+            decide_step(entry, token_hashes, "whose operator certificate is revoked");
+        }
+        self.has_finished_first_scan |= unfinished_scan.is_none();
     }
 
     fn advance_first_request(&mut self, entry: &mut EntryBuilder) {

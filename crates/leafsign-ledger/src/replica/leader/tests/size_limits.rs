@@ -61,7 +61,7 @@ fn create_harness(decisions: impl IntoIterator<Item = Decision>) -> Harness {
     Harness::from_fixture(applied, Policy::default())
 }
 
-/// [`OPERATOR_TOKEN`] is the last that a scan visits, and has created three steps of tokens.
+/// [`OPERATOR_TOKEN`] is valid after a scan's first step, and has created three steps of tokens.
 fn create_operator_tokens() -> Harness {
     let mut harness = create_harness([]);
     let (token_hash, role) = (OPERATOR_TOKEN, TokenRole::Admin);
@@ -79,7 +79,11 @@ fn create_operator_tokens() -> Harness {
 
 fn create_token_before_the_scan(harness: &mut Harness) {
     let (mut token_hash, token_count) = (TokenHash::default(), harness.count_admin_tokens());
-    token_hash.0[4] = 1;
+    token_hash.0[4] = 5;
+    assert!(
+        token_hash.to_credential_id() < u64::MAX / 8,
+        "the first step must have passed this ID"
+    );
     let request = create_token_request(ADMIN_TEAM, token_hash);
     harness.run_request(create_admin_request(2, OPERATOR_TOKEN, request));
     assert_eq!(harness.count_admin_tokens(), token_count + 1);
@@ -94,6 +98,45 @@ fn revokes_every_token_of_a_certificate_in_bounded_entries() {
     (0..3).for_each(|_| _ = harness.run_revocation_step(&revoked));
     assert_eq!(harness.count_admin_tokens(), 1);
     assert!(harness.applied.state.authenticate_admin(&ADMIN_TOKEN).is_ok());
+}
+
+#[test]
+fn new_leader_answers_no_request_before_every_token_of_a_certificate_is_revoked() {
+    let mut harness = Harness::from_fixture(create_operator_tokens().applied, Policy::default());
+    let revoked = Arc::new(RevokedCertificates { generation: 1, ..Default::default() });
+    let freeze = AdminRequest::SetKeyFrozen { name: "firmware".into(), is_frozen: true };
+    // A barrier precedes each read.
+    let requests = [Request::Barrier, create_admin_request(2, OPERATOR_TOKEN, freeze)];
+    harness.with_context(|leader, context| {
+        let context = &mut Context {
+            raft: context.raft,
+            stores: context.stores,
+            proposal_queue: context.proposal_queue,
+            actions: context.actions,
+            revoked_certificates: &revoked,
+            ..*context
+        };
+        let (mut vote, kept_count) = (leader.get_ballot(), context.raft.get_log().get_next_index());
+        vote.term.number += 1;
+        let members = (*context.summary.members).clone();
+        context.raft.start_epoch_without_head(Duration::ZERO, vote, kept_count, members, &[]);
+        for (counter, request) in (0..).zip(requests) {
+            let proposal = Proposal { counter, timeout_ms: 1000, mark: None, request };
+            context.proposal_queue.push(Duration::ZERO, ORIGIN.slot, proposal);
+        }
+        let queued_bytes = context.proposal_queue.get_byte_count();
+        for _ in 0..3 {
+            leader.start_round(context);
+            assert!(leader.get_state().tokens.list_for_team(ADMIN_TEAM_ID, None).count() > 1);
+            assert_eq!(context.proposal_queue.get_byte_count(), queued_bytes);
+        }
+        leader.start_round(context);
+        assert_eq!(context.proposal_queue.get_byte_count(), 0);
+        assert!(leader.unapplied.iter().all(|entry| entry.byte_count < MAX_STEP_BYTES));
+    });
+    let state = harness.leader.get_state();
+    assert_eq!(state.tokens.list_for_team(ADMIN_TEAM_ID, None).count(), 1);
+    assert!(!state.get_key(KEY).is_frozen);
 }
 
 #[test]
