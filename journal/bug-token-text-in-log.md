@@ -19,5 +19,7 @@ A model-made test of the clients found live tokens in error messages, which CI l
 |---|---|---|---|
 | The Python example printed a token that ended in a newline. | The exception of `http.client` quotes an invalid header. | Both examples trim and check the token. | `examples_accept_a_line_ending_and_a_trailing_slash_and_print_no_token` |
 | `token list TOKEN` printed 56 of its digits, and a usage error all. | Only logged refusals were redacted. | So are invalid names, 403 and 404. The CLI removes every token on its command line from its error. | `errors_do_not_quote_a_token_that_is_passed_as_another_argument` |
+| A secret without its prefix was quoted as a file name or in a usage error (found by reading). | It has the format of a digest. | The CLI keeps its first 8 digits, or all if it is part of an existing path. | The same, and `errors_identify_a_file_whose_name_is_a_digest` |
+| A signer quoted it for an unknown path, and an invalid query or body. | Only the ledger's refusals were redacted. | So are the signer's. | `parse_errors_do_not_quote_a_secret` |
 
-A secret without its prefix is still quoted as a file name or in a usage error, where it looks like a digest.
+**Cost.** An error abbreviates the digest in the name of a missing file.

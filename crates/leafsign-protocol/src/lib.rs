@@ -36,7 +36,7 @@ pub use attributes::Attributes;
 pub use expected_key::ExpectedKey;
 pub use ids::*;
 pub use profile::DeviceProfile;
-pub use refusal::{ErrorCode, MIN_SECRET_DIGIT_COUNT, Refusal};
+pub use refusal::{ErrorCode, MIN_SECRET_DIGIT_COUNT, Refusal, redact_secrets};
 pub use secret::derive_secret;
 
 /// The index of a leaf within its tree (`q` in RFC 8554).

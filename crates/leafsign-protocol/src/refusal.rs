@@ -82,7 +82,7 @@ pub const MIN_SECRET_DIGIT_COUNT: usize = 48;
 const MAX_LOGGED_TEXT_BYTES: usize = 2048;
 
 /// Replaces each run of hexadecimal digits in `text` that may be a token's secret.
-pub(crate) fn redact_secrets(text: &str) -> String {
+pub fn redact_secrets(text: &str) -> String {
     let runs = text.as_bytes().chunk_by(|a, b| a.is_ascii_hexdigit() == b.is_ascii_hexdigit());
     let runs = runs.map(|run| match run[0].is_ascii_hexdigit() {
         true if run.len() >= MIN_SECRET_DIGIT_COUNT => "[redacted]".into(),

@@ -25,7 +25,7 @@ mod secrets;
 mod time;
 mod user;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
@@ -100,15 +100,24 @@ fn main() {
     exit::exit_process(exit_code)
 }
 
-/// Removes from `text` each token that is on the command line. Other tokens stay: the error of a
-/// restore can hold the only copy of the new admin token.
+/// Removes from `text` each token or secret that is on the command line. Other tokens stay: the error
+/// of a restore can hold the only copy of the new admin token.
+///
+/// A secret without [`TOKEN_PREFIX`] has the format of a digest, so its first digits stay. All of them
+/// stay if they are part of an argument that is an existing path.
 fn redact_token_arguments(mut text: String) -> String {
-    for argument in std::env::args_os() {
-        for suffix in argument.to_string_lossy().split(TOKEN_PREFIX).skip(1) {
-            let digit_count = suffix.bytes().take_while(u8::is_ascii_hexdigit).count();
-            if digit_count >= MIN_SECRET_DIGIT_COUNT {
-                text = text.replace(&suffix[..digit_count], "[redacted]");
-            }
+    const KEPT_DIGIT_COUNT: usize = 8;
+    let arguments = Vec::from_iter(std::env::args_os().map(|it| it.to_string_lossy().into_owned()));
+    let runs = arguments.iter().flat_map(|it| it.split(|it: char| !it.is_ascii_hexdigit()));
+    for digits in runs.filter(|digits| digits.len() >= MIN_SECRET_DIGIT_COUNT) {
+        if !text.contains(digits) {
+            continue;
+        }
+        let token = format!("{TOKEN_PREFIX}{digits}");
+        if arguments.iter().any(|argument| argument.contains(&token)) {
+            text = text.replace(digits, "[redacted]");
+        } else if !arguments.iter().any(|it| it.contains(digits) && Path::new(it).exists()) {
+            text = text.replace(digits, &format!("{}[redacted]", &digits[..KEPT_DIGIT_COUNT]));
         }
     }
     text

@@ -8,7 +8,7 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use leafsign_protocol::http::Problem;
-use leafsign_protocol::{ErrorCode, Refusal};
+use leafsign_protocol::{ErrorCode, Refusal, redact_secrets};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 
 pub(super) const PROBLEM_JSON: &str = "application/problem+json";
@@ -22,7 +22,7 @@ pub(super) struct ApiError(pub Problem);
 
 pub(super) fn create_invalid_request_error(cause: impl Display) -> ApiError {
     let detail = cause.to_string().chars().take(MAX_CAUSE_CHAR_COUNT).collect::<String>();
-    Problem::new(ErrorCode::InvalidRequest, detail).into()
+    Problem::new(ErrorCode::InvalidRequest, redact_secrets(&detail)).into()
 }
 
 impl From<Problem> for ApiError {

@@ -85,7 +85,7 @@ async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str>
 
 async fn refuse_path(uri: Uri) -> ApiError {
     let detail = format!("no route has the path {:.200}; see /openapi.json", uri.path());
-    Problem::new(ErrorCode::NotFound, detail).into()
+    Problem::new(ErrorCode::NotFound, leafsign_protocol::redact_secrets(&detail)).into()
 }
 
 async fn refuse_method(method: Method) -> ApiError {

@@ -282,6 +282,26 @@ fn malformed_requests_get_problems_that_name_the_cause() {
 }
 
 #[test]
+fn parse_errors_do_not_quote_a_secret() {
+    let (_cluster, api) = start_cluster("");
+    let secret = "0123456789abcdef".repeat(4);
+    let create_token = |body: Value| api.post("/v1/teams/admin/tokens").body(body.to_string());
+    let mut details =
+        vec![expect_problem(api.get(&format!("/v1/tokens/{secret}")), 404, "not_found")];
+    for request in [
+        create_token(json!({ "expires_in_seconds": secret })),
+        create_token(json!({ "role": secret })),
+        create_token(json!({ "secret": format!("{secret}x") })),
+        create_token(json!(secret)),
+        api.get(&format!("/v1/keys?{secret}")),
+    ] {
+        details.push(expect_problem(request, 400, "invalid_request"));
+    }
+    details.retain(|detail| detail.contains(&secret[..16]));
+    assert!(details.is_empty(), "{details:#?}");
+}
+
+#[test]
 fn the_openapi_document_is_complete_and_its_references_resolve() {
     let (_cluster, api) = start_cluster("");
     let anonymous = api.with_token("none");

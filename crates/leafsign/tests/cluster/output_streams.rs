@@ -187,6 +187,12 @@ fn errors_do_not_quote_a_token_that_is_passed_as_another_argument() {
             "sign --key $SECRET \"$LEAFSIGN_CONFIG\"",
             "sign --key key $TOKEN",
             "verify --public-key key.pub $TOKEN",
+            "token revoke $SECRET",
+            "key list $SECRET",
+            "key list --config=$SECRET",
+            "audit search --limit $SECRET",
+            "sign --key key $SECRET",
+            "verify --public-key key.pub $SECRET",
         ]
         .into_iter()
         .filter(|command| {
@@ -195,4 +201,16 @@ fn errors_do_not_quote_a_token_that_is_passed_as_another_argument() {
         }),
     );
     assert!(leaking_commands.is_empty(), "{leaking_commands:?}");
+}
+
+#[test]
+fn errors_identify_a_file_whose_name_is_a_digest() {
+    let fixture = Fixture::start("h5w4");
+    let digest = "0123456789abcdef".repeat(4);
+    fixture.run_shell("leafsign key public key --output key.pub");
+    let command = format!("leafsign verify --public-key key.pub --signature {digest}.sig {digest}");
+    let get_error = || fixture.find_error(&format!("{command} >&2")).expect(&command);
+    assert!(get_error().contains("01234567[redacted]"), "{}", get_error());
+    fixture.write_file(&digest, "image");
+    assert!(get_error().contains(&format!("{digest}.sig")), "{}", get_error());
 }
