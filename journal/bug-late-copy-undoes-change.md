@@ -64,6 +64,10 @@ If no upgraded signer's reply ever arrives, the outcome is unknown. `token creat
 **Cost.** Gateways must pass the scheme. If the only upgraded signer stops during a call, that call times out; the next one uses the earlier signers.
 The tests are `confirms_a_change_behind_a_load_balancer_with_signers_of_two_releases` and `returns_a_created_token_although_every_successful_reply_is_lost`.
 
+The OpenAPI document declared the header without the scheme (found by reading), so a generated client's retry got 409 from a signer of 0.3.0. Each change now lists the scheme first (`the_openapi_document_is_complete_and_its_references_resolve`).
+`openapi-python-client` ignores a document's schemes, so its user must set `prefix` (`release_0_3_refuses_the_retry_of_a_generated_client_with_the_operation_scheme`).
+Its default stays open (`known_issue_release_0_3_refuses_the_retry_of_a_default_generated_client`): no code of this release sees that retry. Refusing `Bearer` with the header on upgraded signers would break callers whose `/v1/time` gave 404.
+
 ## What no signer can fix
 
 Take two histories. In one, a proxy holds an attempt to sign, its retry gets 409, an admin unfreezes the key, and the proxy delivers the attempt.

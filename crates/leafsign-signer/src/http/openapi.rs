@@ -1,10 +1,12 @@
 //! The parts of the OpenAPI document that its derive macros do not produce.
 
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::security::{
+    ApiKey, ApiKeyValue, Http, HttpAuthScheme, SecurityRequirement, SecurityScheme,
+};
 use utoipa::openapi::{Components, Object, Paths, Ref, RefOr, Required, Schema, Type};
 
-/// Adds the header `Leafsign-Operation` to each change in `paths`.
+/// Adds the header and the `Authorization` scheme `Leafsign-Operation` to each change in `paths`.
 pub(super) fn declare_operation_header(paths: &mut Paths) {
     let parameter = ParameterBuilder::new()
         .name("Leafsign-Operation")
@@ -12,13 +14,16 @@ pub(super) fn declare_operation_header(paths: &mut Paths) {
         .required(Required::False)
         .description(Some(
             "`TIME_MS:NONCE`, with the time of `GET /v1/time` and a random nonce; attempts with \
-             the same value take effect at most once",
+             the same value take effect at most once. While a signer runs release 0.3.0, that \
+             requires `Authorization: Leafsign-Operation TOKEN` in place of `Bearer`",
         ))
         .schema(Some(Object::with_type(Type::String)))
         .build();
+    let security = ["operation", "bearer"].map(|name| SecurityRequirement::new(name, [""; 0]));
     for item in paths.paths.values_mut() {
         for operation in [&mut item.post, &mut item.patch, &mut item.delete].into_iter().flatten() {
             operation.parameters.get_or_insert_default().push(parameter.clone().into());
+            operation.security = Some(security.to_vec());
         }
     }
 }
@@ -26,6 +31,13 @@ pub(super) fn declare_operation_header(paths: &mut Paths) {
 pub(super) fn complete_components(components: &mut Components) {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     components.add_security_scheme("bearer", scheme);
+    // The type `http` is for the schemes that IANA has registered.
+    let header = ApiKey::Header(ApiKeyValue::with_description(
+        "Authorization",
+        "`Leafsign-Operation TOKEN`, for a change with the header `Leafsign-Operation`. A signer of \
+         release 0.3.0 ignores that header, but answers this scheme with 401 and changes nothing",
+    ));
+    components.add_security_scheme("operation", SecurityScheme::ApiKey(header));
     name_variant_schemas(components);
 }
 

@@ -332,9 +332,12 @@ fn the_openapi_document_is_complete_and_its_references_resolve() {
                 is_change,
                 "{method} {path}"
             );
+            let has_scheme = operations[method]["security"][0]["operation"].is_array();
+            assert_eq!(has_scheme, is_change, "{method} {path}");
             operation_count += 1;
         }
     }
+    assert_eq!(document["components"]["securitySchemes"]["operation"]["name"], "Authorization");
     assert_eq!(operation_count, 28);
 }
 
