@@ -86,10 +86,22 @@ The test is `reports_no_faulty_leaves_in_a_subtree_whose_seed_gives_the_certifie
 4 bytes per record. Release 0.3.0 cannot back up a ledger of cluster version 4. A read of leaf hashes also reads their slice's first record.
 Each checkpoint writes one more file, with about 14 bytes per MiB of the archive (computed). Indexing, the scrub and the source of a copy read each record twice.
 
-## What is left
+## Records without a usable checksum
 
 The checksums of release 0.3.0's records are computed at their first indexing or scrub, within a week of the upgrade, and so are those of a lost file.
-Valid records that were misplaced before then pass. An index that is built from them misses bindings, until the replica's peers refuse its decisions and it is replaced.
+Records that were misplaced before then passed, and an index that was built from them missed bindings.
+A model's review found the same beside a run's placeholder, which disables its span's checksum.
+
+There, the indexing, the scrub, a scanning search and the source of a copy now look up each binding's leaf. A binding that its run does not list is misplaced.
+Without such a run it is a duplicate, since a leaf is bound once. Both records are reported, and a peer's copy decides. If that refutes an index, the archive is indexed again from that run on.
+It costs a scan of such records and of their part of the leaf table. Lookups wait for the new index, and fail while every replica has the same duplicate after its last run.
+The tests are `rebuilt_index_hides_no_binding_that_was_overwritten_before_the_upgrade`, the three after it, and `first_scrub_replaces_a_run_that_release_0_3_built_from_overwritten_records`.
+
+Three cases are left, each with a `known_issue_` test:
+
+- A run that 0.3.0 built from overwritten records hides them until the scrub. Only a read of the whole archive before the first signature would prevent that.
+- A blob, or another archive's binding, that exactly fills overwritten bindings is no duplicate.
+- A catch-up or a restore trusts what 0.3.0 sent. A refusal would make the only backup useless.
 
 ## Tests
 

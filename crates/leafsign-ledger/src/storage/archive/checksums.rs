@@ -3,7 +3,8 @@
 //! anchors.
 //!
 //! An append adds its records. Those that no span covers, as after an upgrade, are added when they
-//! are first indexed or scrubbed. No span covers a stored placeholder, since a repair replaces it.
+//! are first indexed or scrubbed, unless their bindings conflict (`index/misplacement.rs`).
+//! No span covers a stored placeholder, since a repair replaces it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -117,13 +118,25 @@ impl Checksums {
 
     /// Adds the flushed, valid records that fill `range`, unless spans cover them.
     pub fn insert_range(&self, range: Range<u64>) -> Result<()> {
-        let spans = self.list_spans(range.clone());
-        let extend = |end, span: &Span| if span.start <= end { span.get_end() } else { end };
-        if spans.iter().fold(range.start, extend) < range.end {
+        if !self.covers_range(&range) {
             let records = self.segments.read_records(range.start, range.end, usize::MAX)?;
             self.insert_records(range.start, &records);
         }
         Ok(())
+    }
+
+    /// Returns whether a checksum would reveal each misplaced record in `range`. The checksum of a
+    /// span with an overlay reveals none.
+    pub fn can_verify(&self, range: Range<u64>) -> bool {
+        let has_overlay = |span: &Span| self.segments.has_overlay(span.start..span.get_end());
+        self.covers_range(&range) && !self.list_spans(range).iter().any(has_overlay)
+    }
+
+    /// Removes the span that covers `offset`, whose checksum was computed from misplaced records.
+    pub fn remove_span(&self, offset: u64) {
+        for span in self.list_spans(offset..offset + 1) {
+            self.state.lock().spans.remove(&span.get_end());
+        }
     }
 
     /// Removes the spans that end beyond `len`.
@@ -201,7 +214,9 @@ impl Checksums {
     /// Writes each differing span that a peer's `records` at `offset` hold with its checksum.
     /// A checksum that both copies contradict with the same bytes is removed. If its span ends inside
     /// a record, so are all later ones, as no repair could start there. Does not sync.
-    pub fn repair_spans(&self, offset: u64, records: &[u8]) -> Result<()> {
+    /// Returns the ranges that it wrote.
+    pub fn repair_spans(&self, offset: u64, records: &[u8]) -> Result<Vec<Range<u64>>> {
+        let mut repaired_ranges = Vec::new();
         for span in self.list_spans(offset..offset + records.len() as u64) {
             let Some(index) = span.start.checked_sub(offset) else { continue };
             let Some(received) = records[index as usize..].get(..span.len as usize) else { break };
@@ -210,6 +225,7 @@ impl Checksums {
                 (true, false) => {
                     self.segments.repair_at(span.start, received)?;
                     self.segments.remove_suspects(span.start..span.get_end());
+                    repaired_ranges.push(span.start..span.get_end());
                 }
                 (false, true) if !has_placeholder(received, span.start) => {
                     let spans = &mut self.state.lock().spans;
@@ -223,7 +239,7 @@ impl Checksums {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(repaired_ranges)
     }
 
     /// Makes the next repair start at the span of the record at `offset`, if that span has changed.
@@ -248,6 +264,11 @@ impl Checksums {
         }
         self.segments.verify_records(span.start..span.get_end())?;
         Ok(bytes.is_none_or(|bytes| !has_placeholder(&bytes, span.start)))
+    }
+
+    fn covers_range(&self, range: &Range<u64>) -> bool {
+        let extend = |end, span: &Span| if span.start <= end { span.get_end() } else { end };
+        self.list_spans(range.clone()).iter().fold(range.start, extend) >= range.end
     }
 
     fn has_checksum(&self, span: &Span) -> Result<bool> {

@@ -146,7 +146,15 @@ impl Archive {
         key_id: u64,
         request_id: &str,
     ) -> Result<Option<BindingRecord>> {
-        self.index.lock().find_binding(&self.writer, (team_id, key_id, request_id))
+        let mut index = self.index.lock();
+        self.reload_stale_index(&mut index)?;
+        loop {
+            let result = index.find_binding(&self.writer, (team_id, key_id, request_id));
+            // A concurrent repair may have unblocked the lookup.
+            if !self.reload_stale_index(&mut index)? {
+                return result;
+            }
+        }
     }
 
     /// Probes the filters for each `(team_id, key_id, request_id)`, with the cache misses
@@ -222,6 +230,7 @@ impl Archive {
     /// Makes all appends visible to readers. Does not sync.
     pub fn flush(&mut self) -> Result<()> {
         self.writer.flush()?;
+        self.reload_stale_index(&mut self.index.lock())?;
         self.index.get_mut().flush(&self.writer)
     }
 
@@ -266,12 +275,25 @@ impl Archive {
         let index = self.index.get_mut();
         index.stop_workers();
         self.writer.truncate(len)?;
+        self.reader.catalog.conflicts.remove_range(len..u64::MAX);
         *index = RequestIndex::open(self.reader.catalog.clone(), &self.options, &self.writer)?;
         Ok(())
     }
 
     pub fn create_reader(&self) -> ArchiveReader {
         self.reader.clone()
+    }
+
+    /// Returns whether `index` was built from misplaced records that a repair has replaced since.
+    fn reload_stale_index(&self, index: &mut RequestIndex) -> Result<bool> {
+        let catalog = &self.reader.catalog;
+        let Some(offset) = catalog.take_stale_offset() else { return Ok(false) };
+        tracing::warn!(offset, "indexing the archive again: its index lists a misplaced record");
+        index.stop_workers();
+        // A worker may have written another run since the repair.
+        catalog.remove_run_file(offset)?;
+        *index = RequestIndex::open(catalog.clone(), &self.options, &self.writer)?;
+        Ok(true)
     }
 
     fn get_anchor(&self) -> Option<Anchor> {

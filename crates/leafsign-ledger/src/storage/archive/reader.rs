@@ -58,7 +58,9 @@ impl ArchiveReader {
             Err(error @ StorageError::Io { .. }) => return Err(error),
             result => result.unwrap_or_default(),
         };
-        if let Some(offset) = self.find_misplaced_span(start..start + records.len() as u64)? {
+        if let Some(offset) =
+            self.catalog.find_misplaced_offset(start..start + records.len() as u64)?
+        {
             records.truncate(offset.saturating_sub(start) as usize);
         }
         Ok(records)
@@ -135,11 +137,6 @@ impl ArchiveReader {
         }
     }
 
-    /// Returns the start of the first span in `range` with valid records that were not appended there.
-    pub fn find_misplaced_span(&self, range: Range<u64>) -> Result<Option<u64>> {
-        self.catalog.checksums.find_mismatch(range)
-    }
-
     /// Returns whether the record at `offset` is valid, and would be at any other offset.
     pub fn is_unanchored(&self, offset: u64) -> bool {
         self.read_raw(offset, self.get_flushed_len(), 0).is_ok_and(|record| {
@@ -168,7 +165,14 @@ impl ArchiveReader {
     /// It fails for valid records that were not appended there, which no receiver could detect.
     pub fn read_unverified(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let segments = &self.catalog.segments;
-        if let Some(start) = self.find_misplaced_span(offset..offset + len as u64)? {
+        let range = offset..offset + len as u64;
+        if !self.catalog.checksums.can_verify(range.clone()) {
+            let scan_range = self.find_record_start(offset)?..range.end;
+            if let Some(start) = self.catalog.find_misplaced_binding(scan_range, |_| Vec::new())? {
+                return Err(segments.report_misplaced(start));
+            }
+        }
+        if let Some(start) = self.catalog.checksums.find_mismatch(range)? {
             return Err(segments.report_misplaced(start));
         }
         let result = segments.read_unverified(offset, len);

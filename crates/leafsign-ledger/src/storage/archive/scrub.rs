@@ -100,7 +100,9 @@ impl ArchiveReader {
         let (end, flushed_len) = (offset + records.len() as u64, self.get_flushed_len());
         ensure_argument!(end <= flushed_len, "the copy ends at {end}, beyond {flushed_len}");
         verify_received_records(records, offset)?;
-        self.catalog.checksums.repair_spans(offset, records)?;
+        for range in self.catalog.checksums.repair_spans(offset, records)? {
+            self.catalog.conflicts.remove_range(range);
+        }
         let records = &records[..find_missing_anchor(records, offset).unwrap_or(records.len())];
         let end = offset + records.len() as u64;
         let mut damaged_ranges = Vec::<std::ops::Range<usize>>::new();
@@ -154,12 +156,28 @@ impl ArchiveReader {
             if let Some(span_start) = span_start.filter(|span_start| *span_start > offset) {
                 return self.repair(offset, &records[..(span_start - offset) as usize]);
             }
+            // The peer may have a misplaced record too, after the one that this replica needs.
+            if let [first, _, ..] = &received_ranges[..]
+                && self.catalog.has_conflict(offset)
+            {
+                return self.repair(offset, &records[..first.end]);
+            }
             let cause = format!("the received record at offset {start} differs from an intact one");
             return Err(StorageError::InvalidArgument(cause));
         }
+        let replaced_ranges = Vec::from_iter(
+            damaged_ranges.iter().map(|it| offset + it.start as u64..offset + it.end as u64),
+        );
+        // A peer's placeholder confirms no record.
+        let compared_len = (received_ranges.iter())
+            .fold(0, |len, range| if range.start == len { range.end } else { len });
+        let guard = self
+            .catalog
+            .resolve_conflicts(offset..offset + compared_len as u64, &replaced_ranges)?;
         for range in damaged_ranges {
             segments.repair_at(offset + range.start as u64, &records[range])?;
         }
+        drop(guard);
         segments.sync()?;
         segments.remove_suspects(offset..end);
         // The damage may continue.
@@ -202,7 +220,7 @@ impl ArchiveReader {
         }
         segments.close_files();
         self.catalog.checksums.clear_cache();
-        self.find_misplaced_span(offset..cursor.offset)?;
+        self.catalog.checksums.find_mismatch(offset..cursor.offset)?;
         let (mut start, mut result) = (offset, Ok(()));
         while start < cursor.offset {
             // The records of a damaged run can be damaged too.
@@ -213,6 +231,8 @@ impl ArchiveReader {
                     .ok_or(error)
             })?;
             let starts = scan_start..cursor.offset;
+            let misplaced_offset =
+                self.catalog.find_misplaced_binding(starts.clone(), |_| Vec::new())?;
             match segments.scan_records(starts.clone(), |range, record| {
                 if let Record::Placeholder(_) = record {
                     segments.add_placeholder_suspect(range.start);
@@ -224,6 +244,7 @@ impl ArchiveReader {
                     result = result.and(Err(error));
                 }
                 Ok(ControlFlow::Continue(end) | ControlFlow::Break(end)) => {
+                    let end = misplaced_offset.unwrap_or(end).min(self.catalog.get_indexed_len());
                     return self.catalog.checksums.insert_range(starts.start..end).and(result);
                 }
                 Err(error) => return Err(error),

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use leafsign_protocol::request_id::unquote_request_id;
 
 use super::ArchiveReader;
-use super::checksums::Checksums;
+use super::index::Catalog;
 use super::index::terms::{
     END_TERM, Entry, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term, compute_leaf_terms,
 };
@@ -47,7 +47,7 @@ struct Plan {
 
 struct Search<'a> {
     segments: &'a Segments,
-    checksums: &'a Checksums,
+    catalog: &'a Catalog,
     hasher: TermHasher,
     filter: &'a SearchFilter,
     plan: Option<Plan>,
@@ -81,7 +81,7 @@ impl ArchiveReader {
         let hasher = self.catalog.get_hasher();
         let mut search = Search {
             segments: &self.catalog.segments,
-            checksums: &self.catalog.checksums,
+            catalog: &self.catalog,
             filter,
             hasher,
             plan: filter.create_plan(&hasher),
@@ -294,7 +294,7 @@ impl Search<'_> {
         let needs_binding = self.needs_binding();
         let starts = window.start..window.end.min(self.range.end);
         if first_term.is_none()
-            && let Some(start) = self.checksums.find_mismatch(starts.clone())?
+            && let Some(start) = self.catalog.find_misplaced_offset(starts.clone())?
         {
             return Err(self.segments.report_misplaced(start));
         }

@@ -18,7 +18,6 @@ use super::terms::{
     END_TERM, Entry, TABLE_COUNT, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term,
     compute_leaf_term,
 };
-use crate::storage::archive::checksums::Checksums;
 use crate::storage::archive::record::{BindingRecord, Record};
 use crate::storage::archive::segments::Segments;
 use crate::storage::{Result, StorageError};
@@ -28,7 +27,8 @@ pub const MERGE_FAN_IN: u64 = 4;
 
 pub struct Builder<'a> {
     pub segments: &'a Segments,
-    pub checksums: &'a Checksums,
+    /// Fails if a range has a misplaced record.
+    pub verify_range: &'a dyn Fn(Range<u64>) -> Result<()>,
     pub hasher: TermHasher,
     /// Makes the running call fail soon.
     pub is_cancelled: &'a AtomicBool,
@@ -117,7 +117,7 @@ impl Builder<'_> {
     }
 
     fn build_chunk_run(&self, chunks: Range<u64>, start: u64) -> Result<Run> {
-        self.checksums.verify_range(start..start + self.segments.get_chunk_len())?;
+        (self.verify_range)(start..start + self.segments.get_chunk_len())?;
         let (mut entries, mut last_range) = (ChunkEntries::default(), start..start);
         _ = self.segments.scan_records(
             start..start + self.segments.get_chunk_len(),

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::builder::{Builder, MERGE_FAN_IN};
+use super::conflicts::Conflicts;
 use super::filter::Filter;
 use super::run::Run;
 use super::tail::TailWriter;
@@ -28,6 +29,7 @@ const MAX_INLINE_LOAD_COUNT: u64 = 32 << 10;
 pub struct Catalog {
     pub segments: Arc<Segments>,
     pub checksums: Arc<Checksums>,
+    pub conflicts: Conflicts,
     pub tail_writer: TailWriter,
     state: Mutex<State>,
     state_changed: Condvar,
@@ -87,6 +89,7 @@ impl Catalog {
         Self {
             segments,
             checksums,
+            conflicts: Conflicts::default(),
             tail_writer: TailWriter::default(),
             state: Mutex::default(),
             state_changed: Condvar::new(),
@@ -135,6 +138,13 @@ impl Catalog {
         drop(state);
         let zone_start = run.seek(Table::Zone, offset / ZONE_LEN * ZONE_LEN, 0)?.get_entry().term;
         Ok(zone_start.min(run.get_coverage().range.end))
+    }
+
+    /// Returns the start of the latest indexed zone. Later records may not have been compared with
+    /// the memtables yet.
+    pub fn get_indexed_len(&self) -> u64 {
+        let state = self.state.lock();
+        state.zone_starts.last().copied().unwrap_or(0).max(state.get_indexed_end().1)
     }
 
     /// Returns the first record of each zone after the runs.
@@ -323,7 +333,10 @@ impl Catalog {
     fn run_task(&self, task: Task, hasher: TermHasher) -> Result<()> {
         let builder = Builder {
             segments: &self.segments,
-            checksums: &self.checksums,
+            verify_range: &|range| {
+                self.checksums.verify_range(range.clone())?;
+                self.verify_bindings(range, |_| Vec::new())
+            },
             hasher,
             is_cancelled: &self.is_stopping,
         };

@@ -152,19 +152,182 @@ fn scrub_adds_the_checksums_that_release_0_3_did_not_write() {
     fixture.assert_rebuild_hides_nothing();
 }
 
+/// Returns archives without checksums, in each of which 3 records have overwritten earlier or later
+/// ones, with their options. The longer segment length leaves every record without a run.
+fn list_overwritten_archives() -> impl Iterator<Item = (Fixture, StorageOptions)> {
+    let cases = [(0, 8), (8, 0), (1, 4), (90, 20), (20, 96), (96, 20)];
+    let cases = [SEGMENT_LEN, 1 << 20].map(|len| cases.map(|indexes| (len, indexes)));
+    cases.into_iter().flatten().map(|(archive_segment_len, (source_index, target_index))| {
+        let options = StorageOptions { archive_segment_len, ..create_options() };
+        let disk = MemoryFileSystem::new();
+        let len =
+            fill_archive(&mut Archive::open(share_disk(&disk), &options, 0).unwrap(), NUMBERS);
+        let peer = Archive::open(share_disk(&disk.deep_copy()), &options, len).unwrap();
+        let (peer, record_len) = (peer.create_reader(), len as usize / NUMBERS.count());
+        let block = &read_stream(&peer)[source_index * record_len..][..3 * record_len];
+        write_stream(&disk, archive_segment_len, (target_index * record_len) as u64, block);
+        disk.remove_file(CHECKSUMS_FILE).unwrap();
+        (Fixture { disk, peer, len }, options)
+    })
+}
+
+fn write_stream(disk: &MemoryFileSystem, segment_len: u64, start: u64, bytes: &[u8]) {
+    for (offset, byte) in (start..).zip(bytes) {
+        let file = disk.open_file(&Archive::format_segment_name(offset / segment_len));
+        file.unwrap()
+            .unwrap()
+            .write_at(SEGMENT_HEADER_LEN + offset % segment_len, &[*byte])
+            .unwrap();
+    }
+}
+
+/// Repairs the reported damage, and asserts that every binding is found, after a restart too.
+fn assert_repairs_bindings(fixture: &Fixture, options: &StorageOptions, archive: Archive) {
+    let reader = archive.create_reader();
+    for _ in NUMBERS {
+        let Some(offset) = reader.list_damage().unwrap().pop_first() else { break };
+        reader.repair(offset, &fixture.peer.read_copy(offset..fixture.len).unwrap()).unwrap();
+    }
+    assert!(read_stream(&reader) == read_stream(&fixture.peer));
+    let restarted = Archive::open(share_disk(&fixture.disk.deep_copy()), options, fixture.len);
+    for archive in [archive, restarted.unwrap()] {
+        for number in NUMBERS {
+            assert_eq!(
+                find_number(&archive, number).unwrap(),
+                Some(create_binding(number, number))
+            );
+        }
+        scrub_once(&archive.create_reader());
+        assert_eq!(archive.create_reader().list_damage().unwrap().pop_first(), None);
+    }
+}
+
 #[test]
-#[should_panic(
-    expected = "known issue: a block that was misplaced before the upgrade hides bindings"
-)]
-fn known_issue_rebuilt_index_hides_no_binding_that_was_overwritten_before_the_upgrade() {
-    let fixture = Fixture::new(None, 0);
-    fixture.remove_indexes();
+fn rebuilt_index_hides_no_binding_that_was_overwritten_before_the_upgrade() {
+    for (fixture, options) in list_overwritten_archives() {
+        fixture.remove_indexes();
+        let archive = Archive::open(share_disk(&fixture.disk), &options, fixture.len).unwrap();
+        for _ in 0..2 {
+            assert!(NUMBERS.into_iter().all(|it| !matches!(find_number(&archive, it), Ok(None))));
+            assert!(is_corrupt(count_matches(&archive, &SearchFilter::default())));
+            scrub_once(&archive.create_reader());
+        }
+        assert_repairs_bindings(&fixture, &options, archive);
+    }
+}
+
+#[test]
+fn indexes_again_after_the_repair_of_a_duplicate_that_was_indexed_before_its_original() {
+    // The two records are further apart than one read of the indexing.
+    for archive_segment_len in [200_000, 4 << 20] {
+        let options = StorageOptions { archive_segment_len, ..create_options() };
+        let disk = MemoryFileSystem::new();
+        let mut archive = Archive::open(share_disk(&disk), &options, 0).unwrap();
+        fill_archive(&mut archive, NUMBERS.start..450);
+        archive.append_blob(1, &[0; 600_000]).unwrap();
+        let (source_offset, len) = (archive.len(), fill_archive(&mut archive, 450..NUMBERS.end));
+        drop(archive);
+        let peer = Archive::open(share_disk(&disk.deep_copy()), &options, len).unwrap();
+        let fixture = Fixture { disk, peer: peer.create_reader(), len };
+        let record = fixture.peer.read_raw(source_offset, len, 0).unwrap();
+        write_stream(&fixture.disk, archive_segment_len, 0, &record);
+        fixture.remove_indexes();
+        fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
+        let archive = Archive::open(share_disk(&fixture.disk), &options, len).unwrap();
+        assert!(is_corrupt(find_number(&archive, NUMBERS.start)));
+        assert!(archive.create_reader().read_copy(0..len).unwrap().is_empty());
+        assert_repairs_bindings(&fixture, &options, archive);
+    }
+}
+
+#[test]
+fn first_scrub_and_earlier_reads_report_bindings_that_were_overwritten_before_the_upgrade() {
+    for is_scrubbed in [false, true] {
+        for (fixture, options) in list_overwritten_archives() {
+            let archive = Archive::open(share_disk(&fixture.disk), &options, fixture.len).unwrap();
+            let reader = archive.create_reader();
+            if is_scrubbed {
+                scrub_once(&reader);
+            } else {
+                assert!(is_corrupt(count_matches(&archive, &SearchFilter::default())));
+                assert!(is_corrupt(reader.read_unverified(0, fixture.len as usize)));
+                let copy = reader.read_copy(0..fixture.len).unwrap();
+                assert!(read_stream(&fixture.peer).starts_with(&copy));
+            }
+            assert_repairs_bindings(&fixture, &options, archive);
+        }
+    }
+}
+
+#[test]
+fn placeholder_of_a_run_hides_no_overwritten_binding_of_its_span() {
+    let (disk, mut archive) = create_single_span(None, NUMBERS);
+    let (offset, bindings_len) = (get_record_offset(&archive, 50), archive.len());
+    archive.append_blob(1, &[0; 1 << 20]).unwrap();
+    let len = fill_archive(&mut archive, 0..0);
+    assert_eq!(list_files(&disk, RUN_PREFIX).len(), 1);
+    let peer = open_large_archive(&disk.deep_copy(), len).create_reader();
+    let (fixture, reader) = (Fixture { disk, peer, len: bindings_len }, archive.create_reader());
+    let target_offset = get_record_offset(&archive, HIDDEN_INDEXES.start as usize);
+    fixture.disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20));
+    assert!(reader.insert_placeholders(offset).unwrap());
+    fixture.misplace_block(0);
+    let mut visit = |_: Record<'_>| ControlFlow::Continue(());
+    assert!(is_corrupt(reader.search(&SearchFilter::default(), 0..offset, u64::MAX, &mut visit)));
+    assert_eq!(reader.read_copy(0..len).unwrap().len() as u64, target_offset);
+    reader.repair(target_offset, &fixture.peer.read_copy(target_offset..offset).unwrap()).unwrap();
+    assert!(reader.read_copy(0..offset).unwrap() == fixture.peer.read_copy(0..offset).unwrap());
+}
+
+/// Returns an archive whose runs were built after binding 401 had overwritten binding 450, as
+/// release 0.3.0 does.
+fn create_misindexed_archive() -> (Fixture, Archive) {
+    let fixture = Fixture { disk: MemoryFileSystem::new(), ..Fixture::create_intact(None) };
+    let mut archive = open_archive(&fixture.disk, 0).unwrap();
+    for numbers in [NUMBERS.start..450, 401..402, 451..NUMBERS.end] {
+        fill_archive(&mut archive, numbers);
+    }
+    drop(archive);
     fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
     let archive = open_archive(&fixture.disk, fixture.len).unwrap();
-    assert!(
-        list_hidden_numbers().all(|number| !matches!(find_number(&archive, number), Ok(None))),
-        "known issue: a block that was misplaced before the upgrade hides bindings"
-    );
+    (fixture, archive)
+}
+
+#[test]
+fn first_scrub_replaces_a_run_that_release_0_3_built_from_overwritten_records() {
+    let (fixture, archive) = create_misindexed_archive();
+    scrub_once(&archive.create_reader());
+    assert_repairs_bindings(&fixture, &create_options(), archive);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the run hides binding 450")]
+fn known_issue_run_of_release_0_3_hides_no_binding_before_the_first_scrub() {
+    let result = find_number(&create_misindexed_archive().1, 450);
+    assert!(!matches!(result, Ok(None)), "known issue: the run hides binding 450");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy hides binding 450")]
+fn known_issue_copy_from_release_0_3_hides_no_overwritten_binding() {
+    let records = read_stream(&create_misindexed_archive().1.create_reader());
+    let mut copy = open_archive(&MemoryFileSystem::new(), 0).unwrap();
+    let result = copy.append_raw(&records).and_then(|()| find_number(&copy, 450));
+    assert!(!matches!(result, Ok(None)), "known issue: the copy hides binding 450");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a blob hides binding 401")]
+fn known_issue_rebuilt_index_hides_no_binding_that_a_blob_overwrote_before_the_upgrade() {
+    let fixture = Fixture::create_intact(None);
+    let mut source = open_archive(&MemoryFileSystem::new(), 0).unwrap();
+    source.append_blob(1, &vec![0; fixture.len as usize / NUMBERS.count() - 9]).unwrap();
+    source.flush().unwrap();
+    write_stream(&fixture.disk, SEGMENT_LEN, 0, &read_stream(&source.create_reader()));
+    fixture.remove_indexes();
+    fixture.disk.remove_file(CHECKSUMS_FILE).unwrap();
+    let result = find_number(&open_archive(&fixture.disk, fixture.len).unwrap(), 401);
+    assert!(!matches!(result, Ok(None)), "known issue: a blob hides binding 401");
 }
 
 /// Returns two disks whose only chunks have another binding and the same blob, with their lengths.
