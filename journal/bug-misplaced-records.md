@@ -47,8 +47,11 @@ The damage was reported where the misplaced record ends, at which no peer has a 
 The cluster version never decreases, so a record without an anchor that follows an anchored one is misplaced. A repair now starts at the local one, and ignores a copy from the peer's on.
 The test is `repairs_anchored_records_that_each_replica_has_overwritten_in_one_span`.
 
-Among records of release 0.3.0, only the span's checksum tells which of two valid ones was appended, and no replica sends a span that lacks it.
-Combining such copies needs another peer request, which is not built: `known_issue_repairs_a_span_in_which_each_replica_has_another_misplaced_record`.
+Among records of release 0.3.0, only the span's checksum tells which of two valid ones was appended, and no replica sent a span that lacks it.
+A peer now gets such records as a `Chunk`, which a catch-up and release 0.3.0 ignore. The scrub tries each combination of the first 8 differing ranges, and writes one that has the checksum.
+It also tries 256 prefixes and suffixes of the differing records, for adjacent blocks. A wrong combination has the checksum with a probability below 2 in 10^7 (computed).
+It never combines three copies: `known_issue_repairs_a_span_in_which_each_pair_of_replicas_lacks_a_record`.
+The tests are `repairs_a_span_in_which_each_replica_has_another_misplaced_record` and `answers_retries_after_each_replica_has_overwritten_another_unanchored_binding`.
 
 A span always fits into a peer's reply of 4 MiB: its records start within 1 MiB, and a blob has at most 2 MiB in every release.
 The file's validation allowed 17 MiB, and now has that bound, which the compiler compares with the reply's. The test is `one_copy_repairs_the_longest_span`.
@@ -110,4 +113,16 @@ Three cases are left, each with a `known_issue_` test:
 ## Another blob in place of entry hashes
 
 A model-made test of these fixes wrote a record without an anchor over the leader's entry hashes. A returning signer's mark then counted as missing, so the ledger sealed and froze its keys.
-The lookup now requires the blob's kind, and any other is damage, which a peer repairs (`another_blob_in_place_of_the_hashes_is_damage`). Another block of hashes from release 0.3.0 still passes until the scrub finds it.
+The lookup now requires the blob's kind, and any other is damage, which a peer repairs (`another_blob_in_place_of_the_hashes_is_damage`).
+
+Another block of hashes from release 0.3.0 still passed. A mark is now missing from such a block only if its span has its checksum, and no other block starts with the same hashes.
+That costs one read per block for each missing mark from before cluster version 4 (`repairs_a_block_of_entry_hashes_that_another_has_overwritten`).
+
+## Another blob in place of trees or a certificate
+
+A model-made test of these fixes wrote leaf hashes over the offsets of archived trees. The decoding error counted as corruption, so the replica copied all its data again.
+The read now requires the kind, the last tree's index and, without an anchor, the span's checksum, which costs a read of about 1 MiB. Anything else is damage, which a peer repairs
+(`repairs_a_block_of_trees_that_another_blob_has_overwritten`). If the tree's records are then unreadable, the block is compared with a peer's too.
+
+A review of the other blob reads found that a certificate without an anchor was not verified if its roots had one
+(`reports_an_unanchored_blob_in_place_of_the_certificate_of_anchored_roots`).

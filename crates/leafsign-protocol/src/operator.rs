@@ -51,6 +51,7 @@ pub enum OperatorRequest {
     GetCheckpoint { base: Option<Mark> },
     /// Answered with `Archive`: verified records from `offset`, at least one, none past `end`.
     /// Refused unless the replica's history contains `checkpoint`.
+    /// A peer gets unverified records as a `Chunk` if the first may be misplaced.
     ReadArchive { checkpoint: Mark, offset: u64, end: u64 },
     /// Notes that a backup up to `checkpoint` is durable; answered with `Done`.
     RecordBackup { checkpoint: Mark, wall_time_ms: u64 },

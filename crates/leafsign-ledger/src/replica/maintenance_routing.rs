@@ -195,8 +195,8 @@ impl Replica {
                 let lost_offsets = self.scrub.list_lost_offsets(&sources);
                 Job::scrub_archive(self.summary.generation, cursor, byte_count, lost_offsets)
             }
-            Some(ScrubEvent::Repair { generation, cursor, offset, records }) => {
-                Job::repair_archive(generation, cursor, offset, records)
+            Some(ScrubEvent::Repair { generation, cursor, offset, records, is_verified }) => {
+                Job::repair_archive(generation, cursor, offset, records, is_verified)
             }
             Some(ScrubEvent::Request { peer, sequence, offset }) => {
                 // The peer answers only if its history has this replica's mark.

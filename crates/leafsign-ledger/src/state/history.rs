@@ -64,7 +64,39 @@ impl History {
             {
                 Ok(Some(true))
             }
-            block => Ok(Some(block?.get(position..).is_some_and(|it| it.starts_with(&expected)))),
+            Ok(block) if block.get(position..).is_some_and(|it| it.starts_with(&expected)) => {
+                Ok(Some(true))
+            }
+            block => self.verify_block(*offset, &block?, records).map(|()| Some(false)),
+        }
+    }
+
+    /// Fails with `DamagedRecord` if `block`, which was read at `offset`, may be misplaced.
+    fn verify_block(
+        &self,
+        offset: u64,
+        block: &[u8],
+        records: &Records<'_>,
+    ) -> Result<(), StorageError> {
+        let Records::Archive(archive) = records else { return Ok(()) };
+        let reader = archive.create_reader();
+        if reader.is_unanchored(offset) {
+            reader.verify_placement(offset)?;
+            // The span's checksum can be missing, or later than the misplaced write.
+            let prefix = &block[..block.len().min(2 * size_of::<ShortHash>())];
+            for &(_, other_offset) in self.blocks.iter() {
+                if other_offset != offset
+                    && reader.has_unverified_blob_bytes(other_offset, 0, prefix)
+                {
+                    reader.report_misplaced(other_offset);
+                    return Err(reader.report_misplaced(offset));
+                }
+            }
+        }
+        // A repair may have replaced it since the first read.
+        match records.read_blob(BlobKind::EntryHashes, offset)? == block {
+            true => Ok(()),
+            false => Err(reader.report_misplaced(offset)),
         }
     }
 

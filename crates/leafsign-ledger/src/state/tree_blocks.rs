@@ -23,20 +23,37 @@ pub struct TreeBlocks(RedBlackTreeMapSync<(KeyIndex, u32), u64>);
 #[derive(Clone, Debug)]
 pub enum TreeLocation {
     State(Tree),
-    Block { offset: u64, tree_index: u32 },
+    Block { offset: u64, tree_index: u32, last_tree_index: u32 },
 }
 
 impl TreeLocation {
     /// Returns `None` if the block has no certified tree of that index.
-    pub fn read_tree(self, archive: &ArchiveReader) -> Result<Option<Tree>, StorageError> {
-        let (offset, tree_index) = match self {
-            Self::State(tree) => return Ok(Some(tree)),
-            Self::Block { offset, tree_index } => (offset, tree_index),
+    pub fn read_tree(&self, archive: &ArchiveReader) -> Result<Option<Tree>, StorageError> {
+        let (offset, tree_index, last_tree_index) = match *self {
+            Self::State(ref tree) => return Ok(Some(tree.clone())),
+            Self::Block { offset, tree_index, last_tree_index } => {
+                (offset, tree_index, last_tree_index)
+            }
         };
-        let trees: Vec<(u32, Tree)> = decode(&archive.read_blob(offset)?)
-            .map_err(|error| StorageError::from_corruption("a block of trees", error))?;
+        // Before the read, so that a concurrent repair cannot pass outdated bytes.
+        archive.verify_placement(offset)?;
+        let bytes = archive.read_blob_of_kind(offset, BlobKind::Trees as u8)?;
+        let trees = decode::<Vec<(u32, Tree)>>(&bytes).unwrap_or_default();
+        if trees.last().is_none_or(|(index, _)| *index != last_tree_index) {
+            return Err(archive.report_misplaced(offset));
+        }
         let tree = trees.into_iter().find(|(index, _)| *index == tree_index).map(|(_, tree)| tree);
         Ok(tree.filter(|tree| tree.certificate_offset.is_some()))
+    }
+
+    /// Call it if the tree's records are not at its offsets. A block without an anchor may be another
+    /// key's, so it is compared with a peer's copy.
+    pub fn suspect_block(&self, archive: &ArchiveReader) {
+        if let Self::Block { offset, .. } = *self
+            && archive.is_unanchored(offset)
+        {
+            archive.report_misplaced(offset);
+        }
     }
 }
 
@@ -59,7 +76,9 @@ impl LedgerState {
         let mut blocks =
             self.extension.tree_blocks.0.range((key_index, tree_index)..=(key_index, u32::MAX));
         match blocks.next() {
-            Some((_, &offset)) => Some(TreeLocation::Block { offset, tree_index }),
+            Some((&(_, last_tree_index), &offset)) => {
+                Some(TreeLocation::Block { offset, tree_index, last_tree_index })
+            }
             None => self
                 .get_key(key_index)
                 .find_certified_tree(tree_index)

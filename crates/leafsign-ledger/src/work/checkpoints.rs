@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use leafsign_protocol::Mark;
 use leafsign_protocol::operator::{Checkpoint, OperatorError, OperatorReply};
+use leafsign_protocol::{Address, Mark};
 use sha2::{Digest, Sha256};
 
 use super::Completion;
@@ -141,7 +141,8 @@ impl Applier {
         }))
     }
 
-    /// Reads whole, verified records of the history that contains `checkpoint`.
+    /// Reads whole, verified records of the history that contains `checkpoint`. If the first may be
+    /// misplaced, a peer gets them as a `Chunk`, which only its scrub uses.
     pub(super) fn read_archive(
         &mut self,
         caller: Caller,
@@ -153,9 +154,15 @@ impl Applier {
             && !range.is_empty()
             && range.end <= archive_len;
         Ok(Job::new(JobQueueKind::Export, move |context| {
-            let records = is_available.then(|| read_first_records(&context.get_archive(), range));
-            let records = records.transpose()?.flatten();
-            Ok(create_answer(generation, caller, records.map(OperatorReply::Archive)))
+            let (archive, mut reply) = (context.get_archive(), None);
+            if is_available {
+                reply = read_first_records(&archive, range.clone())?.map(OperatorReply::Archive);
+                if reply.is_none() && matches!(caller.address, Address::Replica(_)) {
+                    let records = archive.read_unverified_copy(range)?;
+                    reply = (!records.is_empty()).then(|| OperatorReply::Chunk(records.into()));
+                }
+            }
+            Ok(create_answer(generation, caller, reply))
         }))
     }
 }

@@ -60,13 +60,18 @@ impl Job {
         cursor: ScrubCursor,
         offset: u64,
         records: Bytes,
+        is_verified: bool,
     ) -> Self {
         Self::new(JobQueueKind::Scrub, move |context| {
             let archive = context.get_archive();
             // The state is not replaced while this lock is held, so the history is the peer's.
             let checkpoint_file = context.checkpoint_file.lock();
             if checkpoint_file.generation == generation {
-                match archive.repair(offset, &records) {
+                let result = match is_verified {
+                    true => archive.repair(offset, &records),
+                    false => archive.merge_copy(offset, &records),
+                };
+                match result {
                     Ok(()) => tracing::warn!(offset, "repaired the archive from a peer's copy"),
                     Err(StorageError::InvalidArgument(cause)) => {
                         tracing::error!(offset, cause, "a peer's copy does not fit the archive")

@@ -163,10 +163,13 @@ impl Applier {
         let location = self.state.locate_certified_tree(key_index, tree_index)?;
         let key = self.state.get_key(key_index).identity.clone();
         Some(Job::new(queue_kind, move |context| {
-            match location.read_tree(&context.get_archive())? {
-                Some(tree) => run(StoredTree { tree_index, key, tree }, context),
-                None => Ok(JobOutput::None),
-            }
+            let archive = context.get_archive();
+            let Some(tree) = location.read_tree(&archive)? else { return Ok(JobOutput::None) };
+            run(StoredTree { tree_index, key, tree }, context).inspect_err(|error| {
+                if error.is_damaged_record() {
+                    location.suspect_block(&archive);
+                }
+            })
         }))
     }
 
@@ -332,8 +335,9 @@ impl StoredTree {
         certificate: Option<&[u8]>,
     ) -> Result<Vec<u8>, StorageError> {
         let (archive, offsets) = (context.get_archive(), &self.tree.slice_offsets);
-        // All records after an anchored one have anchors.
-        let may_be_misplaced = offsets.first().is_some_and(|offset| archive.is_unanchored(*offset));
+        // `read_summary` verifies the later slices of an anchored one.
+        let may_be_misplaced = (offsets.first().into_iter().chain(&self.tree.certificate_offset))
+            .any(|offset| archive.is_unanchored(*offset));
         // One verification costs less than a comparison of each slice with the seed.
         if may_be_misplaced
             && let Ok(roots) = offsets

@@ -134,14 +134,19 @@ impl World {
         }
     }
 
-    /// Overwrites the last binding of `slot` with the one before, which must have the same length.
-    pub fn misplace_binding(&mut self, slot: Slot) -> Result<(), StorageError> {
-        self.misplace_records(slot, 1, |record| matches!(record, Record::Binding(_)))
+    /// Overwrites the binding of `slot` that precedes its last `skipped_count` ones with the one
+    /// before, which must have the same length.
+    pub fn misplace_binding(
+        &mut self,
+        slot: Slot,
+        skipped_count: usize,
+    ) -> Result<(), StorageError> {
+        self.misplace_records(slot, 1, skipped_count, |record| matches!(record, Record::Binding(_)))
     }
 
     /// Overwrites every summary of `slot` with its first one. All must have one length.
     pub fn misplace_summaries(&mut self, slot: Slot) -> Result<(), StorageError> {
-        self.misplace_records(slot, usize::MAX, |record| {
+        self.misplace_records(slot, usize::MAX, 0, |record| {
             matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Summary as u8)
         })
     }
@@ -151,22 +156,26 @@ impl World {
         self.misplace_records(
             slot,
             usize::MAX,
+            0,
             |record| matches!(record, Record::Blob { kind, .. } if *kind == BlobKind::Leaves as u8),
         )
     }
 
     /// Overwrites up to `max_count` of the last selected records with the selected one before them.
+    /// It ignores the last `skipped_count` selected records.
     fn misplace_records(
         &mut self,
         slot: Slot,
         max_count: usize,
+        skipped_count: usize,
         is_selected: fn(&Record) -> bool,
     ) -> Result<(), StorageError> {
         let replica = self.get_replica(NodeId::Replica(slot));
         let archive = replica.process.as_ref().expect("it runs").workers.applier.get_archive();
         let records = archive.create_reader().read_raw(0, archive.len(), usize::MAX)?;
         let selected = parse_records_at(&records, 0).flatten().filter(|(_, it)| is_selected(it));
-        let ranges = Vec::from_iter(selected.map(|(range, _)| range));
+        let mut ranges = Vec::from_iter(selected.map(|(range, _)| range));
+        ranges.truncate(ranges.len().saturating_sub(skipped_count));
         assert!(ranges.len() > 1, "{slot} has no two such records");
         let first_index = ranges.len().saturating_sub(max_count).max(1);
         let (source, segment_len) = (&ranges[first_index - 1], archive.get_segment_len());

@@ -127,7 +127,7 @@ fn answers_a_retry_after_a_majority_restarts_with_a_misplaced_record() {
     assert_passes(&create_checkpointing_settings(), |world| {
         let [_, hidden] = sign_requests(world)?;
         let slots = &rank_slots(world)[..2];
-        slots.iter().for_each(|slot| world.misplace_binding(*slot).unwrap());
+        slots.iter().for_each(|slot| world.misplace_binding(*slot, 0).unwrap());
         kill(world, slots.iter().copied().map(NodeId::Replica).collect(), 100);
         world.run_for(5000)?;
         assert_signed(world, &hidden)?;
@@ -630,6 +630,21 @@ fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
         world.call_signer(0, request.clone(), 3000)?;
         world.run_for(15_000)?;
         assert_signed(world, &request)
+    });
+}
+
+#[test]
+fn answers_retries_after_each_replica_has_overwritten_another_unanchored_binding() {
+    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+        let requests = sign_requests::<8>(world)?;
+        for (index, slot) in rank_slots(world).into_iter().enumerate() {
+            world.misplace_binding(slot, 2 * index + 1).unwrap();
+        }
+        kill(world, vec![NodeId::Signer(0)], 100);
+        world.run_for(20_000)?;
+        requests.iter().try_for_each(|request| assert_signed(world, request))?;
+        assert_eq!(world.list_exit_errors(), []);
+        Ok(())
     });
 }
 

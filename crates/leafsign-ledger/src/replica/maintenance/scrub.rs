@@ -56,6 +56,8 @@ pub enum ScrubEvent {
         cursor: ScrubCursor,
         offset: u64,
         records: Bytes,
+        /// Otherwise some of `records` are misplaced on the peer.
+        is_verified: bool,
     },
 }
 
@@ -217,12 +219,15 @@ impl Scrub {
         sources: &[Slot],
     ) -> Option<ScrubEvent> {
         let Step::Requesting { generation, offset, .. } = self.step else { return None };
-        let records = match frame.result {
-            Ok(OperatorReply::Archive(records)) if !is_placeholder_frame(&records) => records,
+        let (records, is_verified) = match frame.result {
+            Ok(OperatorReply::Archive(records)) if !is_placeholder_frame(&records) => {
+                (records, true)
+            }
+            Ok(OperatorReply::Chunk(records)) => (records, false),
             _ => return self.request_records(now, generation, sources),
         };
         self.step = Step::Repairing { offset };
-        Some(ScrubEvent::Repair { generation, cursor: self.cursor, offset, records })
+        Some(ScrubEvent::Repair { generation, cursor: self.cursor, offset, records, is_verified })
     }
 
     /// Asks for the record with the fewest requests. Each of `sources` is asked for each record

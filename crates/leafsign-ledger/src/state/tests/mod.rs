@@ -2,4 +2,5 @@ mod checks;
 pub mod fixture;
 mod golden_log;
 mod history;
+mod misplaced_blobs;
 mod recording;

@@ -6,7 +6,7 @@
 //! are first indexed or scrubbed, unless their bindings conflict (`index/misplacement.rs`).
 //! No span covers a stored placeholder, since a repair replaces it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,7 +16,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{ANCHORED_OVERHEAD_LEN, get_frame_len, get_whole_records_len};
-use super::record::{MAX_BLOB_LEN, MAX_COPY_LEN, has_placeholder, is_placeholder_frame};
+use super::record::{
+    MAX_BLOB_LEN, MAX_COPY_LEN, has_placeholder, is_placeholder_frame, parse_records_at,
+    verify_received_records,
+};
 use super::segments::Segments;
 use crate::storage::{Result, StorageError, read_document, write_document};
 
@@ -31,6 +34,8 @@ const _: () = assert!(MAX_SPAN_LEN <= MAX_COPY_LEN as u64, "a repair needs a spa
 const CHECKPOINT_COUNT: usize = 8;
 /// Covers the concurrent reads of a few copies.
 const MAX_CACHED_COUNT: usize = 16;
+/// Each block doubles the combinations, and the probability that a wrong one has the checksum.
+const MAX_DIFFERING_BLOCK_COUNT: usize = 8;
 
 pub struct Checksums {
     segments: Arc<Segments>,
@@ -242,6 +247,24 @@ impl Checksums {
         Ok(repaired_ranges)
     }
 
+    /// Repairs each span whose checksum results from taking some differing ranges from `records` at
+    /// `offset`, which are a peer's and can be misplaced too. Returns the spans' ranges. Does not sync.
+    pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<Vec<Range<u64>>> {
+        let mut repaired_ranges = Vec::new();
+        for span in self.list_spans(offset..offset + records.len() as u64) {
+            let Some(index) = span.start.checked_sub(offset) else { continue };
+            if let Some(local) = self.read_span(&span)?
+                && crc32fast::hash(&local) != span.checksum
+                && let Some(merged) = find_combination(&span, &local, &records[index as usize..])
+            {
+                self.segments.repair_at(span.start, &merged)?;
+                self.segments.remove_suspects(span.start..span.get_end());
+                repaired_ranges.push(span.start..span.get_end());
+            }
+        }
+        Ok(repaired_ranges)
+    }
+
     /// Makes the next repair start at the span of the record at `offset`, if that span has changed.
     /// Returns its start.
     pub fn suspect_span(&self, offset: u64) -> Result<Option<u64>> {
@@ -316,6 +339,43 @@ impl Span {
     fn get_end(&self) -> u64 {
         self.start + self.len
     }
+}
+
+/// Returns the valid records with the checksum of `span` that take each differing range from either
+/// `local` or `received`.
+fn find_combination(span: &Span, local: &[u8], received: &[u8]) -> Option<Vec<u8>> {
+    let [local_ends, received_ends] = [local, received].map(|bytes| {
+        BTreeSet::from_iter(
+            parse_records_at(bytes, span.start).flatten().map(|(range, _)| range.end),
+        )
+    });
+    let ends = local_ends.intersection(&received_ends);
+    let ranges = ends.scan(0, |start, &end| Some(std::mem::replace(start, end)..end));
+    let ranges = Vec::from_iter(ranges.filter(|it| local[it.clone()] != received[it.clone()]));
+    let is_intact = |merged: &[u8]| {
+        crc32fast::hash(merged) == span.checksum
+            && verify_received_records(merged, span.start).is_ok()
+    };
+    // Prefixes and suffixes of `ranges`, since the two copies' misplaced blocks can be adjacent.
+    for ordered_ranges in [ranges.clone(), ranges.iter().rev().cloned().collect()] {
+        let mut merged = local.to_vec();
+        for range in ordered_ranges.into_iter().take(1 << MAX_DIFFERING_BLOCK_COUNT) {
+            merged[range.clone()].copy_from_slice(&received[range]);
+            if is_intact(&merged) {
+                return Some(merged);
+            }
+        }
+    }
+    let blocks = ranges.chunk_by(|left, right| left.end == right.start);
+    let blocks = Vec::from_iter(blocks.take(MAX_DIFFERING_BLOCK_COUNT));
+    (1..1u32 << blocks.len()).find_map(|mask| {
+        let mut merged = local.to_vec();
+        let selected = blocks.iter().enumerate().filter(|(index, _)| mask & (1 << index) != 0);
+        for range in selected.flat_map(|(_, block)| *block) {
+            merged[range.clone()].copy_from_slice(&received[range.clone()]);
+        }
+        is_intact(&merged).then_some(merged)
+    })
 }
 
 /// Returns `None` unless the spans are ascending and disjoint, and have possible lengths.

@@ -194,12 +194,7 @@ impl Archive {
     /// Like [`Self::read_blob`], and reports a blob of another kind than `expected_kind` as misplaced.
     pub fn read_blob_of_kind(&self, offset: u64, expected_kind: u8) -> Result<Vec<u8>> {
         let record = self.writer.read_records(offset, 0)?;
-        match parse_records_at(&record, offset).next() {
-            Some(Ok((_, Record::Blob { kind, .. }))) if kind != expected_kind => {
-                Err(self.reader.report_misplaced(offset))
-            }
-            _ => self.reader.extract_blob(&record, offset),
-        }
+        self.reader.extract_blob_of_kind(&record, offset, expected_kind)
     }
 
     /// Appends, indexes and flushes whole records from another archive. If any is invalid, it

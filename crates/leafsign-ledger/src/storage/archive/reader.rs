@@ -51,13 +51,7 @@ impl ArchiveReader {
     /// Returns the first intact records of `range` for a peer, up to `MAX_COPY_LEN` bytes.
     /// Damage, a misplaced span or an invalid `range` shortens the result, possibly to no bytes.
     pub fn read_copy(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
-        // A failed read makes the scrub examine that record. The records before it are of use.
-        let result = (self.read_raw(start, end, MAX_COPY_LEN))
-            .or_else(|_| self.read_intact(start, end, MAX_COPY_LEN));
-        let mut records = match result {
-            Err(error @ StorageError::Io { .. }) => return Err(error),
-            result => result.unwrap_or_default(),
-        };
+        let mut records = self.read_unverified_copy(start..end)?;
         if let Some(offset) =
             self.catalog.find_misplaced_offset(start..start + records.len() as u64)?
         {
@@ -66,9 +60,51 @@ impl ArchiveReader {
         Ok(records)
     }
 
+    /// Like [`Self::read_copy`], but includes valid records that are misplaced.
+    pub fn read_unverified_copy(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
+        // A failed read makes the scrub examine that record. The records before it are of use.
+        let result = (self.read_raw(start, end, MAX_COPY_LEN))
+            .or_else(|_| self.read_intact(start, end, MAX_COPY_LEN));
+        match result {
+            Err(error @ StorageError::Io { .. }) => Err(error),
+            result => Ok(result.unwrap_or_default()),
+        }
+    }
+
     /// Returns the bytes of the blob that `append_blob` put at `offset`.
     pub fn read_blob(&self, offset: u64) -> Result<Vec<u8>> {
         self.extract_blob(&self.read_raw(offset, self.get_flushed_len(), 0)?, offset)
+    }
+
+    /// Like [`Self::read_blob`], and reports a blob of another kind than `expected_kind` as misplaced.
+    pub fn read_blob_of_kind(&self, offset: u64, expected_kind: u8) -> Result<Vec<u8>> {
+        let record = self.read_raw(offset, self.get_flushed_len(), 0)?;
+        self.extract_blob_of_kind(&record, offset, expected_kind)
+    }
+
+    /// Fails with `DamagedRecord` if the record at `offset` has no anchor, and its span has only
+    /// valid records but not its checksum. It reads that span, even if an earlier call has.
+    pub fn verify_placement(&self, offset: u64) -> Result<()> {
+        if !self.is_unanchored(offset) {
+            return Ok(());
+        }
+        self.catalog.checksums.clear_cache();
+        let span_start = self.catalog.checksums.find_mismatch(offset..offset + 1)?;
+        span_start.map_or(Ok(()), |start| Err(self.report_misplaced(start)))
+    }
+
+    pub(super) fn extract_blob_of_kind(
+        &self,
+        record: &[u8],
+        offset: u64,
+        expected_kind: u8,
+    ) -> Result<Vec<u8>> {
+        match parse_records_at(record, offset).next() {
+            Some(Ok((_, Record::Blob { kind, .. }))) if kind != expected_kind => {
+                Err(self.report_misplaced(offset))
+            }
+            _ => self.extract_blob(record, offset),
+        }
     }
 
     /// Returns the blob in `record`, which was read at a blob's `offset`. Any other record is misplaced.
@@ -168,9 +204,7 @@ impl ArchiveReader {
         let range = offset..offset + len as u64;
         if !self.catalog.checksums.can_verify(range.clone()) {
             let scan_range = self.find_record_start(offset)?..range.end;
-            if let Some(start) = self.catalog.find_misplaced_binding(scan_range, |_| Vec::new())? {
-                return Err(segments.report_misplaced(start));
-            }
+            self.catalog.verify_bindings(scan_range, |_| Vec::new())?;
         }
         if let Some(start) = self.catalog.checksums.find_mismatch(range)? {
             return Err(segments.report_misplaced(start));

@@ -186,6 +186,20 @@ impl ArchiveReader {
         Ok(())
     }
 
+    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`]. It writes only spans that
+    /// then have their checksums, and returns `InvalidArgument` if there is none.
+    pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<()> {
+        let ranges = self.catalog.checksums.merge_copy(offset, records)?;
+        ensure_argument!(
+            !ranges.is_empty(),
+            "no combination with the records at offset {offset} has the checksum of a span"
+        );
+        ranges.into_iter().for_each(|range| self.catalog.conflicts.remove_range(range));
+        self.catalog.segments.sync()?;
+        self.catalog.record_repair();
+        Ok(())
+    }
+
     /// Reports the first of the valid records that fill `range` that lacks its anchor, and returns its offset.
     fn report_missing_anchor(&self, range: std::ops::Range<u64>) -> Result<Option<u64>> {
         let segments = &self.catalog.segments;

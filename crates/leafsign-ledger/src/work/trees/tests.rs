@@ -7,7 +7,7 @@ use crate::vault::KeyEncryptionKey;
 use crate::work::jobs::CheckpointFile;
 use leafsign_protocol::Mark;
 
-/// Returns the tree of a new one-level key, whose only slice offset is the start of `archive`.
+/// Returns the first signing tree of a new key, whose only slice offset is the start of `archive`.
 fn create_tree(params: &str) -> (StoredTree, TreeSecret, Archive, JobContext) {
     let params = KeyParams::parse(params, Default::default()).unwrap();
     let origin = KeyOrigin {
@@ -16,7 +16,7 @@ fn create_tree(params: &str) -> (StoredTree, TreeSecret, Archive, JobContext) {
         mark: Mark { position: Default::default(), hash: [0; 16] },
     };
     let mut partial_key = PartialKey::new(&origin, &|bytes| bytes.fill(7));
-    assert!(partial_key.build_leaves(false));
+    while !partial_key.build_leaves(false) {}
     let key_encryption_key = KeyEncryptionKey::new(&[0; 32]);
     let generated = key_encryption_key.finish_key(&partial_key);
     let key = KeyIdentity {
@@ -64,4 +64,18 @@ fn reports_no_faulty_leaves_in_a_subtree_whose_seed_gives_the_certified_root() {
     archive.append_blob(BlobKind::Leaves as u8, &wrong_hashes).unwrap();
     archive.create_sync_job().unwrap().run().unwrap();
     assert!(tree.find_faulty_leaves(&context, 0).unwrap_err().is_damaged_record());
+}
+
+#[test]
+fn reports_an_unanchored_blob_in_place_of_the_certificate_of_anchored_roots() {
+    let (mut tree, secret, mut archive, context) = create_tree("h5w1/h5w1");
+    let roots = secret.compute_subtree_roots(0..secret.params().subtree_count());
+    archive.set_history_hash(Some([1; 4]));
+    archive.append_blob(BlobKind::Summary as u8, &roots).unwrap();
+    archive.set_history_hash(None);
+    let offset = archive.append_blob(BlobKind::Certificate as u8, &[0; 100]).unwrap();
+    archive.flush().unwrap();
+    tree.tree.certificate_offset = Some(offset);
+    assert!(tree.read_material(&context).is_err_and(|error| error.is_damaged_record()));
+    assert_eq!(context.get_archive().list_damage().unwrap(), [offset].into());
 }

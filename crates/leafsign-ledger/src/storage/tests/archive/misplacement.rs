@@ -557,11 +557,22 @@ fn placeholder_hides_no_overwritten_binding_of_its_span() {
 /// Overwrites another binding of each of three replicas with `block`, and returns whether repairs
 /// from each other restore all three.
 fn repairs_three_replicas(history_hash: Option<[u8; 4]>, block: &[u8]) -> bool {
+    repairs_overwritten_bindings(history_hash, block, [&[20], &[50], &[80]])
+}
+
+/// Like [`repairs_three_replicas`], with `block` at each of a replica's `record_indexes`.
+fn repairs_overwritten_bindings(
+    history_hash: Option<[u8; 4]>,
+    block: &[u8],
+    record_indexes: [&[usize]; 3],
+) -> bool {
     let expected = read_stream(&create_single_span(history_hash, NUMBERS).1.create_reader());
-    let archives = [20, 50, 80].map(|index| {
+    let archives = record_indexes.map(|indexes| {
         let (disk, archive) = create_single_span(history_hash, NUMBERS);
-        let position = SEGMENT_HEADER_LEN + get_record_offset(&archive, index);
-        disk.open_file(FIRST_SEGMENT).unwrap().unwrap().write_at(position, block).unwrap();
+        for index in indexes {
+            let position = SEGMENT_HEADER_LEN + get_record_offset(&archive, *index);
+            disk.open_file(FIRST_SEGMENT).unwrap().unwrap().write_at(position, block).unwrap();
+        }
         archive
     });
     let (readers, len) = (archives.each_ref().map(Archive::create_reader), expected.len());
@@ -570,9 +581,11 @@ fn repairs_three_replicas(history_hash: Option<[u8; 4]>, block: &[u8]) -> bool {
         scrub_once(reader);
         for offset in reader.list_damage().unwrap() {
             let records = peer.read_copy(offset..len as u64).unwrap();
-            if !records.is_empty() {
-                _ = reader.repair(offset, &records);
-            }
+            _ = match records.is_empty() {
+                true => reader
+                    .merge_copy(offset, &peer.read_unverified_copy(offset..len as u64).unwrap()),
+                false => reader.repair(offset, &records),
+            };
         }
     }
     let mut streams = readers.iter().map(|reader| reader.read_raw(0, len as u64, len));
@@ -588,10 +601,48 @@ fn repairs_anchored_records_that_each_replica_has_overwritten_in_one_span() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no replica has the whole span")]
-fn known_issue_repairs_a_span_in_which_each_replica_has_another_misplaced_record() {
+fn repairs_a_span_in_which_each_replica_has_another_misplaced_record() {
+    for numbers in [401..402, 401..415] {
+        let block = read_stream(&create_single_span(None, numbers).1.create_reader());
+        assert!(repairs_three_replicas(None, &block));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no two copies have the whole span")]
+fn known_issue_repairs_a_span_in_which_each_pair_of_replicas_lacks_a_record() {
     let block = read_stream(&create_single_span(None, [401]).1.create_reader());
-    assert!(repairs_three_replicas(None, &block), "known issue: no replica has the whole span");
+    let is_repaired = repairs_overwritten_bindings(None, &block, [&[20, 50], &[50, 80], &[20, 80]]);
+    assert!(is_repaired, "known issue: no two copies have the whole span");
+}
+
+#[test]
+fn merges_two_copies_unless_both_lack_one_record() {
+    let block = read_stream(&create_single_span(None, [401, 402]).1.create_reader());
+    let intact_stream = read_stream(&create_single_span(None, NUMBERS).1.create_reader());
+    let cases: [(&[u64], &[u64], bool); 4] = [
+        (&[20], &[22], true),
+        (&[22], &[20], true),
+        (&[10, 30], &[20, 40], true),
+        (&[20], &[21], false),
+    ];
+    for (local_indexes, peer_indexes, is_repairable) in cases {
+        let [local, peer] = [local_indexes, peer_indexes].map(|indexes| {
+            let (disk, archive) = create_single_span(None, NUMBERS);
+            for index in indexes {
+                write_stream(
+                    &disk,
+                    archive.get_segment_len(),
+                    index * block.len() as u64 / 2,
+                    &block,
+                );
+            }
+            archive.create_reader()
+        });
+        let expected = if is_repairable { intact_stream.clone() } else { read_stream(&local) };
+        assert_eq!(local.merge_copy(0, &read_stream(&peer)).is_ok(), is_repairable);
+        assert!(read_stream(&local) == expected);
+    }
 }
 
 #[test]
