@@ -9,6 +9,8 @@ use std::collections::BTreeSet;
 use leafsign_protocol::{Ballot, LogPosition, Mark, Term};
 use serde::{Deserialize, Serialize};
 
+use super::recorded_seals::RecordedSeals;
+
 /// Of marks, of ranges of failovers, and of other ranges. Forgetting one loses evidence, and never creates any.
 const MAX_ITEM_COUNT: usize = 64;
 /// After a restart of most replicas, the term rises by at least the milliseconds of an election timeout.
@@ -19,6 +21,7 @@ pub struct Lineage {
     ranges: BTreeSet<SkippedRange>,
     /// One committed batch of each leader. Its hash tells apart two histories that repeat a ballot.
     marks: BTreeSet<Mark>,
+    pub seals: RecordedSeals,
 }
 
 /// The positions after `previous` and before `ballot`, for which the stores hold no ceilings.
@@ -61,6 +64,7 @@ impl Lineage {
     pub fn merge(&mut self, other: &Self) {
         other.ranges.iter().for_each(|range| self.add_range(*range));
         other.marks.iter().for_each(|mark| self.add_mark(*mark));
+        self.seals.merge(&other.seals);
     }
 
     /// Returns the range by which a committed entry at `position` proves a rollback of the stores.

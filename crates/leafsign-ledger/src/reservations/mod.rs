@@ -27,6 +27,7 @@ mod placement;
 mod record;
 mod record_set;
 mod record_write;
+mod recorded_seals;
 mod retirement;
 mod store_id;
 #[cfg(test)]
@@ -52,5 +53,6 @@ pub use self::placement::{
 pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
+pub use self::recorded_seals::{RecordedSeal, RecordedSeals};
 pub use self::retirement::{Retirement, RetirementContext};
 pub use self::store_id::{compute_store_id, compute_store_ids};

@@ -53,7 +53,7 @@ pub struct Coverage {
 }
 
 /// A wall time up to which another history equals this one.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Branch {
     pub time_ms: u64,
     /// Whether the log shows where the histories parted. Otherwise `time_ms` is an epoch's start.

@@ -23,6 +23,8 @@ const WITNESS: NodeId = NodeId::Signer(1);
 /// The backups that `roll_back` takes before and after the snapshot.
 const SHARED_BACKUP: usize = 1;
 const LOST_BACKUP: usize = 2;
+/// The backup that `diverge_after_backup` takes.
+const UNSEALED_BACKUP: usize = 3;
 
 pub fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
     let (settings, mut result) = (Settings { signer_count: 2, ..create_settings() }, None);
@@ -160,22 +162,85 @@ fn distrusts_the_stores_after_a_seal_although_its_witness_is_gone() {
     assert_refused(reply, "--stores-lost");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the stores do not record the seal")]
-fn known_issue_distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
-    let reply = run_to_result(|world| {
-        roll_back(world, false, 15_000)?;
-        recover_nothing_lost(world)?;
-        take_backup(world)?;
-        world.run_for(20_000)?;
-        wait_for_seal(world)?;
-        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
-        let (slots, backup) = (world.list_slots(), LOST_BACKUP + 1);
-        world.inject_fault(Fault::RestoreBackup { slots, backup });
-        world.run_for(8000)?;
-        world.recover_restored(world.create_restore_request())
+/// Goes on from the snapshot, takes `UNSEALED_BACKUP`, and only then signs with `IDLE_KEY`.
+/// Returns the time of the snapshot, just before `WITNESS` returns.
+fn diverge_after_backup(world: &mut World) -> Outcome<u64> {
+    let snapshot_ms = roll_back(world, false, 25_000)?;
+    recover_nothing_lost(world)?;
+    take_backup(world)?;
+    sign(world, MAIN_KEY)?;
+    sign(world, IDLE_KEY)?;
+    world.run_for(snapshot_ms + LOST_HISTORY_MS + 24_500 - world.now_ms).map(|()| snapshot_ms)
+}
+
+fn replace_all_disks(world: &mut World, backup: usize) -> Outcome {
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+    world.run_for(8000)
+}
+
+/// Restores `UNSEALED_BACKUP` on empty disks, after `detect_rollback`.
+fn assert_stores_keep_the_seal(detect_rollback: Scenario) {
+    let (excess_ms, statuses) = run_to_result(|world| {
+        let snapshot_ms = diverge_after_backup(world)?;
+        detect_rollback(world)?;
+        replace_all_disks(world, UNSEALED_BACKUP)?;
+        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
+        assert_refused(world.recover_restored(request)?, "--stores-lost");
+        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        Ok((excess_ms, list_key_statuses(world)?))
     });
-    assert!(reply.is_err(), "known issue: the stores do not record the seal");
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
+    assert!(excess_ms >= 0, "the skip starts {} ms after the snapshot", -excess_ms);
+}
+
+#[test]
+fn distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
+    assert_stores_keep_the_seal(|world| wait_for_seal(world).map(drop));
+}
+
+#[test]
+fn second_restore_freezes_the_keys_of_a_seal_that_the_first_one_logged() {
+    assert_stores_keep_the_seal(|world| {
+        kill(world, list_replicas(world), 1000);
+        world.run_for(1100)?;
+        wait_for_seal(world)?;
+        world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
+        world.run_for(UNSEAL_NOTICE_MS)
+    });
+}
+
+#[test]
+fn trusts_the_stores_with_a_backup_from_after_the_recovery_from_a_seal() {
+    let statuses = run_to_result(|world| {
+        let snapshot_ms = diverge_after_backup(world)?;
+        wait_for_seal(world)?;
+        skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        sign(world, UNUSED_KEY)?;
+        take_backup(world)?;
+        replace_all_disks(world, UNSEALED_BACKUP + 1)?;
+        let request = RestoreRequest { stores: StoresAssertion::Intact, ..Default::default() };
+        world.recover_restored(request)?.expect("the backup has the skip by time");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        sign(world, UNUSED_KEY)?;
+        list_key_statuses(world)
+    });
+    assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
+}
+
+#[test]
+fn next_leader_logs_a_seal_that_only_the_records_hold() {
+    let seal_counts = run_to_result(|world| {
+        let get_count = |world: &World, name| world.get_counters().get(name).copied().unwrap_or(0);
+        diverge_after_backup(world)?;
+        assert!(world.run_until(10_000, |world| get_count(world, "recorded_seals") > 0)?);
+        world.inject_fault(Fault::EraseDisks(vec![WITNESS]));
+        kill(world, list_replicas(world), 100);
+        let earlier_count = get_count(world, "seals_with_suspect_keys");
+        world.run_for(10_000)?;
+        Ok([earlier_count, get_count(world, "seals_with_suspect_keys")])
+    });
+    assert_eq!(seal_counts, [0, 1]);
 }
 
 /// The clocks cannot show that the mark precedes the last kept entry, but its position does.

@@ -66,6 +66,7 @@ impl Leader {
 
     /// Advances the write of the record, and the operator's command on the stores.
     pub fn advance_reservations(&mut self, context: &mut Context<'_>) {
+        self.sealing.resume_recorded_seal(self.entry.get_state(), context);
         let summary = context.summary;
         // The epoch and the placement that a write names must be committed.
         let is_committed = summary.mark.is_some_and(|mark| mark.position.ballot() == self.ballot)

@@ -1,13 +1,17 @@
 //! Seals the ledger on evidence of a history that this one does not continue (R1).
 //!
 //! A deposed leader sees such evidence too. So the leader first commits a new entry, which shows
-//! that a quorum still followed it after the evidence arrived.
+//! that a quorum still followed it after the evidence arrived. It then writes a lost answer to the
+//! records, and only then logs the seal, since a sealed ledger elects no leader that could finish that write.
+
+use std::time::Duration;
 
 use super::Context;
 use super::entry::EntryBuilder;
 use crate::replica::messages::AnsweredMark;
 use crate::replica::seal_cause::{Loss, create_seal_decision, list_suspect_keys};
-use crate::state::{LedgerState, Seal};
+use crate::reservations::{RecordedSeal, RecordedSeals};
+use crate::state::{Decision, LedgerState, Seal};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Suspicion {
@@ -22,12 +26,16 @@ pub(super) struct Sealing {
     suspicion: Option<Suspicion>,
     /// The entry that checks the quorum, and the reads of the stores that began with it.
     checks: Option<(u64, u64)>,
+    /// What the records must hold. The write goes on for the slower stores after the seal is logged.
+    recorded_seals: Option<RecordedSeals>,
+    /// The seal, and the deadline at which it is logged even if no majority of the records holds it.
+    pending_decision: Option<(Decision, Duration)>,
 }
 
 impl Sealing {
     /// Returns whether the leader decides nothing more.
     pub fn is_active(&self, state: &LedgerState) -> bool {
-        self.suspicion.is_some() || state.header.seal.is_some()
+        self.suspicion.is_some() || self.pending_decision.is_some() || state.header.seal.is_some()
     }
 
     pub fn suspect_rollback(&mut self, state: &LedgerState, suspicion: Suspicion) {
@@ -44,8 +52,40 @@ impl Sealing {
         self.suspicion = self.suspicion.and(Some(suspicion));
     }
 
+    /// Takes over a seal that an earlier leader has written to a record, but has not logged.
+    pub fn resume_recorded_seal(&mut self, state: &LedgerState, context: &Context<'_>) {
+        for (_, record) in context.stores.list_valid_records() {
+            for recorded in record.lineage.seals.list_pending_seals(&state.header) {
+                if let seal @ Seal::MissingMark(mark) = recorded.seal {
+                    let answer = AnsweredMark { mark, wall_time_ms: recorded.answer_time_ms };
+                    self.suspect_rollback(
+                        state,
+                        Suspicion { seal, uncovered_answer: Some(answer) },
+                    );
+                }
+            }
+        }
+    }
+
     /// Returns whether the leader must append `entry` now.
     pub fn advance(&mut self, entry: &mut EntryBuilder, context: &mut Context<'_>) -> bool {
+        if self.check_suspicion(entry, context) {
+            return true;
+        }
+        let now = entry.get_now().monotonic;
+        let is_recorded = self.recorded_seals.as_ref().is_none_or(|seals| {
+            let set = context.stores.get_records().clone();
+            seals.advance_write(now, &entry.get_state().header, &set, context.stores.get_objects())
+        });
+        let due = self.pending_decision.take_if(|(_, deadline)| is_recorded || now >= *deadline);
+        let Some((decision, _)) = due else { return false };
+        entry.decide(decision);
+        true
+    }
+
+    /// Turns a confirmed `suspicion` into `pending_decision`. Returns whether the leader must append
+    /// `entry` to check its quorum.
+    fn check_suspicion(&mut self, entry: &EntryBuilder, context: &mut Context<'_>) -> bool {
         let Some(suspicion) = self.suspicion else { return false };
         let Some((index, read_sequence)) = self.checks else {
             self.checks = Some((
@@ -61,7 +101,7 @@ impl Sealing {
             return false;
         }
         let (state, margin_ms) = (entry.get_state(), context.config.timing.get_answer_margin_ms());
-        let mut suspect_keys = Vec::new();
+        let (mut suspect_keys, mut recorded_seals) = (Vec::new(), None::<RecordedSeals>);
         if let Some(AnsweredMark { mark, wall_time_ms }) = suspicion.uncovered_answer {
             // Only the applied state has the gaps before this leader's own entries.
             let timeline = &context.summary.timeline;
@@ -69,14 +109,25 @@ impl Sealing {
                 timeline.find_branch(&state.header, mark.position, wall_time_ms, margin_ms);
             let since_ms = branch.limit_to_answer(wall_time_ms).time_ms.saturating_sub(margin_ms);
             suspect_keys = list_suspect_keys(state, since_ms);
+            if state.header.has_heads() {
+                let recorded = RecordedSeal {
+                    seal: suspicion.seal,
+                    branch,
+                    answer_time_ms: wall_time_ms,
+                    last_entry_time_ms: state.header.clock.wall_time_ms,
+                };
+                recorded_seals.get_or_insert_default().add_seal(state, recorded, &suspect_keys);
+            }
         }
         tracing::error!(
             suspect_key_count = suspect_keys.len(),
             "seal the ledger: {}",
             Loss::from(suspicion.seal)
         );
-        *self = Self::default();
-        entry.decide(create_seal_decision(state, suspicion.seal, suspect_keys));
-        true
+        let decision = create_seal_decision(state, suspicion.seal, suspect_keys);
+        let deadline = entry.get_now().monotonic + context.config.timing.get_commit_timeout() / 2;
+        let pending_decision = Some((decision, deadline));
+        *self = Self { recorded_seals, pending_decision, ..Self::default() };
+        false
     }
 }

@@ -12,12 +12,13 @@ use super::receipt::TimeSkipError;
 use super::report::{ClusterReport, NodeReport};
 use crate::replica::messages::AnsweredMark;
 use crate::replica::seal_cause::{create_seal_decision, list_suspect_keys};
+use crate::reservations::{Lineage, RecordedSeal};
 use crate::state::{Branch, Decision, Seal};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Divergence {
-    /// Names the other history.
-    seal: Seal,
+    proof: RecordedSeal,
+    /// That of `proof`, after the operator's assertion.
     pub branch: Branch,
     /// Whether the history of the stores is one of the two, and the restore discards its log. Nothing
     /// then shows which keys it has used.
@@ -27,14 +28,43 @@ pub struct Divergence {
 /// Returns each divergence that a seal, a node or the records show, the earliest first.
 /// `diverged_at_ms` is the operator's assertion, which counts only where the log does not locate the branch.
 pub fn list_divergences(
-    ClusterReport { nodes, stores }: &ClusterReport,
+    report: &ClusterReport,
     kept: &KeptHistory,
     diverged_at_ms: Option<u64>,
 ) -> Result<Vec<Divergence>, TimeSkipError> {
+    let margin_ms = report.nodes.timing.get_answer_margin_ms();
+    let apply_assertion = |(proof, suspects_all_keys)| {
+        let RecordedSeal { mut branch, answer_time_ms, last_entry_time_ms, .. } = proof;
+        if let Some(time_ms) = diverged_at_ms.filter(|_| !branch.is_located) {
+            // Each history has logged an entry since the branch.
+            let other_time_ms =
+                if answer_time_ms > 0 { answer_time_ms + margin_ms } else { u64::MAX };
+            let max_time_ms = other_time_ms.min(last_entry_time_ms);
+            if time_ms > max_time_ms {
+                return Err(TimeSkipError::LateDivergence(time_ms - max_time_ms));
+            }
+            branch = Branch { time_ms: branch.time_ms.max(time_ms), is_located: true };
+        }
+        Ok(Divergence { proof, branch: branch.limit_to_answer(answer_time_ms), suspects_all_keys })
+    };
+    let seals = report.stores.merge_lineages().seals;
+    let recorded_proofs = seals.list_pending_seals(&kept.state.header).map(|it| (it, false));
+    let proofs = list_proofs(report, kept).into_iter().chain(recorded_proofs);
+    let mut divergences = proofs.map(apply_assertion).collect::<Result<Vec<_>, _>>()?;
+    divergences.sort_by_key(|divergence| divergence.branch.time_ms);
+    Ok(divergences)
+}
+
+/// Returns the proofs that follow from comparing `kept` with the nodes and the stores, each with its
+/// [`Divergence::suspects_all_keys`].
+fn list_proofs(
+    ClusterReport { nodes, stores }: &ClusterReport,
+    kept: &KeptHistory,
+) -> Vec<(RecordedSeal, bool)> {
     let (header, timeline) = (&kept.state.header, &kept.state.extension_4.timeline);
     let Some(last) = kept.get_last_mark().map(|mark| mark.position).filter(|_| header.has_heads())
     else {
-        return Ok(Vec::new());
+        return Vec::new();
     };
     let (margin_ms, lineage) = (nodes.timing.get_answer_margin_ms(), stores.merge_lineages());
     let sealing_mark = match kept.get_seal() {
@@ -55,10 +85,16 @@ pub fn list_divergences(
     let mut proofs = Vec::from_iter(list_uncovered_marks(nodes, kept).filter(is_proof));
     let untimed_mark = sealing_mark.filter(|mark| proofs.iter().all(|proof| proof.mark != *mark));
     proofs.extend(untimed_mark.map(|mark| AnsweredMark { mark, wall_time_ms: 0 }));
+    let last_entry_time_ms = header.clock.wall_time_ms;
+    let create_proof = |seal, branch, answer_time_ms| RecordedSeal {
+        seal,
+        branch,
+        answer_time_ms,
+        last_entry_time_ms,
+    };
     let node_proofs = proofs.into_iter().map(|AnsweredMark { mark, wall_time_ms }| {
         let branch = timeline.find_branch(header, mark.position, wall_time_ms, margin_ms);
-        let suspects_all_keys = is_skipped(mark.position);
-        (Divergence { seal: Seal::MissingMark(mark), branch, suspects_all_keys }, wall_time_ms)
+        (create_proof(Seal::MissingMark(mark), branch, wall_time_ms), is_skipped(mark.position))
     });
     // The stores' history went on from a rollback, which left no gap in this one.
     let skipping_range =
@@ -69,25 +105,9 @@ pub fn list_divergences(
     ];
     let store_proofs = (store_proofs.into_iter().flatten()).map(|(seal, epoch)| {
         let branch = timeline.find_epoch_start(header, epoch);
-        (Divergence { seal, branch, suspects_all_keys: true }, 0)
+        (create_proof(seal, branch, 0), true)
     });
-    let apply_assertion = |(divergence, wall_time_ms): (Divergence, u64)| {
-        let mut branch = divergence.branch;
-        if let Some(time_ms) = diverged_at_ms.filter(|_| !branch.is_located) {
-            // Each history has logged an entry since the branch.
-            let answer_time_ms = if wall_time_ms > 0 { wall_time_ms + margin_ms } else { u64::MAX };
-            let max_time_ms = answer_time_ms.min(header.clock.wall_time_ms);
-            if time_ms > max_time_ms {
-                return Err(TimeSkipError::LateDivergence(time_ms - max_time_ms));
-            }
-            branch = Branch { time_ms: branch.time_ms.max(time_ms), is_located: true };
-        }
-        Ok(Divergence { branch: branch.limit_to_answer(wall_time_ms), ..divergence })
-    };
-    let divergences = node_proofs.chain(store_proofs).map(apply_assertion);
-    let mut divergences = divergences.collect::<Result<Vec<_>, _>>()?;
-    divergences.sort_by_key(|divergence| divergence.branch.time_ms);
-    Ok(divergences)
+    node_proofs.chain(store_proofs).collect()
 }
 
 /// Returns the wall time from which a lost history can have leased leaves.
@@ -97,14 +117,15 @@ pub fn compute_skip_start_ms(
     divergence: Option<Divergence>,
 ) -> u64 {
     let (header, margin_ms) = (&kept.state.header, nodes.timing.get_answer_margin_ms());
+    let branch_time_ms = divergence.map_or(u64::MAX, |divergence| divergence.branch.time_ms);
     if !header.has_heads() {
         // A history of an earlier epoch branched off before the cold start that read the stores.
-        return match header.seal {
+        return branch_time_ms.min(match header.seal {
             Some(Seal::MissingMark(mark)) if mark.epoch() < header.epoch => {
                 header.accepted.wall_time_ms.min(header.covered_until_ms.saturating_sub(margin_ms))
             }
             _ => header.accepted.wall_time_ms,
-        };
+        });
     }
     // Soon after a gap, the clocks cannot show whether a mark is from within it or from after the log.
     let marks = list_uncovered_marks(nodes, kept).filter(|answered| answered.wall_time_ms > 0);
@@ -112,21 +133,20 @@ pub fn compute_skip_start_ms(
         let timeline = &kept.state.extension_4.timeline;
         timeline.find_gap_start_ms(mark.position, wall_time_ms.saturating_sub(margin_ms))
     });
-    let branch_time_ms = divergence.map(|divergence| divergence.branch.time_ms);
-    gap_starts.chain(branch_time_ms).fold(header.clock.wall_time_ms, u64::min)
+    gap_starts.fold(header.clock.wall_time_ms.min(branch_time_ms), u64::min)
 }
 
 /// Returns the seal that the restore must log before its epoch, because the kept entries have not
 /// frozen every suspect key.
 pub fn create_missing_seal(
-    nodes: &NodeReport,
+    ClusterReport { nodes, stores }: &ClusterReport,
     kept: &KeptHistory,
     divergences: &[Divergence],
 ) -> Option<Decision> {
     let state = &kept.state;
     // From cluster version 4, a leader has frozen the keys for the mark of its seal.
     let handled_seal = kept.get_seal().filter(|_| state.header.has_version_4());
-    let divergence = divergences.iter().find(|divergence| Some(divergence.seal) != handled_seal);
+    let divergence = divergences.iter().find(|it| Some(it.proof.seal) != handled_seal);
     let (dropped_seal, suspect_keys) = kept.dropped_seal.clone().unzip();
     let mut suspect_keys = BTreeSet::from_iter(suspect_keys.unwrap_or_default());
     if let Some(Divergence { branch, .. }) = divergence {
@@ -136,13 +156,34 @@ pub fn create_missing_seal(
     if divergences.iter().any(|divergence| divergence.suspects_all_keys) {
         suspect_keys.extend(state.list_keys().map(|(key_index, _)| key_index));
     }
+    suspect_keys.extend(stores.merge_lineages().seals.list_pending_keys(state));
     suspect_keys.retain(|key_index| {
         let key = state.get_key(*key_index);
         !(key.is_frozen && key.is_reuse_suspected)
     });
-    let seal = dropped_seal.or(divergences.first().map(|divergence| divergence.seal))?;
+    let seal = dropped_seal.or(divergences.first().map(|divergence| divergence.proof.seal))?;
     (state.header.seal.is_none() || !suspect_keys.is_empty())
         .then(|| create_seal_decision(state, seal, Vec::from_iter(suspect_keys)))
+}
+
+/// Returns the lineage for the records of a cold start. It has the earliest `divergence`, with the
+/// keys that `kept` or `missing_seal` freezes, since no leader may have written those to these stores.
+pub fn create_lineage(
+    report: &ClusterReport,
+    KeptHistory { state, .. }: &KeptHistory,
+    divergence: Option<Divergence>,
+    missing_seal: Option<&Decision>,
+) -> Lineage {
+    let mut lineage = report.stores.merge_lineages();
+    if let Some(Divergence { proof, .. }) = divergence {
+        let frozen_keys = state.list_keys().filter(|(_, it)| it.is_frozen && it.is_reuse_suspected);
+        let mut key_indexes = Vec::from_iter(frozen_keys.map(|(key_index, _)| key_index));
+        if let Some(Decision::Seal { suspect_keys, .. }) = missing_seal {
+            key_indexes.extend(suspect_keys);
+        }
+        lineage.seals.add_seal(state, proof, &key_indexes);
+    }
+    lineage
 }
 
 fn list_uncovered_marks(

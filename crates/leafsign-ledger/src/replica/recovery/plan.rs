@@ -9,7 +9,9 @@ use leafsign_protocol::operator::{
 };
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
-use super::divergence::{compute_skip_start_ms, create_missing_seal, list_divergences};
+use super::divergence::{
+    compute_skip_start_ms, create_lineage, create_missing_seal, list_divergences,
+};
 use super::kept_history::KeptHistory;
 use super::missing_keys::{
     create_freeze, format_missing_keys, list_missing_keys, list_seed_sharing_keys,
@@ -321,7 +323,9 @@ pub fn plan_recovery(
         (None, Some(placement)) => epoch.number.max(placement.generation + 1),
         (None, None) => 0,
     };
-    let mut decisions = Vec::from_iter(create_missing_seal(nodes, kept, &divergences));
+    let missing_seal = create_missing_seal(report, kept, &divergences);
+    let lineage = create_lineage(report, kept, divergence, missing_seal.as_ref());
+    let mut decisions = Vec::from_iter(missing_seal);
     decisions.push(Decision::StartEpoch(Box::new(start)));
     if let Recovery::Restore { request, certificate, .. } = recovery
         && let Some(token_hash) = request.new_admin_token_hash
@@ -366,7 +370,7 @@ pub fn plan_recovery(
         lost_epoch: is_time_skip.then_some(epoch).or(header.stores_lost_epoch),
         generation,
         head_urls: layout.head_urls,
-        lineage: stores.merge_lineages(),
+        lineage,
         resumed_epoch: (restore.is_none() && !is_bootstrap).then_some(header.epoch),
         ..record
     };

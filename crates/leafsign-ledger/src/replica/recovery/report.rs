@@ -160,6 +160,10 @@ impl StoresReport {
     pub fn merge_lineages(&self) -> Lineage {
         let mut lineage = Lineage::default();
         self.records.iter().for_each(|record| lineage.merge(&record.lineage));
+        // A seal is a fact about the keys, so it also counts in stores that are no longer used.
+        for record in self.moved_records.iter().chain(&self.old_records) {
+            lineage.seals.merge(&record.lineage.seals);
+        }
         lineage
     }
 

@@ -273,6 +273,12 @@ impl Checker {
         if self.stores.records.get(&store_index).is_none_or(|it| it.lineage != record.lineage) {
             self.check_lineage(&record.lineage)?;
         }
+        if record.lineage.seals != Default::default() {
+            self.count_event("recorded_seals");
+            ensure(self.causes.may_fork, Property::Progress, || {
+                format!("a record has a seal without a cause: {:?}", record.lineage.seals)
+            })?;
+        }
         let set = (record.generation, record.store_ids.clone());
         // A forced move retires a record under the next generation, which its set never had.
         if record.successor_urls.is_none() || self.stores.written_records.contains_key(&set) {
