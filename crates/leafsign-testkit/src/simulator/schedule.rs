@@ -294,6 +294,7 @@ impl Schedule {
         let degradation = StoreDegradation {
             delay_ms: choose(&mut self.rng, &[0, 0, 100, 1500]),
             refuses_writes: self.rng.bool(),
+            refuses_record_writes: false,
             lost_reply_percent: choose(&mut self.rng, &[0, 0, 30, 100]),
             until_ms: world.now_ms + self.rng.u64(..12_000),
         };

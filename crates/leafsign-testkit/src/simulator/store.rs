@@ -39,6 +39,8 @@ pub struct Store {
 pub struct StoreDegradation {
     pub delay_ms: u64,
     pub refuses_writes: bool,
+    /// Like `refuses_writes`, but heads can still be written.
+    pub refuses_record_writes: bool,
     /// The percentage of operations that take effect, and then report an error.
     pub lost_reply_percent: u8,
     pub until_ms: u64,
@@ -61,9 +63,12 @@ impl Store {
     ) -> Result<StoreResult, String> {
         let object = self.objects.get(&name).cloned();
         let version = object.as_deref().map(compute_content_etag);
+        let degradation = self.get_degradation(now_ms);
+        let refuses_write = degradation.refuses_writes
+            || (degradation.refuses_record_writes && name == ObjectName::Record);
         Ok(match operation {
             StoreOperation::Read => StoreResult::Read(object.zip(version)),
-            StoreOperation::Write { .. } if self.get_degradation(now_ms).refuses_writes => {
+            StoreOperation::Write { .. } if refuses_write => {
                 return Err("the store refuses writes".into());
             }
             StoreOperation::Write { bytes, expected_version } if expected_version == version => {

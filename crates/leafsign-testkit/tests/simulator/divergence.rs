@@ -5,7 +5,9 @@
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
-use leafsign_testkit::simulator::{Cut, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario};
+use leafsign_testkit::simulator::{
+    Cut, Fault, MAIN_KEY, NodeId, Settings, StoreDegradation, World, run_scenario,
+};
 
 use crate::script::*;
 
@@ -197,6 +199,21 @@ fn assert_stores_keep_the_seal(detect_rollback: Scenario) {
 #[test]
 fn distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
     assert_stores_keep_the_seal(|world| wait_for_seal(world).map(drop));
+}
+
+#[test]
+fn seals_while_the_records_refuse_writes_and_records_the_seal_afterwards() {
+    assert_stores_keep_the_seal(|world| {
+        let until_ms = world.now_ms + 15_000;
+        let degradation =
+            StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
+        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+        world.run_for(14_000)?;
+        let counts =
+            ["seals_with_suspect_keys", "recorded_seals"].map(|it| world.get_counters().get(it));
+        assert_eq!(counts, [Some(&1), None]);
+        world.run_for(10_000)
+    });
 }
 
 #[test]

@@ -60,6 +60,7 @@ fn generate_fault(world: &World, node: NodeId, rng: &mut Rng) -> Fault {
             let degradation = StoreDegradation {
                 delay_ms: [0, 400, 3000][rng.usize(..3)],
                 refuses_writes: rng.bool(),
+                refuses_record_writes: false,
                 lost_reply_percent: [0, 50, 100][rng.usize(..3)],
                 until_ms: world.now_ms + duration_ms,
             };
