@@ -80,6 +80,7 @@ impl Replica {
 
     /// Compares the records with this history, and lets the leader write them if they show no other.
     pub(super) fn check_records(&mut self, actions: &mut Vec<Action>) {
+        self.stores.advance_seal_write(self.now.monotonic);
         let has_heads = self.summary.header.has_heads();
         if !self.is_replicating() || (has_heads && !self.raft.is_leader()) {
             return;

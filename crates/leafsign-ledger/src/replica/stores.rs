@@ -14,8 +14,9 @@ use crate::consensus::Members;
 use crate::reservations::{
     Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
     MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState,
-    StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
+    RecordedSeals, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
+use crate::state::Header;
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, NODE_TIMEOUT, STATUS_INTERVAL};
 
 #[derive(Clone, Debug)]
@@ -39,6 +40,8 @@ pub struct Stores {
     head: HeadWriter,
     head_store_id: u64,
     proxy: HeadProxy,
+    /// Until a majority of the records holds them, with the header of the sealed history.
+    unrecorded_seals: Option<(RecordedSeals, Header)>,
 }
 
 impl Stores {
@@ -61,6 +64,7 @@ impl Stores {
             mover: HeadMover::new(address.clone(), &objects),
             head: HeadWriter::new(address, quiet_period, &objects),
             proxy: HeadProxy::default(),
+            unrecorded_seals: None,
             objects,
             configured,
         }
@@ -94,6 +98,7 @@ impl Stores {
     /// The cold start of a new epoch has written the head and the records.
     pub fn set_log_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.log_epoch, epoch) != epoch {
+            self.unrecorded_seals = None;
             self.head.request_read(&self.objects);
             self.request_record_reads();
         }
@@ -253,6 +258,19 @@ impl Stores {
     /// Reads the records again that have been idle for a short time.
     pub fn poll_records(&mut self, now: Duration) {
         self.records.refresh_records(now, &mut self.objects, 0, STATUS_INTERVAL / 4);
+    }
+
+    /// Starts a write that outlasts the leader, which stops once its seal is applied.
+    pub fn start_seal_write(&mut self, seals: RecordedSeals, header: Header) {
+        self.unrecorded_seals = Some((seals, header));
+    }
+
+    /// Returns whether no write of [`Self::start_seal_write`] is in progress.
+    pub fn advance_seal_write(&mut self, now: Duration) -> bool {
+        let Self { unrecorded_seals, records, objects, .. } = self;
+        unrecorded_seals
+            .take_if(|(seals, header)| seals.advance_write(now, header, records, objects));
+        unrecorded_seals.is_none()
     }
 
     pub fn has_read_records(&self, sequence: u64) -> bool {

@@ -26,8 +26,6 @@ pub(super) struct Sealing {
     suspicion: Option<Suspicion>,
     /// The entry that checks the quorum, and the reads of the stores that began with it.
     checks: Option<(u64, u64)>,
-    /// What the records must hold. The write goes on for the slower stores after the seal is logged.
-    recorded_seals: Option<RecordedSeals>,
     /// The seal, and the deadline at which it is logged even if no majority of the records holds it.
     pending_decision: Option<(Decision, Duration)>,
 }
@@ -73,10 +71,7 @@ impl Sealing {
             return true;
         }
         let now = entry.get_now().monotonic;
-        let is_recorded = self.recorded_seals.as_ref().is_none_or(|seals| {
-            let set = context.stores.get_records().clone();
-            seals.advance_write(now, &entry.get_state().header, &set, context.stores.get_objects())
-        });
+        let is_recorded = context.stores.advance_seal_write(now);
         let due = self.pending_decision.take_if(|(_, deadline)| is_recorded || now >= *deadline);
         let Some((decision, _)) = due else { return false };
         entry.decide(decision);
@@ -101,7 +96,7 @@ impl Sealing {
             return false;
         }
         let (state, margin_ms) = (entry.get_state(), context.config.timing.get_answer_margin_ms());
-        let (mut suspect_keys, mut recorded_seals) = (Vec::new(), None::<RecordedSeals>);
+        let mut suspect_keys = Vec::new();
         if let Some(AnsweredMark { mark, wall_time_ms }) = suspicion.uncovered_answer {
             // Only the applied state has the gaps before this leader's own entries.
             let timeline = &context.summary.timeline;
@@ -116,7 +111,9 @@ impl Sealing {
                     answer_time_ms: wall_time_ms,
                     last_entry_time_ms: state.header.clock.wall_time_ms,
                 };
-                recorded_seals.get_or_insert_default().add_seal(state, recorded, &suspect_keys);
+                let mut seals = RecordedSeals::default();
+                seals.add_seal(state, recorded, &suspect_keys);
+                context.stores.start_seal_write(seals, state.header);
             }
         }
         tracing::error!(
@@ -126,8 +123,7 @@ impl Sealing {
         );
         let decision = create_seal_decision(state, suspicion.seal, suspect_keys);
         let deadline = entry.get_now().monotonic + context.config.timing.get_commit_timeout() / 2;
-        let pending_decision = Some((decision, deadline));
-        *self = Self { recorded_seals, pending_decision, ..Self::default() };
+        *self = Self { pending_decision: Some((decision, deadline)), ..Self::default() };
         false
     }
 }
