@@ -91,8 +91,21 @@ The lost mark's time was within the clocks' margin of the skip's start, so it co
 Unless a restore starts at a proven branch, its times now cover only positions after its last kept entry (`seals_after_a_skip_by_time_that_started_just_after_the_lost_history`).
 A clone's mark at a later position and time looks like that of a descendant whose stores were lost, so it still counts as covered.
 
-The same test lost every disk after a seal, while the node with the mark was down. The stores do not record a seal, so a plain restore trusted them.
-That is open, and no fix was attempted yet: the sealed leader would have to write the mark to the records (`known_issue_distrusts_the_stores_after_a_seal_although_every_disk_is_gone`).
+## A seal that no disk holds
+
+The same test lost every disk after a seal, while the node with the mark was down. Only the log held the seal, so a plain restore trusted the stores, and reused 200 of 200 leaves.
+
+- The leader now adds the seal, its branch and its suspect keys to the lineage. It logs the seal once a majority of the records holds that, or after 2.5 election timeouts; its process then keeps trying.
+- A leader that finds such a seal in a record logs it.
+- A restore takes it as proof, unless its data has a later skip by time. A restore also records the proof that it finds itself.
+
+Nothing clears a recorded seal, since a second restore of the same backup would then unfreeze the suspect keys. Each seal adds about 90 bytes to the record, and each suspect key about 18.
+Release 0.3.0 ignores the field. No model has seals; `restore::timeline` checks the branch that is recorded.
+
+`distrusts_the_stores_after_a_seal_although_every_disk_is_gone`, `next_leader_logs_a_seal_that_only_the_records_hold`, `second_restore_freezes_the_keys_of_a_seal_that_the_first_one_logged`
+and `seals_while_the_records_refuse_writes_and_records_the_seal_afterwards` each fail without their part of the fix.
+
+If no record, disk or node keeps the proof, a restore has the same inputs as after a history without a rollback, so it cannot refuse.
 
 ## Cost
 
