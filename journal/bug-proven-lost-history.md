@@ -106,6 +106,7 @@ Release 0.3.0 ignores the field. No model has seals; `restore::timeline` checks 
 and `seals_while_the_records_refuse_writes_and_records_the_seal_afterwards` each fail without their part of the fix.
 
 If no record, disk or node keeps the proof, a restore has the same inputs as after a history without a rollback, so it cannot refuse.
+If only the records refuse writes, the heads could carry the seal; that was not attempted (`known_issue_keeps_a_seal_that_the_records_refused`).
 
 ## Cost
 

@@ -201,14 +201,31 @@ fn distrusts_the_stores_after_a_seal_although_every_disk_is_gone() {
     assert_stores_keep_the_seal(|world| wait_for_seal(world).map(drop));
 }
 
+/// Returns 1 s before the records accept writes again.
+fn seal_without_record_writes(world: &mut World) -> Outcome {
+    let until_ms = world.now_ms + 15_000;
+    let degradation =
+        StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
+    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+    world.run_for(14_000)
+}
+
+#[test]
+#[should_panic(expected = "known issue: no store has the seal")]
+fn known_issue_keeps_a_seal_that_the_records_refused() {
+    let reply = run_to_result(|world| {
+        diverge_after_backup(world)?;
+        seal_without_record_writes(world)?;
+        replace_all_disks(world, UNSEALED_BACKUP)?;
+        world.recover_restored(world.create_restore_request())
+    });
+    assert!(reply.is_err(), "known issue: no store has the seal");
+}
+
 #[test]
 fn seals_while_the_records_refuse_writes_and_records_the_seal_afterwards() {
     assert_stores_keep_the_seal(|world| {
-        let until_ms = world.now_ms + 15_000;
-        let degradation =
-            StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
-        world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
-        world.run_for(14_000)?;
+        seal_without_record_writes(world)?;
         let counts =
             ["seals_with_suspect_keys", "recorded_seals"].map(|it| world.get_counters().get(it));
         assert_eq!(counts, [Some(&1), None]);
