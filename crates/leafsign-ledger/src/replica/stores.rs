@@ -14,9 +14,8 @@ use crate::consensus::Members;
 use crate::reservations::{
     Content, Head, HeadEvent, HeadMover, HeadProxy, HeadSearch, HeadState, HeadUpdate, HeadWriter,
     MoveContext, Object, ObjectAddress, ObjectName, Objects, Record, RecordSet, RecordState,
-    RecordedSeals, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
+    SealWrite, StoreLayout, StorePlacement, StoredHead, compute_store_id, resolve_url,
 };
-use crate::state::Header;
 use crate::timing::{HEAD_READ_INTERVAL, IDLE_ENTRY_INTERVAL, NODE_TIMEOUT, STATUS_INTERVAL};
 
 #[derive(Clone, Debug)]
@@ -40,8 +39,8 @@ pub struct Stores {
     head: HeadWriter,
     head_store_id: u64,
     proxy: HeadProxy,
-    /// Until a majority of the records holds them, with the header of the sealed history.
-    unrecorded_seals: Option<(RecordedSeals, Header)>,
+    /// Until a majority of the records holds it.
+    seal_write: Option<SealWrite>,
 }
 
 impl Stores {
@@ -64,7 +63,7 @@ impl Stores {
             mover: HeadMover::new(address.clone(), &objects),
             head: HeadWriter::new(address, quiet_period, &objects),
             proxy: HeadProxy::default(),
-            unrecorded_seals: None,
+            seal_write: None,
             objects,
             configured,
         }
@@ -98,7 +97,7 @@ impl Stores {
     /// The cold start of a new epoch has written the head and the records.
     pub fn set_log_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.log_epoch, epoch) != epoch {
-            self.unrecorded_seals = None;
+            self.seal_write = None;
             self.head.request_read(&self.objects);
             self.request_record_reads();
         }
@@ -261,16 +260,15 @@ impl Stores {
     }
 
     /// Starts a write that outlasts the leader, which stops once its seal is applied.
-    pub fn start_seal_write(&mut self, seals: RecordedSeals, header: Header) {
-        self.unrecorded_seals = Some((seals, header));
+    pub fn start_seal_write(&mut self, write: SealWrite) {
+        self.seal_write = Some(write);
     }
 
     /// Returns whether no write of [`Self::start_seal_write`] is in progress.
     pub fn advance_seal_write(&mut self, now: Duration) -> bool {
-        let Self { unrecorded_seals, records, objects, .. } = self;
-        unrecorded_seals
-            .take_if(|(seals, header)| seals.advance_write(now, header, records, objects));
-        unrecorded_seals.is_none()
+        let Self { seal_write, records, objects, .. } = self;
+        seal_write.take_if(|write| write.advance_write(now, records, objects));
+        seal_write.is_none()
     }
 
     pub fn has_read_records(&self, sequence: u64) -> bool {

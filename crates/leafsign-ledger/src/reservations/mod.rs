@@ -29,6 +29,7 @@ mod record_set;
 mod record_write;
 mod recorded_seals;
 mod retirement;
+mod seal_write;
 mod store_id;
 #[cfg(test)]
 mod tests;
@@ -53,6 +54,7 @@ pub use self::placement::{
 pub use self::record::{Record, RecordedKey, RecordedMark, RecordedTerm};
 pub use self::record_set::{RecordSet, RecordState};
 pub use self::record_write::{CreationRule, RecordWrite};
-pub use self::recorded_seals::{RecordedSeal, RecordedSeals};
+pub use self::recorded_seals::{Branch, RecordedSeal, RecordedSeals, Seal};
 pub use self::retirement::{Retirement, RetirementContext};
+pub use self::seal_write::SealWrite;
 pub use self::store_id::{compute_store_id, compute_store_ids};

@@ -1,19 +1,42 @@
 //! The seals that prove a rollback of the stores, which the records keep beyond the loss of every disk (R1).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use leafsign_protocol::Epoch;
+use leafsign_protocol::{Ballot, Epoch, Mark};
 use serde::{Deserialize, Serialize};
 
 use super::ceiling_id::CeilingId;
-use super::objects::{Content, Objects};
-use super::record::Record;
-use super::record_set::RecordSet;
-use crate::state::{Branch, Header, KeyIndex, LedgerState, Seal};
 
-/// Nothing is removed, since a backup from before a seal can be restored at any time. A seal is
-/// *pending* for a history until that history has a later skip by time.
+/// Evidence of a history that this one does not continue.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum Seal {
+    /// A store or a node holds this committed mark.
+    MissingMark(Mark),
+    /// A store is claimed by this later epoch.
+    HigherOwner(Epoch),
+    /// A store names this later leader, although a quorum still follows the earlier one.
+    HigherBallot(Ballot),
+}
+
+/// A wall time up to which another history equals this one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Branch {
+    pub time_ms: u64,
+    /// Whether the log shows where the histories parted. Otherwise `time_ms` is an epoch's start.
+    pub is_located: bool,
+}
+
+impl Branch {
+    /// The other history had branched off by `answer_time_ms`, unless that is 0.
+    pub fn limit_to_answer(self, answer_time_ms: u64) -> Self {
+        match answer_time_ms {
+            0 => self,
+            _ => Self { time_ms: self.time_ms.min(answer_time_ms), ..self },
+        }
+    }
+}
+
+/// Nothing is removed, since a backup from before a seal can be restored at any time.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct RecordedSeals {
     /// For each sealed epoch, the seal with the earliest branch.
@@ -34,10 +57,13 @@ pub struct RecordedSeal {
 }
 
 impl RecordedSeals {
-    /// Adds a `seal` of the epoch of `state`.
-    pub fn add_seal(&mut self, state: &LedgerState, seal: RecordedSeal, suspect_keys: &[KeyIndex]) {
-        let epoch = state.header.epoch;
-        let suspect_keys = suspect_keys.iter().map(|it| (compute_key_id(state, *it), epoch));
+    pub fn add_seal(
+        &mut self,
+        epoch: Epoch,
+        seal: RecordedSeal,
+        suspect_ids: impl Iterator<Item = CeilingId>,
+    ) {
+        let suspect_keys = suspect_ids.map(|id| (id, epoch));
         self.merge(&Self { seals: [(epoch, seal)].into(), suspect_keys: suspect_keys.collect() });
     }
 
@@ -54,52 +80,11 @@ impl RecordedSeals {
         }
     }
 
-    pub fn list_pending_seals(&self, header: &Header) -> impl Iterator<Item = RecordedSeal> {
-        self.seals.iter().filter(|(epoch, _)| is_pending(header, **epoch)).map(|(_, seal)| *seal)
+    pub fn list_seals_since(&self, min_epoch: Epoch) -> impl Iterator<Item = RecordedSeal> {
+        self.seals.range(min_epoch..).map(|(_, seal)| *seal)
     }
 
-    /// Returns the keys of `state` that a pending seal has frozen.
-    pub fn list_pending_keys(&self, state: &LedgerState) -> impl Iterator<Item = KeyIndex> {
-        state.list_keys().map(|(key_index, _)| key_index).filter(|key_index| {
-            let epoch = self.suspect_keys.get(&compute_key_id(state, *key_index));
-            epoch.is_some_and(|epoch| is_pending(&state.header, *epoch))
-        })
+    pub fn is_suspect_since(&self, id: CeilingId, min_epoch: Epoch) -> bool {
+        self.suspect_keys.get(&id) >= Some(&min_epoch)
     }
-
-    /// Adds these seals to each record in `set` that the epoch of `header` may write, and returns
-    /// whether a majority holds them. Nothing else changes, so this is valid in every step of a move.
-    pub fn advance_write(
-        &self,
-        now: Duration,
-        header: &Header,
-        set: &RecordSet,
-        objects: &mut Objects,
-    ) -> bool {
-        let mut holding_count = 0;
-        for (store_id, address) in set.list_stores() {
-            let object = objects.refresh_object(now, address, 0, Duration::MAX);
-            let Some(Content::Record(stored)) = object.get_content() else { continue };
-            let is_own = Some(stored.origin) == header.origin && stored.store_id == store_id;
-            if !is_own || stored.owner > header.epoch || stored.is_format_1 {
-                continue;
-            }
-            let mut lineage = stored.lineage.clone();
-            lineage.seals.merge(self);
-            if lineage == stored.lineage {
-                holding_count += 1;
-            } else if object.can_write(now) {
-                let record = Record { lineage, ..Record::clone(stored) };
-                objects.write_record(now, address, record);
-            }
-        }
-        set.is_majority(holding_count)
-    }
-}
-
-fn is_pending(header: &Header, sealed_epoch: Epoch) -> bool {
-    header.origin.max(header.stores_lost_epoch) <= Some(sealed_epoch)
-}
-
-fn compute_key_id(state: &LedgerState, key_index: KeyIndex) -> CeilingId {
-    CeilingId::from_public_key(&state.get_key(key_index).identity.public_key)
 }

@@ -11,13 +11,14 @@ use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::login::LoginRule;
 use leafsign_protocol::operator::{Receipt, RevokedCertificates};
 use leafsign_protocol::{
-    Attributes, Ballot, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark,
-    MessageDigest, Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
+    Attributes, DeviceProfile, Epoch, FencingToken, KeyId, LogPosition, Mark, MessageDigest,
+    Refusal, SessionId, Slot, TeamId, TokenHash, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use super::slice::TreeSlice;
 use crate::ReplicaError;
+pub use crate::reservations::Seal;
 use crate::reservations::StorePlacement;
 
 /// The payload of an entry: the leader's clocks, and what it decided since its previous entry.
@@ -340,17 +341,6 @@ pub struct AcceptedMark {
     pub position: LogPosition,
     pub wall_time_ms: u64,
     pub archive_len: u64,
-}
-
-/// Evidence of a history that this one does not continue.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub enum Seal {
-    /// A store or a node holds this committed mark.
-    MissingMark(Mark),
-    /// A store is claimed by this later epoch.
-    HigherOwner(Epoch),
-    /// A store names this later leader, although a quorum still follows the earlier one.
-    HigherBallot(Ballot),
 }
 
 /// SHA-256 of the encoded state after the entry at `mark`.

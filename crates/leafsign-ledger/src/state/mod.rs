@@ -18,6 +18,7 @@ mod leaves;
 pub mod limits;
 mod operations;
 mod operator_login;
+mod pending_seals;
 mod ranges;
 mod rate;
 mod records;

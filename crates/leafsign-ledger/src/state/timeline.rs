@@ -7,6 +7,7 @@ use leafsign_protocol::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::Header;
+pub use crate::reservations::Branch;
 
 /// An idle leader logs more often, so a longer interval between two batches is an outage or a rollback.
 const MIN_GAP_MS: u64 = 5500;
@@ -50,24 +51,6 @@ pub struct Coverage {
     /// The last kept entry, if `answer_times_ms` covers only its descendants. A mark that does not
     /// follow it is from an earlier branch, whatever its time.
     pub ancestor: Option<LogPosition>,
-}
-
-/// A wall time up to which another history equals this one.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct Branch {
-    pub time_ms: u64,
-    /// Whether the log shows where the histories parted. Otherwise `time_ms` is an epoch's start.
-    pub is_located: bool,
-}
-
-impl Branch {
-    /// The other history had branched off by `answer_time_ms`, unless that is 0.
-    pub fn limit_to_answer(self, answer_time_ms: u64) -> Self {
-        match answer_time_ms {
-            0 => self,
-            _ => Self { time_ms: self.time_ms.min(answer_time_ms), ..self },
-        }
-    }
 }
 
 /// In its methods, `position` is that of a committed mark which this history lacks, and

@@ -10,7 +10,7 @@ use super::Context;
 use super::entry::EntryBuilder;
 use crate::replica::messages::AnsweredMark;
 use crate::replica::seal_cause::{Loss, create_seal_decision, list_suspect_keys};
-use crate::reservations::{RecordedSeal, RecordedSeals};
+use crate::reservations::{RecordedSeal, SealWrite};
 use crate::state::{Decision, LedgerState, Seal};
 
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +53,7 @@ impl Sealing {
     /// Takes over a seal that an earlier leader has written to a record, but has not logged.
     pub fn resume_recorded_seal(&mut self, state: &LedgerState, context: &Context<'_>) {
         for (_, record) in context.stores.list_valid_records() {
-            for recorded in record.lineage.seals.list_pending_seals(&state.header) {
+            for recorded in state.list_pending_seals(&record.lineage.seals) {
                 if let seal @ Seal::MissingMark(mark) = recorded.seal {
                     let answer = AnsweredMark { mark, wall_time_ms: recorded.answer_time_ms };
                     self.suspect_rollback(
@@ -111,9 +111,11 @@ impl Sealing {
                     answer_time_ms: wall_time_ms,
                     last_entry_time_ms: state.header.clock.wall_time_ms,
                 };
-                let mut seals = RecordedSeals::default();
-                seals.add_seal(state, recorded, &suspect_keys);
-                context.stores.start_seal_write(seals, state.header);
+                context.stores.start_seal_write(SealWrite {
+                    seals: state.create_recorded_seals(recorded, &suspect_keys),
+                    origin: state.header.origin,
+                    epoch: state.header.epoch,
+                });
             }
         }
         tracing::error!(

@@ -48,7 +48,7 @@ pub fn list_divergences(
         Ok(Divergence { proof, branch: branch.limit_to_answer(answer_time_ms), suspects_all_keys })
     };
     let seals = report.stores.merge_lineages().seals;
-    let recorded_proofs = seals.list_pending_seals(&kept.state.header).map(|it| (it, false));
+    let recorded_proofs = kept.state.list_pending_seals(&seals).map(|it| (it, false));
     let proofs = list_proofs(report, kept).into_iter().chain(recorded_proofs);
     let mut divergences = proofs.map(apply_assertion).collect::<Result<Vec<_>, _>>()?;
     divergences.sort_by_key(|divergence| divergence.branch.time_ms);
@@ -156,7 +156,7 @@ pub fn create_missing_seal(
     if divergences.iter().any(|divergence| divergence.suspects_all_keys) {
         suspect_keys.extend(state.list_keys().map(|(key_index, _)| key_index));
     }
-    suspect_keys.extend(stores.merge_lineages().seals.list_pending_keys(state));
+    suspect_keys.extend(state.list_pending_suspect_keys(&stores.merge_lineages().seals));
     suspect_keys.retain(|key_index| {
         let key = state.get_key(*key_index);
         !(key.is_frozen && key.is_reuse_suspected)
@@ -181,7 +181,7 @@ pub fn create_lineage(
         if let Some(Decision::Seal { suspect_keys, .. }) = missing_seal {
             key_indexes.extend(suspect_keys);
         }
-        lineage.seals.add_seal(state, proof, &key_indexes);
+        lineage.seals.merge(&state.create_recorded_seals(proof, &key_indexes));
     }
     lineage
 }
