@@ -38,4 +38,11 @@ The bootstrap's token is permanent, as the manual of 0.3.0 says.
 ## A false revocation after a return to 0.3.0
 
 A model-made test of the operator's tools replaced the operator, returned to 0.3.0, renewed with it, and upgraded. The ledger then refused the current certificate, since a serial number of 0.3.0 has no time of issue, and counts as earlier than every revocation.
-This is open (`known_issue_accepts_an_operator_that_release_0_3_issued_after_a_revocation`). A fix must send that time to the leader, in a new request, and store it with each token.
+
+**Fix.** The replica passes on the certificate's own time of issue, which TLS already compares. A coordinator uses it, the leader gets it from cluster version 4 on, and each token of such a certificate stores it as a claim.
+The tests are `accepts_an_operator_that_release_0_3_issued_after_a_revocation`, which then revokes that certificate by name, and `coordinator_accepts_an_operator_that_release_0_3_issued_after_a_revocation`.
+
+**Cost.** The revocation of a forgotten certificate of 0.3.0 now relies on the clock that issued it, as for any other.
+
+**What remains.** The request and the tokens of 0.3.0 have only the random serial number, which a forgotten, revoked certificate could have too, so both are still refused
+(`known_issue_accepts_a_later_operator_of_release_0_3_before_version_4`, `known_issue_keeps_an_admin_token_that_release_0_3_created_after_a_revocation`).

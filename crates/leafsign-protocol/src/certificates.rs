@@ -28,6 +28,14 @@ pub struct CertificateId {
     pub serial_number: String,
 }
 
+/// Identifies an operator's certificate, also if its serial number has no time of issue.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct OperatorId {
+    pub id: CertificateId,
+    /// 0 if it is unknown. An `id` of release 0.3.0 then precedes every revocation by name.
+    pub issue_time_ms: u64,
+}
+
 /// The certificates of one authority that a node refuses.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,6 +61,13 @@ impl CertificateId {
         }
     }
 
+    /// Returns whether the serial number names the holder `name`. None of release 0.3.0 does.
+    pub fn has_holder(&self, name: &str) -> bool {
+        Self::new(self.generation, name, 0, [0; 6])
+            .parse_issue_time_ms(&self.serial_number)
+            .is_some()
+    }
+
     /// Returns the time of issue in `serial_number`, if that belongs to this certificate's holder.
     pub fn parse_issue_time_ms(&self, serial_number: &str) -> Option<u64> {
         let suffix = serial_number.strip_prefix(self.serial_number.get(..HOLDER_PREFIX_LEN)?)?;
@@ -72,14 +87,13 @@ impl RevokedCertificates {
 
     /// Like [`Self::contains`], also for a serial number of release 0.3.0, which does not name its holder.
     pub fn contains_issued(&self, id: &CertificateId, name: &str, issue_time_ms: u64) -> bool {
-        let holder_id = CertificateId::new(id.generation, name, issue_time_ms, [0; 6]);
-        let has_holder = holder_id.parse_issue_time_ms(&id.serial_number).is_some();
-        self.contains(id) || !has_holder && self.contains(&holder_id)
+        self.contains(id)
+            || !id.has_holder(name)
+                && self.contains(&CertificateId::new(id.generation, name, issue_time_ms, [0; 6]))
     }
 
-    /// An `id` of release 0.3.0 has no issue time, and precedes every revocation by name.
-    pub fn contains_operator(&self, id: &CertificateId) -> bool {
-        self.contains_issued(id, OPERATOR_NAME, 0)
+    pub fn contains_operator(&self, operator: &OperatorId) -> bool {
+        self.contains_issued(&operator.id, OPERATOR_NAME, operator.issue_time_ms)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::TokenRole;
 use crate::audit::AuditHead;
-pub use crate::certificates::{CertificateId, OPERATOR_NAME, RevokedCertificates};
+pub use crate::certificates::{CertificateId, OPERATOR_NAME, OperatorId, RevokedCertificates};
 use crate::links::LinkStatus;
 use crate::signer::Readiness;
 use crate::{Appended, Epoch, LogPosition, Mark, ReplicaId, Slot, TokenHash};
@@ -89,6 +89,7 @@ impl OperatorRequest {
 #[derive(Clone, Debug, Default)]
 pub struct OperatorCertificate {
     pub id: CertificateId,
+    pub issue_time_ms: u64,
     /// Whether it may only send the requests of [`OperatorRequest::is_for_backup`].
     pub is_backup_only: bool,
     /// The wire version that the same handshake has negotiated, if it is known.

@@ -37,7 +37,7 @@ pub struct CertificateInfo {
     pub generation: u64,
     pub expiry: SystemTime,
     /// Rounded down to a second.
-    issue_time_ms: u64,
+    pub issue_time_ms: u64,
 }
 
 impl Role {

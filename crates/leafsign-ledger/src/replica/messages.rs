@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leafsign_protocol::admin::KeySpec;
 use leafsign_protocol::operator::{
-    AdminTokenChange, CertificateId, NodeVersion, OperatorFrame, OperatorReplyFrame,
+    AdminTokenChange, CertificateId, NodeVersion, OperatorFrame, OperatorId, OperatorReplyFrame,
     RevokedCertificates, Role,
 };
 use leafsign_protocol::signer::{SignRequest, SignerCommand};
@@ -132,7 +132,7 @@ pub enum Request {
         are_stores_lost: bool,
         /// How many such commands were answered when this one arrived.
         answered_count: u64,
-        certificate: CertificateId,
+        certificate: OperatorId,
     },
     /// Since cluster version 4.
     RevokeCertificates(Box<RevokedCertificates>),
@@ -141,7 +141,13 @@ pub enum Request {
     /// Since cluster version 4. The leader verifies `url`, so a repeated request is harmless.
     RetireStore {
         url: String,
-        certificate: CertificateId,
+        certificate: OperatorId,
+    },
+    /// Replaces `ChangeAdminTokensAs` from cluster version 4 on.
+    ChangeAdminTokensWithIssueTime {
+        operation_id: u128,
+        change: AdminTokenChange,
+        certificate: OperatorId,
     },
 }
 
@@ -351,13 +357,15 @@ impl Request {
         }
     }
 
-    /// Returns the certificate of the signer or operator that sent the request.
-    pub fn get_certificate(&self) -> Option<&CertificateId> {
+    /// Returns the certificate of the operator that sent the request.
+    pub fn get_operator_id(&self) -> Option<OperatorId> {
         match self {
-            Self::SignerWithIndex { certificate, .. }
-            | Self::ChangeAdminTokensAs { certificate, .. }
+            Self::ChangeAdminTokensAs { certificate, .. } => {
+                Some(OperatorId { id: certificate.clone(), issue_time_ms: 0 })
+            }
+            Self::ChangeAdminTokensWithIssueTime { certificate, .. }
             | Self::RetireStore { certificate, .. }
-            | Self::ChangeStores { certificate, .. } => Some(certificate),
+            | Self::ChangeStores { certificate, .. } => Some(certificate.clone()),
             _ => None,
         }
     }
@@ -372,7 +380,8 @@ impl Request {
     pub fn get_operator_operation_id(&self) -> Option<u128> {
         match self {
             Self::ChangeAdminTokens { operation_id, .. }
-            | Self::ChangeAdminTokensAs { operation_id, .. } => Some(*operation_id),
+            | Self::ChangeAdminTokensAs { operation_id, .. }
+            | Self::ChangeAdminTokensWithIssueTime { operation_id, .. } => Some(*operation_id),
             _ => None,
         }
     }

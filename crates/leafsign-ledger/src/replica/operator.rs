@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leafsign_protocol::operator::{
-    CertificateId, MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorReply,
+    MoveOptions, OperatorCertificate, OperatorError, OperatorFrame, OperatorId, OperatorReply,
     OperatorReplyFrame, OperatorRequest,
 };
 use leafsign_protocol::signer::Readiness;
@@ -46,14 +46,16 @@ impl Replica {
             let cause = "the certificate of backup-operator can only back up; use the operator's";
             return self.answer_caller(caller, Err(OperatorError::Refused(cause.into())), actions);
         }
-        if certificate.as_ref().is_some_and(|it| {
-            self.is_revoked(&it.id) || self.is_revoked_by_peer(&it.id, it.is_backup_only)
-        }) {
+        if certificate
+            .as_ref()
+            .is_some_and(|it| self.is_revoked(&it.id) || self.is_revoked_by_peer(it))
+        {
             let error = OperatorError::Refused(REVOKED_CERTIFICATE.into());
             return self.answer_caller(caller, Err(error), actions);
         }
-        let OperatorCertificate { id: certificate, wire_version, .. } =
+        let OperatorCertificate { id, issue_time_ms, wire_version, .. } =
             certificate.unwrap_or_default();
+        let certificate = OperatorId { id, issue_time_ms };
         let is_started = match frame.request {
             OperatorRequest::GetCheckpoint { .. }
                 if self.summary.header.has_version_4()
@@ -143,7 +145,18 @@ impl Replica {
             }
             OperatorRequest::ChangeAdminTokens { operation_id, change } => {
                 let request = match self.summary.header.cluster_version {
-                    3.. => Request::ChangeAdminTokensAs { operation_id, change, certificate },
+                    _ if self.summary.header.has_version_4() => {
+                        Request::ChangeAdminTokensWithIssueTime {
+                            operation_id,
+                            change,
+                            certificate,
+                        }
+                    }
+                    3.. => Request::ChangeAdminTokensAs {
+                        operation_id,
+                        change,
+                        certificate: certificate.id,
+                    },
                     _ => Request::ChangeAdminTokens { operation_id, change },
                 };
                 self.get_readiness() == Readiness::Ready && self.propose_for(caller, request)
@@ -280,7 +293,7 @@ impl Replica {
         &self,
         urls: &[String],
         options: &MoveOptions,
-        certificate: CertificateId,
+        certificate: OperatorId,
     ) -> Result<Request, String> {
         if !self.summary.header.has_heads() {
             return Err(UNFINISHED_UPGRADE.into());
@@ -295,7 +308,7 @@ impl Replica {
         &self,
         destination: Option<StoreLayout>,
         are_stores_lost: bool,
-        certificate: CertificateId,
+        certificate: OperatorId,
     ) -> Request {
         let answered_count = self.summary.store_commands.answered_count;
         match destination {

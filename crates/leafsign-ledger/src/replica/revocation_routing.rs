@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
+use leafsign_protocol::operator::{
+    CertificateId, OperatorCertificate, OperatorId, RevokedCertificates,
+};
 
 use super::messages::Request;
 use super::requests::Proposer;
@@ -50,16 +52,19 @@ impl Replica {
     }
 
     /// No leader checks a recovery, so its coordinator enforces the revocations of its peers too.
-    pub(super) fn is_revoked_by_peer(&self, id: &CertificateId, is_backup_only: bool) -> bool {
-        let contains_certificate = match is_backup_only {
-            true => RevokedCertificates::contains,
-            false => RevokedCertificates::contains_operator,
+    pub(super) fn is_revoked_by_peer(&self, certificate: &OperatorCertificate) -> bool {
+        let operator =
+            OperatorId { id: certificate.id.clone(), issue_time_ms: certificate.issue_time_ms };
+        let contains_certificate = |revoked: &RevokedCertificates| match certificate.is_backup_only
+        {
+            true => revoked.contains(&operator.id),
+            false => revoked.contains_operator(&operator),
         };
         let peers = self.peers.list_answering(self.now.monotonic);
         let mut reported = peers.flat_map(|peer| peer.get_revocations());
         !self.is_committing()
             && reported.any(|it| {
-                it.authority == self.revocations.revoked.authority && contains_certificate(it, id)
+                it.authority == self.revocations.revoked.authority && contains_certificate(it)
             })
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leafsign_protocol::operator::{CertificateId, RevokedCertificates};
+use leafsign_protocol::operator::{CertificateId, OperatorId, RevokedCertificates};
 use serde::{Deserialize, Serialize};
 
 /// Bounds the size of one entry.
@@ -19,7 +19,7 @@ impl LoggedRevocations {
     }
 
     /// Like [`Self::is_revoked`], also if the operator's name revokes `id` of release 0.3.0.
-    pub fn is_operator_revoked(&self, local: &RevokedCertificates, id: &CertificateId) -> bool {
+    pub fn is_operator_revoked(&self, local: &RevokedCertificates, id: &OperatorId) -> bool {
         [local].into_iter().chain(self.find_authority(local)).any(|it| it.contains_operator(id))
     }
 

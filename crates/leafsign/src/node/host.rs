@@ -34,6 +34,7 @@ impl SystemHost {
             let Some((replica, host)) = receiver.get() else { return };
             let get_certificate = || OperatorCertificate {
                 id: peer.get_id(),
+                issue_time_ms: peer.issue_time_ms,
                 is_backup_only: peer.role != Role::Operator,
                 wire_version: match from {
                     Address::Signer(_) => None,

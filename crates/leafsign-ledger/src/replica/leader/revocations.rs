@@ -130,10 +130,10 @@ pub(super) fn is_sender_revoked(
     request: &Request,
 ) -> bool {
     let logged = &state.extension_4.revocations;
-    request.get_certificate().is_some_and(|id| match request.get_signer_command() {
-        Some(_) => logged.is_revoked(local, id),
-        None => logged.is_operator_revoked(local, id),
-    })
+    match request {
+        Request::SignerWithIndex { certificate, .. } => logged.is_revoked(local, certificate),
+        _ => request.get_operator_id().is_some_and(|id| logged.is_operator_revoked(local, &id)),
+    }
 }
 
 /// The origin passes this answer to an operator, and declines a signer's submission.

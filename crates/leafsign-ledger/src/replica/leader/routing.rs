@@ -158,7 +158,7 @@ impl Leader {
         request: Request,
     ) {
         let entry = &mut self.entry;
-        let signer_index = request.get_signer_index();
+        let (signer_index, operator) = (request.get_signer_index(), request.get_operator_id());
         match request {
             Request::Signer(command) | Request::SignerWithIndex { command, .. } => {
                 match Arc::unwrap_or_clone(command) {
@@ -210,23 +210,21 @@ impl Leader {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
-            Request::ChangeAdminTokens { operation_id, change: AdminTokenChange::RevokeAll }
-            | Request::ChangeAdminTokensAs {
-                operation_id,
-                change: AdminTokenChange::RevokeAll,
-                ..
-            } => self.revocations.revoke_all_tokens(entry, origin, operation_id),
-            Request::ChangeAdminTokens { operation_id, change } => {
-                tokens::decide_admin_token_change(entry, origin, operation_id, change, None)
-            }
-            Request::ChangeAdminTokensAs { operation_id, change, certificate } => {
-                tokens::decide_admin_token_change(
-                    entry,
-                    origin,
-                    operation_id,
-                    change,
-                    Some(certificate),
-                )
+            Request::ChangeAdminTokens { operation_id, change }
+            | Request::ChangeAdminTokensAs { operation_id, change, .. }
+            | Request::ChangeAdminTokensWithIssueTime { operation_id, change, .. } => {
+                match change {
+                    AdminTokenChange::RevokeAll => {
+                        self.revocations.revoke_all_tokens(entry, origin, operation_id)
+                    }
+                    _ => tokens::decide_admin_token_change(
+                        entry,
+                        origin,
+                        operation_id,
+                        change,
+                        operator,
+                    ),
+                }
             }
             Request::RefillStores { .. } | Request::MoveLayout { .. }
                 if entry.get_state().header.has_version_4() =>

@@ -2,7 +2,7 @@
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::audit::CredentialId;
-use leafsign_protocol::operator::{AdminTokenChange, CertificateId};
+use leafsign_protocol::operator::{AdminTokenChange, OperatorId};
 use leafsign_protocol::{ADMIN_TEAM, Refusal, TokenHash, format_token_id};
 
 use super::entry::{EntryBuilder, Event};
@@ -20,7 +20,7 @@ pub fn decide_admin_token_change(
     origin: Origin,
     operation_id: u128,
     change: AdminTokenChange,
-    certificate: Option<CertificateId>,
+    certificate: Option<OperatorId>,
 ) {
     let key = OperationKey { operation_id, credential_id: 0 };
     if let Some(result) = find_outcome(entry.get_state(), key) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::operator::{
-    CertificateId, KeyLoss, OldStores, RecoveryPlan, RestoreRequest, StoresAssertion,
+    KeyLoss, OldStores, OperatorId, RecoveryPlan, RestoreRequest, StoresAssertion,
 };
 use leafsign_protocol::{Appended, Epoch, Slot, TokenHash, encode, is_mutant};
 
@@ -46,7 +46,7 @@ pub enum Recovery {
         request: RestoreRequest,
         is_dry_run: bool,
         /// The operator's, which a new admin token must not outlive.
-        certificate: Box<CertificateId>,
+        certificate: Box<OperatorId>,
     },
 }
 
@@ -330,7 +330,7 @@ pub fn plan_recovery(
     if let Recovery::Restore { request, certificate, .. } = recovery
         && let Some(token_hash) = request.new_admin_token_hash
     {
-        decisions.extend(bind_admin_token(token_hash, CertificateId::clone(certificate)));
+        decisions.extend(bind_admin_token(token_hash, OperatorId::clone(certificate)));
     }
     let freezes = frozen_keys.into_iter().map(|key_index| create_freeze(state, key_index));
     let changes = kept.protective_changes.iter().cloned().chain(freezes);
@@ -404,7 +404,7 @@ fn choose_version(
 }
 
 /// Gives the token of [`EpochCause::Restored`] its `certificate`, by decisions that every release applies.
-fn bind_admin_token(token_hash: TokenHash, certificate: CertificateId) -> [Decision; 2] {
+fn bind_admin_token(token_hash: TokenHash, certificate: OperatorId) -> [Decision; 2] {
     let event = AdminEvent::CreateToken {
         token_hash,
         team_id: ADMIN_TEAM_ID,
