@@ -39,6 +39,8 @@ impl Replica {
             && self.stalls.is_blocking_peers()
             && now >= self.next_entry_drop_at
             && !self.scrub.list_lost_offsets(&self.peers.list_repair_sources(now)).is_empty()
+            // Without its index, the replica would be blocked again by the next binding.
+            && self.scrub.get_unindexed_offset().is_none()
             && self.find_later_checkpoint_source().is_some()
         {
             // A catch-up pauses Raft, so one that fails must leave time for elections and commits.

@@ -40,6 +40,7 @@ impl Job {
                 }
             }
             archive.scrub(&mut cursor, byte_count)?;
+            archive.report_unrequested_records();
             let damaged_offsets = archive.list_damage()?;
             let unindexed_offset = (lost_offsets.into_iter()).find(|offset| {
                 damaged_offsets.contains(offset) && !archive.is_placeholder(*offset)

@@ -1,8 +1,11 @@
 //! Damage on every replica costs only the requests whose records no replica has.
 
+use leafsign_ledger::Policy;
 use leafsign_ledger::state::BlobKind;
 use leafsign_protocol::{ErrorCode, Slot};
-use leafsign_testkit::simulator::{Answer, Fault, MAIN_KEY, NodeId, Request, Settings, World};
+use leafsign_testkit::simulator::{
+    Answer, Build, Fault, MAIN_KEY, NodeId, Request, Settings, World,
+};
 
 use crate::script::*;
 
@@ -80,7 +83,8 @@ fn refuses_only_the_retry_of_a_record_that_no_replica_has() {
 }
 
 /// Loses `lost_count` recent bindings, of which no two are adjacent, and restarts every replica.
-fn restart_without_bindings(world: &mut World, lost_count: usize) -> Outcome {
+/// Asserts that the ledger signs soon, and returns each lost request with the next one.
+fn restart_without_bindings(world: &mut World, lost_count: usize) -> Outcome<Vec<Vec<Request>>> {
     // The last 420 request IDs have equal lengths, so none is a prefix of another.
     let (requests, slots) = (sign_requests::<520>(world)?, world.list_slots());
     // No file has a request ID that crosses the end of a segment.
@@ -92,7 +96,11 @@ fn restart_without_bindings(world: &mut World, lost_count: usize) -> Outcome {
     assert_eq!(pairs.len(), lost_count);
     kill(world, list_replicas(world), 100);
     assert!(try_sign_within(world, 10_000)?, "{lost_count} lost records stop signing");
-    pairs.iter().try_for_each(|pair| {
+    Ok(pairs.into_iter().map(Vec::from).collect())
+}
+
+fn assert_retries_after_restart(world: &mut World, lost_count: usize) -> Outcome {
+    restart_without_bindings(world, lost_count)?.iter().try_for_each(|pair| {
         assert_lost(world, &pair[0])?;
         assert_signed(world, &pair[1])
     })
@@ -100,8 +108,26 @@ fn restart_without_bindings(world: &mut World, lost_count: usize) -> Outcome {
 
 #[test]
 fn signs_soon_after_a_restart_with_many_records_that_no_replica_has() {
-    assert_passes(&create_checkpointing_settings(), |world| restart_without_bindings(world, 12));
-    assert_passes(&create_checkpointing_settings(), |world| restart_without_bindings(world, 200));
+    assert_passes(&create_checkpointing_settings(), |world| {
+        assert_retries_after_restart(world, 12)
+    });
+    assert_passes(&create_checkpointing_settings(), |world| {
+        assert_retries_after_restart(world, 200)
+    });
+}
+
+#[test]
+fn signs_soon_after_a_restart_with_many_lost_records_in_three_regions() {
+    assert_passes(&Settings { has_regions: true, ..create_checkpointing_settings() }, |world| {
+        let pairs = restart_without_bindings(world, 200)?;
+        pairs.iter().try_for_each(|pair| assert_signed(world, &pair[1]))?;
+        // A retry waits until each peer was asked for its record.
+        for pair in pairs.iter().step_by(10) {
+            let answer = world.call_signer(0, pair[0].clone(), 3000)?;
+            assert!(!matches!(answer, Some(Answer::Signature(..))), "{answer:?}");
+        }
+        Ok(())
+    });
 }
 
 #[test]
@@ -375,39 +401,135 @@ fn keeps_a_signer_in_service_if_leaf_hashes_of_a_faulty_tree_are_damaged() {
     });
 }
 
+/// Loses a binding of `MAIN_KEY` with its index, after the creation of the key `other`, and restarts
+/// every replica. Returns the lost request, and a signed one of `other`.
+fn restart_without_binding_and_index(
+    world: &mut World,
+    has_unsaved_binding: bool,
+) -> Outcome<[Request; 2]> {
+    let [lost, _] = sign_requests(world)?;
+    create_key(world, "other", "h5w2")?;
+    let signed = world.create_sign_request("other");
+    assert_signed(world, &signed)?;
+    // The spans of the checksums merge after eight checkpoints.
+    (0..10).try_for_each(|_| sign_requests::<1>(world).map(drop))?;
+    if has_unsaved_binding {
+        sign(world, MAIN_KEY)?;
+    }
+    damage_all_copies(world, &lost);
+    world.list_slots().into_iter().for_each(|slot| damage_indexes(world, slot));
+    kill(world, list_replicas(world), 100);
+    world.run_for(OBSERVATION_MS).map(|()| [lost, signed])
+}
+
 #[test]
-#[should_panic(expected = "known issue: nothing signs if no replica has a record or its index")]
-fn known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
+fn signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
     assert_passes(&create_checkpointing_settings(), |world| {
-        let [lost, _] = sign_requests(world)?;
-        // The lost record is older than this key, so it is not one of its bindings.
-        create_key(world, "other", "h5w2")?;
-        world.run_for(2000)?;
-        damage_all_copies(world, &lost);
-        world.list_slots().into_iter().for_each(|slot| damage_indexes(world, slot));
-        kill(world, list_replicas(world), 100);
-        world.run_for(OBSERVATION_MS)?;
+        let [lost, signed] = restart_without_binding_and_index(world, false)?;
+        let requests = [signed, world.create_sign_request("other")];
+        for node in [NodeId::Signer(0), rank_replicas(world)[0]] {
+            requests.iter().try_for_each(|request| assert_signed(world, request))?;
+            kill(world, vec![node], 100);
+            world.run_for(5000)?;
+        }
+        requests.iter().try_for_each(|request| assert_signed(world, request))?;
+        assert_eq!(get_key_status(world, "other")?.spent, 2);
+        assert_lost(world, &lost)?;
+        let unknown = world.create_sign_request(MAIN_KEY);
+        assert_lost(world, &unknown)
+    });
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: no replica without an index replays an older key's binding"
+)]
+fn known_issue_replays_a_binding_after_the_loss_of_a_record_and_its_index() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        restart_without_binding_and_index(world, true)?;
         let is_signed = try_sign(world, 0, "other", 10_000)?;
-        assert!(is_signed, "known issue: nothing signs if no replica has a record or its index");
+        assert!(
+            is_signed,
+            "known issue: no replica without an index replays an older key's binding"
+        );
         Ok(())
     });
+}
+
+/// Returns whether a key signs within a minute of losing all records of its built trees.
+fn try_sign_past_lost_trees(world: &mut World, finishes_upgrade: bool) -> Outcome<bool> {
+    create_key(world, "other", "h10w2/h5w2")?;
+    sign(world, "other")?;
+    world.run_for(2000)?;
+    world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
+    kill(world, vec![NodeId::Signer(0)], 100);
+    let deadline_ms = world.now_ms + 62_000;
+    let mut old_slots = if finishes_upgrade { world.list_slots() } else { Vec::new() };
+    while !try_sign(world, 0, "other", 3000)? {
+        if world.now_ms >= deadline_ms {
+            return Ok(false);
+        }
+        world.run_for(500)?;
+        if let Some(slot) = old_slots.pop() {
+            world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
+        }
+    }
+    Ok(true)
 }
 
 #[test]
 #[should_panic(expected = "known issue: a lost tree stops its key before version 4")]
 fn known_issue_signs_past_a_lost_tree_before_version_4() {
     assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
-        create_key(world, "other", "h10w2/h5w2")?;
-        sign(world, "other")?;
-        world.run_for(2000)?;
-        world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
-        kill(world, vec![NodeId::Signer(0)], 100);
-        let deadline_ms = world.now_ms + 62_000;
-        while !try_sign(world, 0, "other", 3000)? {
-            let is_in_time = world.now_ms < deadline_ms;
-            assert!(is_in_time, "known issue: a lost tree stops its key before version 4");
-            world.run_for(500)?;
-        }
+        let is_signed = try_sign_past_lost_trees(world, false)?;
+        assert!(is_signed, "known issue: a lost tree stops its key before version 4");
+        Ok(())
+    });
+}
+
+#[test]
+fn skips_a_tree_that_was_lost_before_version_4_after_the_upgrade() {
+    assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
+        assert!(try_sign_past_lost_trees(world, true)?);
+        assert!(get_key_status(world, "other")?.skipped_by_faulty_tree > 0);
+        Ok(())
+    });
+}
+
+/// Returns whether a retry in an archived tree succeeds after `replica_count` replicas have lost the
+/// record with that tree's offsets.
+fn retry_without_tree_offsets(world: &mut World, replica_count: usize) -> Outcome<bool> {
+    let policy = Policy { block_slice_count: 1, ..Policy::default() };
+    for slot in world.list_slots() {
+        world.inject_fault(Fault::InstallBuild {
+            slot,
+            build: Build { policy, ..Build::default() },
+        });
+        world.run_for(5000)?;
+    }
+    let [request, ..] = sign_requests::<200>(world)?;
+    world.run_for(5000)?;
+    world.damage_replica_blobs(&world.list_slots()[..replica_count], &[BlobKind::Trees]).unwrap();
+    kill(world, vec![NodeId::Signer(0)], 100);
+    world.run_for(OBSERVATION_MS)?;
+    sign(world, MAIN_KEY)?;
+    Ok(matches!(world.call_signer(0, request, 10_000)?, Some(Answer::Signature(..))))
+}
+
+#[test]
+fn answers_a_retry_whose_tree_offsets_one_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        assert!(retry_without_tree_offsets(world, 2)?);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a retry fails without its archived tree's offsets")]
+fn known_issue_answers_a_retry_whose_tree_offsets_no_replica_has() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let is_signed = retry_without_tree_offsets(world, 3)?;
+        assert!(is_signed, "known issue: a retry fails without its archived tree's offsets");
         Ok(())
     });
 }

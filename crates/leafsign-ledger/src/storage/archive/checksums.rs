@@ -48,6 +48,7 @@ struct State {
     /// By their end.
     spans: BTreeMap<u64, Span>,
     checkpoint_lens: VecDeque<u64>,
+    split_offsets: BTreeSet<u64>,
     /// The spans that [`Checksums::find_mismatch`] need not read again.
     cached_spans: VecDeque<Span>,
 }
@@ -165,6 +166,11 @@ impl Checksums {
         {
             state.merge_spans(oldest_len, self.get_window_len());
         }
+    }
+
+    /// Makes a span start at the flushed length.
+    pub fn start_span(&self) {
+        self.state.lock().split_offsets.insert(self.segments.get_flushed_len());
     }
 
     /// Call it before a checkpoint is saved, as the file may have spans of truncated records.
@@ -326,6 +332,7 @@ impl State {
             && (left.get_end(), right.start) == (offset, offset)
             && left.start / window_len == offset / window_len
             && !self.checkpoint_lens.contains(&offset)
+            && !self.split_offsets.contains(&offset)
         {
             let mut hasher = Hasher::new_with_initial(left.checksum);
             hasher.combine(&Hasher::new_with_initial_len(right.checksum, right.len));

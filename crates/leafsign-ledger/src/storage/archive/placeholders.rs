@@ -26,13 +26,20 @@ impl ArchiveReader {
     /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
     /// that no intact index covers, since any request could be among them.
     ///
+    /// If `offset` has no run, it also overlays all later damaged records, since each stops every lookup.
+    /// [`Self::report_unrequested_records`] then lists those, so that a peer can supply them.
+    ///
     /// Returns whether it inserted one. [`Self::list_damage`] then has the next damaged record within
     /// a chunk's length, which no scan could reach before.
     pub fn insert_placeholders(&self, offset: u64) -> Result<bool> {
         let (segments, mut is_inserted) = (&self.catalog.segments, false);
         let (mut start, mut record_starts) = (self.find_record_start(offset)?, RecordStarts::new());
+        let runs = self.catalog.list_runs();
+        let has_run = runs.last().is_some_and(|run| offset < run.get_coverage().range.end);
         loop {
-            let end = segments.get_flushed_len().min(offset.max(start) + 1);
+            let consecutive_end = offset.max(start) + 1;
+            let end = if is_inserted && !has_run { u64::MAX } else { consecutive_end };
+            let end = end.min(segments.get_flushed_len());
             start = match segments.verify_records(start..end) {
                 Err(StorageError::DamagedRecord { offset, .. }) => offset,
                 Err(error) => return Err(error),
@@ -46,6 +53,9 @@ impl ArchiveReader {
             let request = record_starts.get(&start).copied().flatten();
             let Some(placeholder) = encode_placeholder(start..end, request) else { break };
             segments.insert_overlay(start, placeholder);
+            if start >= consecutive_end {
+                segments.add_unrequested(start);
+            }
             self.catalog.record_repair();
             (start, is_inserted) = (end, true);
         }
@@ -57,6 +67,11 @@ impl ArchiveReader {
             Ok(_) | Err(StorageError::DamagedRecord { .. }) => Ok(true),
             Err(error) => Err(error),
         }
+    }
+
+    /// Adds a few of the records that got a placeholder without a request to [`Self::list_damage`].
+    pub fn report_unrequested_records(&self) {
+        self.catalog.segments.suspect_unrequested();
     }
 
     /// Returns whether a placeholder starts at `offset`.

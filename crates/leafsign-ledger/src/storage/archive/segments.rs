@@ -48,6 +48,8 @@ pub struct Segments {
     suspects: Mutex<VecDeque<u64>>,
     /// The placeholders that scans have passed most recently. They evict none of `suspects`.
     placeholder_suspects: Mutex<VecDeque<u64>>,
+    /// The overlays that wait to become `suspects`. All at once would evict each other.
+    unrequested: Mutex<BTreeSet<u64>>,
     /// The suspects whose record is valid, but contradicts the index or the checksum of its span.
     misplaced: Mutex<BTreeSet<u64>>,
     /// By offset, the placeholders that reads return in the place of the files' damaged bytes.
@@ -73,6 +75,7 @@ impl Segments {
             latch: Mutex::default(),
             suspects: Mutex::default(),
             placeholder_suspects: Mutex::default(),
+            unrequested: Mutex::default(),
             misplaced: Mutex::default(),
             overlays: RwLock::default(),
         }
@@ -265,6 +268,7 @@ impl Segments {
         self.set_flushed_len(len);
         self.remove_suspects(0..u64::MAX);
         self.remove_overlays(len..u64::MAX);
+        self.unrequested.lock().split_off(&len);
         self.close_files();
         let segment_count = len.div_ceil(self.segment_len);
         if let Some(number) = segment_count.checked_sub(1) {
@@ -312,6 +316,17 @@ impl Segments {
         if let Some(oldest) = push_suspect(&mut self.suspects.lock(), offset) {
             self.misplaced.lock().remove(&oldest);
         }
+    }
+
+    /// Moves the suspect at `offset` to the queue of [`Self::suspect_unrequested`].
+    pub fn add_unrequested(&self, offset: u64) {
+        self.suspects.lock().retain(|suspect| *suspect != offset);
+        self.unrequested.lock().insert(offset);
+    }
+
+    pub fn suspect_unrequested(&self) {
+        let offsets = std::iter::from_fn(|| self.unrequested.lock().pop_first());
+        offsets.take(MAX_SUSPECT_COUNT / 8).for_each(|offset| self.add_suspect(offset));
     }
 
     pub fn remove_suspects(&self, range: Range<u64>) {

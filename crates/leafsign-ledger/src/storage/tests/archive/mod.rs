@@ -3,6 +3,7 @@ mod migration;
 mod misplacement;
 mod placeholders;
 mod search;
+mod suffix_index;
 
 use fastrand::Rng;
 use proptest::prelude::*;

@@ -1,5 +1,7 @@
 //! Records that no peer supplies cost only their own requests, also on a replica that copies the rest.
 
+use std::collections::BTreeSet;
+
 use super::damage::{repair_all, scrub_once};
 use super::misplacement::count_matches;
 use super::*;
@@ -99,6 +101,31 @@ proptest! {
             prop_assert_eq!(match_count, Some(BINDING_COUNT as usize));
         }
     }
+}
+
+#[test]
+fn one_lost_record_gives_every_damaged_one_without_a_run_a_placeholder_and_a_request() {
+    let disk = MemoryFileSystem::new();
+    let options = StorageOptions { archive_segment_len: 1 << 20, ..create_options() };
+    let open = |len| Archive::open(share_disk(&disk), &options, len).unwrap();
+    let len = fill_archive(&mut open(0), 0..BINDING_COUNT);
+    let intact = read_stream(&open(len).create_reader());
+    let (mut damaged, mut offsets) = (intact.clone(), BTreeSet::new());
+    for (range, _) in parse_records_at(&intact, 0).flatten().step_by(2) {
+        disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + range.start as u64));
+        damaged[range.start] ^= 1;
+        offsets.insert(range.start as u64);
+    }
+    let archive = open(len);
+    let reader = archive.create_reader();
+    assert!(reader.insert_placeholders(0).unwrap());
+    assert_eq!(list_refused_numbers(&archive), list_damaged_numbers(&intact, &damaged));
+    let mut reported_offsets = BTreeSet::from([0]);
+    for _ in &offsets {
+        reader.report_unrequested_records();
+        reported_offsets.extend(reader.list_damage().unwrap());
+    }
+    assert_eq!(reported_offsets, offsets);
 }
 
 #[test]
