@@ -54,6 +54,13 @@ A replica needs the replaced binding to check a `Rebind`, so the loss of that re
 Once its applier is stalled, a record is lost, and a peer reports a later checkpoint, it now drops the waiting entries and catches up (`applies_the_rebind_of_a_lost_binding`).
 A majority has confirmed what it copies. Its log keeps those entries, so they wait again after a failed copy. Attempts start at least 6 s apart, since each pauses its Raft.
 
+In three simulated regions, 200 lost bindings stopped signing for over 10 s after a restart: each one that stopped the indexing needed a round trip per peer before the next was found.
+Once one such record is lost, all later damaged ones now get placeholders at once, and each scrub step asks the peers for 8 of them (`signs_soon_after_a_restart_with_many_lost_records_in_three_regions`).
+
+A record without an index gets no placeholder, as any request could be in it, and that stopped even newer keys. The state names each key's first record, and no binding of the key precedes it.
+So a lookup that fails at an earlier record now scans from there (`signs_with_a_new_key_after_the_loss_of_a_record_and_its_index`). It fails unless every scanned record is anchored, is no placeholder, and is in a span
+that passes the indexing's check. Each key's entry therefore starts a span.
+
 ## Rejected
 
 - **Skip the record.** The copy would treat its retry as new, and spend a second leaf.
@@ -64,7 +71,9 @@ A majority has confirmed what it copies. Its log keeps those entries, so they wa
 ## Cost
 
 Each checkpoint writes one more file, with about 13 bytes per binding of the latest chunk (computed). A placeholder in a run needs one read of that run's table of requests.
-Each lost recent record still delays a restart by one round trip per peer. A signer that has a lost tree in memory also waits for its skip, about 5 s.
+Each lost older record delays a catch-up by one round trip per peer: 700 took 57 s in three simulated regions.
+The scan for a newer key covers at most 64 MiB. No backup holds what that key signs meanwhile, so a restore loses those bindings too.
+A signer that has a lost tree in memory also waits for its skip, about 5 s.
 Each backup reads its placeholders' ranges again. A lost top summary costs one build of that tree per process.
 
 ## What is left
@@ -76,11 +85,17 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
 - Of 1,500 more such seeds, 3 did not recover, for two causes. Two had lost a lower tree before cluster version 4, which `SkipTree` needs (`known_issue_signs_past_a_lost_tree_before_version_4`).
   In the third, two followers had to apply a `Rebind` whose replaced binding no replica had any more (`known_issue_replays_the_rebind_of_a_lost_binding`).
   Without a majority past that entry, no checkpoint after it is confirmed. Only the lost record tells a correct verdict from one that gives a signed request a second leaf.
-- The skip needs every replica and cluster version 4.
+- The skip needs every replica and cluster version 4. The version stays at 3 only until every replica runs this release, and one that runs 0.3.0 can neither decode `SkipTree` nor report a tree.
+  Its `SkipLeaves` must start below the frontier, and passes no uncertified tree. Only `StartEpoch` and `StoreCertificate` do, and a certificate over the seed's root could be the top leaf's second one.
+  That state machine would accept invalid bytes as the certificate. This was not built: 0.3.0 would take such a tree for certified, and the skip would lack that replica's report.
+  Finishing the upgrade ends the outage (`skips_a_tree_that_was_lost_before_version_4_after_the_upgrade`).
+- Only one record has the offsets of up to 1,024 archived trees, so their retries fail after its loss (`known_issue_answers_a_retry_whose_tree_offsets_no_replica_has`).
+  A certificate's record names no key, so finding it needs a scan of the archive with a verification per candidate. That is not built.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.
-- If the record's index is lost too, no placeholder is made, as any request could be in it. Even keys that are newer than the record wait for the restore.
+- If the record's index is lost too, older keys, catch-ups and backups wait for the restore. So does every key if the log has an older key's binding after the checkpoint,
+  since no replica can check it (`known_issue_replays_a_binding_after_the_loss_of_a_record_and_its_index`).
 
 ## Tests
 
-`storage/tests/archive/placeholders.rs`, the simulator's `damage.rs`, `finds_all_lost_records_in_one_step`, `tree_skip_keeps_bindings_and_uses_up_pacing`, `names_the_remedy_for_a_record_that_is_lost_with_its_index`, and the tests of `cluster/archive.rs` with `no_replica_has` in their names.
+`placeholders.rs` and `suffix_index.rs` in `storage/tests/archive`, the simulator's `damage.rs`, `finds_all_lost_records_in_one_step`, `tree_skip_keeps_bindings_and_uses_up_pacing`, `names_the_remedy_for_a_record_that_is_lost_with_its_index`, and the tests of `cluster/archive.rs` with `no_replica_has` in their names.

@@ -168,6 +168,11 @@ impl Checksums {
         }
     }
 
+    /// Returns the start of the span that contains `offset`, or `offset` if none does.
+    pub fn find_span_start(&self, offset: u64) -> u64 {
+        self.list_spans(offset..offset + 1).first().map_or(offset, |span| span.start)
+    }
+
     /// Makes a span start at the flushed length.
     pub fn start_span(&self) {
         self.state.lock().split_offsets.insert(self.segments.get_flushed_len());

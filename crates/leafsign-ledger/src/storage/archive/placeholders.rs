@@ -26,7 +26,7 @@ impl ArchiveReader {
     /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
     /// that no intact index covers, since any request could be among them.
     ///
-    /// If `offset` has no run, it also overlays all later damaged records, since each stops every lookup.
+    /// If `offset` stops the indexing, it also overlays all later damaged records, since each would too.
     /// [`Self::report_unrequested_records`] then lists those, so that a peer can supply them.
     ///
     /// Returns whether it inserted one. [`Self::list_damage`] then has the next damaged record within
@@ -34,11 +34,13 @@ impl ArchiveReader {
     pub fn insert_placeholders(&self, offset: u64) -> Result<bool> {
         let (segments, mut is_inserted) = (&self.catalog.segments, false);
         let (mut start, mut record_starts) = (self.find_record_start(offset)?, RecordStarts::new());
-        let runs = self.catalog.list_runs();
-        let has_run = runs.last().is_some_and(|run| offset < run.get_coverage().range.end);
+        let runs_end =
+            self.catalog.list_runs().last().map_or(0, |run| run.get_coverage().range.end);
+        // The indexing verifies whole spans.
+        let stops_indexing = offset >= self.catalog.checksums.find_span_start(runs_end);
         loop {
             let consecutive_end = offset.max(start) + 1;
-            let end = if is_inserted && !has_run { u64::MAX } else { consecutive_end };
+            let end = if is_inserted && stops_indexing { u64::MAX } else { consecutive_end };
             let end = end.min(segments.get_flushed_len());
             start = match segments.verify_records(start..end) {
                 Err(StorageError::DamagedRecord { offset, .. }) => offset,
