@@ -106,6 +106,12 @@ Three cases are left, each with a `known_issue_` test:
 - A blob, or another archive's binding, that exactly fills overwritten bindings is no duplicate.
 - A catch-up or a restore trusts what 0.3.0 sent. A refusal would make the only backup useless.
 
+## A misplaced write that ends inside a record
+
+A model-made test of these fixes wrote 4,096 bytes of release 0.3.0's bindings over later ones, and a catch-up copied 45 of them. A span with a damaged record was never a mismatch.
+If such a span has records without anchors, copies and scanning searches now stop before it, until it is repaired or has a placeholder.
+A peer's scrub still gets its records as a `Chunk`, and uses them where its own record is damaged (`copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one`).
+
 ## Tests
 
 `storage/tests/archive/misplacement.rs`, and `scrub_repairs_a_record_that_another_has_overwritten` on real processes.

@@ -758,13 +758,18 @@ fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
 #[test]
 fn answers_retries_after_each_replica_has_overwritten_another_unanchored_binding() {
     assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
-        let requests = sign_requests::<8>(world)?;
-        for (index, slot) in rank_slots(world).into_iter().enumerate() {
-            world.misplace_binding(slot, 2 * index + 1).unwrap();
+        // The later request IDs have two digits, and so equal lengths.
+        sign_requests::<10>(world)?;
+        // A span can end between the bindings of one round, but not of both.
+        for _ in 0..2 {
+            let requests = sign_requests::<8>(world)?;
+            for (index, slot) in rank_slots(world).into_iter().enumerate() {
+                world.misplace_binding(slot, 2 * index + 1).unwrap();
+            }
+            kill(world, vec![NodeId::Signer(0)], 100);
+            world.run_for(20_000)?;
+            requests.iter().try_for_each(|request| assert_signed(world, request))?;
         }
-        kill(world, vec![NodeId::Signer(0)], 100);
-        world.run_for(20_000)?;
-        requests.iter().try_for_each(|request| assert_signed(world, request))?;
         assert_eq!(world.list_exit_errors(), []);
         Ok(())
     });

@@ -15,7 +15,9 @@ use leafsign_protocol::{decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{ANCHORED_OVERHEAD_LEN, get_frame_len, get_whole_records_len};
+use super::frame::{
+    ANCHORED_OVERHEAD_LEN, get_frame_len, get_whole_records_len, is_anchored_frame,
+};
 use super::record::{
     MAX_BLOB_LEN, MAX_COPY_LEN, has_placeholder, is_placeholder_frame, parse_records_at,
     verify_received_records,
@@ -24,6 +26,7 @@ use super::segments::Segments;
 use crate::storage::{Result, StorageError, read_document, write_document};
 
 pub const FILE_NAME: &str = "archive-checksums";
+pub const DAMAGED_SPAN_DETAIL: &str = "starts a span that has a damaged record";
 const FORMAT_VERSION: u32 = 1;
 /// A span's records start within one window, so a peer's reply holds it with any last record.
 const MAX_WINDOW_LEN: u64 = 1 << 20;
@@ -221,6 +224,36 @@ impl Checksums {
         }
         // The failed reads of later spans may have evicted it.
         Ok(first_start.inspect(|start| _ = self.segments.report_misplaced(*start)))
+    }
+
+    /// Returns the start of the first span in `range` whose checksum is unusable because of a damaged
+    /// record, and whose records may be misplaced: one before the damage, or the one at the start of
+    /// `range`, has no anchor. Call it after [`Self::find_mismatch`], which caches the intact spans.
+    pub fn find_damaged_span(&self, range: Range<u64>) -> Result<Option<u64>> {
+        for span in self.list_spans(range.clone()) {
+            if self.state.lock().cached_spans.contains(&span) {
+                continue;
+            }
+            let has_unanchored_record = |start: u64| {
+                let result =
+                    self.segments.read_unverified(start, (span.get_end() - start) as usize);
+                let bytes = result.unwrap_or_default();
+                let mut records = parse_records_at(&bytes, start).flatten();
+                records.any(|(range, _)| !is_anchored_frame(&bytes[range]))
+            };
+            match self.has_other_records(&span) {
+                Err(error) if !error.is_corruption() => return Err(error),
+                Err(_)
+                    if [span.start, span.start.max(range.start)]
+                        .into_iter()
+                        .any(has_unanchored_record) =>
+                {
+                    return Ok(Some(span.start));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     pub fn clear_cache(&self) {

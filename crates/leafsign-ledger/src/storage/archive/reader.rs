@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::checksums::DAMAGED_SPAN_DETAIL;
 use super::frame::Frame;
 use super::index::Catalog;
 use super::record::{
@@ -52,9 +53,10 @@ impl ArchiveReader {
     /// Damage, a misplaced span or an invalid `range` shortens the result, possibly to no bytes.
     pub fn read_copy(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
         let mut records = self.read_unverified_copy(start..end)?;
-        if let Some(offset) =
-            self.catalog.find_misplaced_offset(start..start + records.len() as u64)?
-        {
+        let range = start..start + records.len() as u64;
+        let misplaced_offset = self.catalog.find_misplaced_offset(range.clone())?;
+        let span_start = self.catalog.checksums.find_damaged_span(range)?;
+        for offset in misplaced_offset.into_iter().chain(span_start) {
             records.truncate(offset.saturating_sub(start) as usize);
         }
         Ok(records)
@@ -206,8 +208,11 @@ impl ArchiveReader {
             let scan_range = self.find_record_start(offset)?..range.end;
             self.catalog.verify_bindings(scan_range, |_| Vec::new())?;
         }
-        if let Some(start) = self.catalog.checksums.find_mismatch(range)? {
+        if let Some(start) = self.catalog.checksums.find_mismatch(range.clone())? {
             return Err(segments.report_misplaced(start));
+        }
+        if let Some(start) = self.catalog.checksums.find_damaged_span(range)? {
+            return Err(describe_damage(start, DAMAGED_SPAN_DETAIL));
         }
         let result = segments.read_unverified(offset, len);
         result.inspect_err(|_| segments.add_suspect(offset + len as u64 - 1))

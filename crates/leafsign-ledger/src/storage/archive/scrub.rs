@@ -7,7 +7,9 @@ use std::sync::Arc;
 use super::ArchiveReader;
 use super::frame::is_anchored_frame;
 use super::index::terms::ZONE_LEN;
-use super::record::{Record, find_missing_anchor, parse_records_at, verify_received_records};
+use super::record::{
+    Record, find_missing_anchor, is_placeholder_frame, parse_records_at, verify_received_records,
+};
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
 
@@ -186,10 +188,16 @@ impl ArchiveReader {
         Ok(())
     }
 
-    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`]. It writes only spans that
-    /// then have their checksums, and returns `InvalidArgument` if there is none.
+    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`]. If the local record at
+    /// `offset` is valid and the peer's has no anchor, it writes only spans that then have their
+    /// checksums, and returns `InvalidArgument` if there is none.
     pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<()> {
         let ranges = self.catalog.checksums.merge_copy(offset, records)?;
+        let local_record = self.read_intact(offset, self.get_flushed_len(), 0);
+        let is_damaged = local_record.ok().is_none_or(|record| is_placeholder_frame(&record));
+        if ranges.is_empty() && (is_damaged || is_anchored_frame(records)) {
+            return self.repair(offset, records);
+        }
         ensure_argument!(
             !ranges.is_empty(),
             "no combination with the records at offset {offset} has the checksum of a span"

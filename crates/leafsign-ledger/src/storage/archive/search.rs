@@ -5,12 +5,13 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use leafsign_protocol::request_id::unquote_request_id;
 
 use super::ArchiveReader;
+use super::checksums::DAMAGED_SPAN_DETAIL;
 use super::index::Catalog;
 use super::index::terms::{
     END_TERM, Entry, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term, compute_leaf_terms,
 };
 use super::index::{Placeholder, Run};
-use super::record::{BindingRecord, Record};
+use super::record::{BindingRecord, Record, describe_damage};
 use super::segments::{PLACEHOLDER_DETAIL, Segments};
 use crate::storage::Result;
 use crate::storage::error::ensure_argument;
@@ -297,6 +298,11 @@ impl Search<'_> {
             && let Some(start) = self.catalog.find_misplaced_offset(starts.clone())?
         {
             return Err(self.segments.report_misplaced(start));
+        }
+        if first_term.is_none()
+            && let Some(start) = self.catalog.checksums.find_damaged_span(starts.clone())?
+        {
+            return Err(describe_damage(start, DAMAGED_SPAN_DETAIL));
         }
         let mut error = None;
         let flow = self.segments.scan_records(starts, |range, record| {

@@ -617,6 +617,21 @@ fn known_issue_repairs_a_span_in_which_each_pair_of_replicas_lacks_a_record() {
 }
 
 #[test]
+fn copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one() {
+    let block = read_stream(&create_single_span(None, 401..405).1.create_reader());
+    let torn_block = &block[..block.len() - 50];
+    let (disk, archive) = create_single_span(None, NUMBERS);
+    let (reader, [start, end]) =
+        (archive.create_reader(), [20, 23].map(|it| get_record_offset(&archive, it)));
+    write_stream(&disk, archive.get_segment_len(), start, torn_block);
+    assert!(reader.read_copy(0..archive.len()).unwrap().len() as u64 <= start);
+    assert!(is_corrupt(reader.read_unverified(0, end as usize)));
+    let mut visit = |_: Record<'_>| ControlFlow::Continue(());
+    assert!(is_corrupt(reader.search(&SearchFilter::default(), 0..end, u64::MAX, &mut visit)));
+    assert!(repairs_three_replicas(None, torn_block));
+}
+
+#[test]
 fn merges_two_copies_unless_both_lack_one_record() {
     let block = read_stream(&create_single_span(None, [401, 402]).1.create_reader());
     let intact_stream = read_stream(&create_single_span(None, NUMBERS).1.create_reader());
