@@ -593,6 +593,24 @@ fn applies_the_rebind_of_a_lost_binding() {
     });
 }
 
+#[test]
+fn repeats_the_catch_up_past_a_rebind_until_a_checkpoint_is_confirmed() {
+    assert_passes(&create_checkpointing_settings(), |world| {
+        let request = bind_faulty_leaf(world)?;
+        let nodes = rank_replicas(world);
+        isolate(world, vec![nodes[2]], 3000);
+        assert!(world.call_signer(0, request.clone(), 3000)?.is_some());
+        damage_all_copies(world, &request);
+        isolate(world, vec![nodes[1]], OBSERVATION_MS);
+        world.run_for(2 * OBSERVATION_MS)?;
+        assert!(world.are_all_replicas_ready());
+        isolate(world, vec![nodes[0]], OBSERVATION_MS);
+        assert!(try_sign_within(world, 10_000)?);
+        assert_eq!(world.list_exit_errors(), []);
+        Ok(())
+    });
+}
+
 /// Returns whether the ledger signs after all replicas restart from a checkpoint before a `Rebind`.
 fn try_replay_rebind(world: &mut World, is_binding_lost: bool) -> Outcome<bool> {
     let request = bind_faulty_leaf(world)?;
