@@ -112,6 +112,12 @@ A model-made test of these fixes wrote 4,096 bytes of release 0.3.0's bindings o
 If such a span has records without anchors, copies and scanning searches now stop before it, until it is repaired or has a placeholder.
 A peer's scrub still gets its records as a `Chunk`, and uses them where its own record is damaged (`copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one`).
 
+## A repair overwrote the last intact copy
+
+A model-made test of these fixes let a replica misread a certificate once, while both peers had one of release 0.3.0 there. The offset stayed marked as misplaced, so a peer's record replaced it.
+A record without an anchor now never replaces a valid anchored one, and a copy for a repair compares its spans' checksums without the cache
+(`repair_replaces_no_intact_record_that_was_misread_once`).
+
 ## Tests
 
 `storage/tests/archive/misplacement.rs`, and `scrub_repairs_a_record_that_another_has_overwritten` on real processes.

@@ -54,6 +54,8 @@ impl ArchiveReader {
     pub fn read_copy(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
         let mut records = self.read_unverified_copy(start..end)?;
         let range = start..start + records.len() as u64;
+        // The receiver may overwrite a record with these, so no earlier verification counts.
+        self.catalog.checksums.clear_cache();
         let misplaced_offset = self.catalog.find_misplaced_offset(range.clone())?;
         let span_start = self.catalog.checksums.find_damaged_span(range)?;
         for offset in misplaced_offset.into_iter().chain(span_start) {

@@ -131,7 +131,13 @@ impl ArchiveReader {
                     conflict_offset = None;
                     continue;
                 }
-                Ok(_) if segments.is_misplaced(start) => {}
+                // The report can be outdated, and no unanchored record replaces a valid anchored one.
+                Ok(_)
+                    if segments.is_misplaced(start)
+                        && (is_anchored_frame(&records[range.clone()])
+                            || !self
+                                .read_raw(start, flushed_len, 0)
+                                .is_ok_and(|local| is_anchored_frame(&local))) => {}
                 Ok(_) if let Ok(local) = self.read_raw(start, flushed_len, 0) => {
                     let is_anchored = is_anchored_frame(&local);
                     let lacks_anchor = !is_anchored && is_anchored_frame(&records[range.clone()]);

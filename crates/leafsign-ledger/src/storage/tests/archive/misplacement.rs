@@ -632,6 +632,27 @@ fn copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one() {
 }
 
 #[test]
+fn repair_replaces_no_intact_record_that_was_misread_once() {
+    let record = read_stream(&create_single_span(None, [401]).1.create_reader());
+    for history_hash in [Some([1; 4]), None] {
+        let [(_, archive), (peer_disk, peer)] =
+            [(); 2].map(|()| create_single_span(history_hash, NUMBERS));
+        let (reader, peer_reader) = (archive.create_reader(), peer.create_reader());
+        let (expected, offset) = (read_stream(&reader), get_record_offset(&archive, 20));
+        // This read caches the peer's span as intact.
+        peer_reader.read_copy(offset..peer.len()).unwrap();
+        write_stream(&peer_disk, peer.get_segment_len(), offset, &record);
+        assert!(peer_reader.read_copy(offset..peer.len()).unwrap().is_empty());
+        reader.report_misplaced(offset);
+        assert!(is_invalid_argument(reader.merge_copy(offset, &record)));
+        if history_hash.is_some() {
+            assert!(is_invalid_argument(reader.repair(offset, &record)));
+        }
+        assert!(read_stream(&reader) == expected);
+    }
+}
+
+#[test]
 fn merges_two_copies_unless_both_lack_one_record() {
     let block = read_stream(&create_single_span(None, [401, 402]).1.create_reader());
     let intact_stream = read_stream(&create_single_span(None, NUMBERS).1.create_reader());
