@@ -89,6 +89,7 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
   Its `SkipLeaves` must start below the frontier, and passes no uncertified tree. Only `StartEpoch` and `StoreCertificate` do, and a certificate over the seed's root could be the top leaf's second one.
   That state machine would accept invalid bytes as the certificate. This was not built: 0.3.0 would take such a tree for certified, and the skip would lack that replica's report.
   Finishing the upgrade ends the outage (`skips_a_tree_that_was_lost_before_version_4_after_the_upgrade`).
+  The simulator does not exempt it: seed 100014050, at 55a9fe2, loses a certificate at cluster version 2 and fails. It passes if the replicas are then upgraded.
 - Only one record has the offsets of up to 1,024 archived trees, so their retries fail after its loss (`known_issue_answers_a_retry_whose_tree_offsets_no_replica_has`).
   A certificate's record names no key, so finding it needs a scan of the archive with a verification per candidate. That is not built.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
