@@ -92,3 +92,6 @@ Two more corrections accept more than commit 13666da did. In seeds 81516187 and 
 `UnreportedStoreRollback` now covers those two, if the lost branch has them. `limits.rs` shows both, and that a later refusal is still final.
 In seed 81516105, one of three slots lost its head and another's store failed before the switch to heads, so one voter was left.
 The status then offers `--nothing-lost`, since [that store may never return](bug-stalled-upgrade.md), but the checker counted its slot as a voter. `stalls.rs` requires that signing resumes without an operator or a skipped leaf if it does return.
+
+In seed 100017536, at 55a9fe2, a leader with altered memory quarantined its files, which had the only copy of its mark, and a follower had restarted. The ledger waited for `--nothing-lost`, as the manual states.
+The checker counted no quarantine as a lost disk while a failure of that disk was injected. It now counts one after a divergence (`waits_for_the_operator_if_a_quarantine_loses_the_leader_s_mark`).

@@ -291,10 +291,11 @@ impl World {
         let replica = &self.replicas[&node];
         let (slot, truth) = (replica.slot, replica.truth);
         if let Err(error) = result {
+            let is_diverged = truth.is_altered && matches!(error, ReplicaError::Inconsistent(_));
             let cause = match error {
                 ReplicaError::UnsupportedVersion { .. } => Some("its_version"),
                 _ if truth.is_disk_failing || truth.is_corrupted => Some("disk_fault"),
-                ReplicaError::Inconsistent(_) if truth.is_altered => Some("divergence"),
+                _ if is_diverged => Some("divergence"),
                 _ => None,
             };
             tracing::warn!(%error, "the replica exits");
@@ -308,8 +309,8 @@ impl World {
             if cause == Some("its_version") {
                 build.max_cluster_version = build.max_cluster_version.max(CLUSTER_VERSION);
             }
-            // The next start quarantines the files.
-            if error.is_corruption() && !truth.is_disk_failing {
+            // The next start quarantines the files. A failing disk alone is no cause for that.
+            if error.is_corruption() && (is_diverged || !truth.is_disk_failing) {
                 let (now_ms, truth) = (self.now_ms, &mut self.get_replica(node).truth);
                 (truth.may_be_ineligible, truth.lost_data_at_ms) = (true, Some(now_ms));
             }

@@ -318,3 +318,26 @@ fn answers_retries_from_archived_trees_on_a_new_signer() {
         Ok(())
     });
 }
+
+/// The leader's disk has a pending failure, which does not prevent the quarantine of its files.
+#[test]
+fn waits_for_the_operator_if_a_quarantine_loses_the_leader_s_mark() {
+    let mut settings = create_settings();
+    settings.timing.checkpoint_interval_ms = 200;
+    assert_counted("recovery.NothingLost", &settings, |world| {
+        choose_home(world, 0)?;
+        keep_signing(world, 2000)?;
+        let (slot, nodes) = (rank_slots(world)[0], rank_replicas(world));
+        nodes[1..].iter().for_each(|follower| world.set_latency(nodes[0], *follower, 60));
+        world.inject_fault(Fault::FailDiskOperation { slot, operation_count: 1_000_000 });
+        world.inject_fault(Fault::AlterState { slot, state: AlteredState::Applied });
+        let deadline_ms = world.now_ms + 5000;
+        while world.list_exit_errors().is_empty() {
+            assert!(world.now_ms < deadline_ms, "{slot} does not detect its divergence");
+            send_refused_requests(world, 1);
+            world.run_for(5)?;
+        }
+        kill(world, nodes[1..].to_vec(), 200);
+        world.run_for(3000)
+    });
+}
