@@ -34,3 +34,9 @@ The three `refill_follows_*` tests refill without a pause after the emptying.
 `resumed_coordinator_does_not_overtake_the_restore_of_another_replica` scripts seed 60044805.
 `restore_finishes_with_any_two_stores_of_three` and `restores_while_the_coordinator_s_store_is_down`; the `heads` model never required the coordinator's own claim.
 `signing_continues_while_one_new_store_refuses_the_fill`; in the `records` model, a fill that recreates a lost record reuses a leaf.
+
+## A pause before a restore's commit
+
+A model-made test of the restore tools paused the coordinator for 2 s while `recover` saved its receipt, with one store down. The new epoch then waited for `--nothing-lost`.
+It confirmed only the replicas that it had heard in the last 1.5 s, and H10 needed both that had a head. It now also confirms the last reported incarnation of those that answered at its plan.
+Each of those began before the epoch's first entry, as H9 requires. The test is `restore_serves_after_a_replica_was_silent_at_its_commit`.

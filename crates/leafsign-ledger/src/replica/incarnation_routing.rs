@@ -86,13 +86,14 @@ impl Replica {
         }
     }
 
-    /// Confirms the replicas that answer, for a new epoch or on the operator's assertion.
-    pub(super) fn confirm_running_replicas(&mut self) {
+    /// Confirms the replicas that answer, for a new epoch or on the operator's assertion, and the last
+    /// reported incarnations of `planned_slots`.
+    pub(super) fn confirm_running_replicas(&mut self, planned_slots: &[Slot]) {
         let Some(last) = self.raft.get_log().get_last() else { return };
         self.raft.confirm_incarnation(self.raft.get_incarnation().nonce, last.position);
-        let nonces = self
-            .peers
-            .list_answering(self.now.monotonic)
+        let planned = self.peers.list_known().filter(|it| planned_slots.contains(&it.get_slot()));
+        let nonces = planned
+            .chain(self.peers.list_answering(self.now.monotonic))
             .filter_map(|peer| Some((peer.get_slot(), peer.find_incarnation()?.incarnation.nonce)));
         self.confirmations.confirm_peers(nonces.collect(), last.position);
     }

@@ -158,7 +158,7 @@ impl Replica {
                 }
                 // The heads are better evidence than the assertion, wherever they suffice.
                 if self.confirmations.needs_operator {
-                    self.confirm_running_replicas();
+                    self.confirm_running_replicas(&[]);
                 }
                 self.gate.confirm_history();
                 let epoch = self.raft.get_log().get_last_ballot().term.epoch;
@@ -258,7 +258,7 @@ impl Replica {
             }
             Some(ColdStartEvent::Start(caller, reply, new_epoch)) => {
                 let epoch = new_epoch.vote.term.epoch;
-                match self.start_epoch(new_epoch) {
+                match self.start_epoch(*new_epoch) {
                     Some(()) => self.answer_when_serving(caller, epoch, reply),
                     None => {
                         let error = self.create_unavailable("was interrupted in its cold start");
@@ -273,7 +273,8 @@ impl Replica {
 
     /// Returns `None` if the log or the head has changed since the epoch was planned.
     fn start_epoch(&mut self, new_epoch: NewEpoch) -> Option<()> {
-        let NewEpoch { vote, head_address, voters, previous, version, decisions } = new_epoch;
+        let NewEpoch { vote, head_address, voters, answering_slots, previous, version, decisions } =
+            new_epoch;
         let kept_count = previous.map_or(0, |mark| mark.position.index + 1);
         let is_planned = self.raft.get_log().can_continue(previous)
             && self.raft.get_commit_count() <= kept_count
@@ -299,7 +300,7 @@ impl Replica {
             self.raft.end_incarnation(nonce);
             self.raft.postpone_resignation(now + STEP_TIMEOUT);
         }
-        self.confirm_running_replicas();
+        self.confirm_running_replicas(&answering_slots);
         Some(())
     }
 

@@ -1,9 +1,9 @@
 //! Stalls and false seals that random seeds have found.
 
 use leafsign_ledger::reservations::ObjectName;
-use leafsign_protocol::ErrorCode;
 use leafsign_protocol::admin::AdminRequest;
-use leafsign_protocol::operator::OperatorRequest;
+use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
+use leafsign_protocol::{ErrorCode, Slot};
 use leafsign_testkit::simulator::{
     Answer, Cut, Fault, MAIN_KEY, NodeId, Request, Settings, StoreDegradation, World, run_scenario,
 };
@@ -124,6 +124,27 @@ fn recovers_when_a_restore_during_a_move_loses_its_leader_before_its_first_appen
         cut_links(world, vec![NodeId::Replica(slot)], list_replicas(world), Cut::Drop, 30);
         world.send_to_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch });
         assert!(try_sign_within(world, 10_000)?, "the new epoch does not serve");
+        Ok(())
+    });
+}
+
+/// Without the third head, H10 needs both other replicas confirmed.
+#[test]
+fn restore_serves_after_a_replica_was_silent_at_its_commit() {
+    assert_passes(&create_settings(), |world| {
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        wait_for_seal(world)?;
+        isolate(world, vec![NodeId::Store(1)], 60_000);
+        world.run_for(3000)?;
+        let request =
+            RestoreRequest { stores: StoresAssertion::Intact, ..world.create_restore_request() };
+        let (slot, plan) = world.prepare_restore(request)?.expect("the restore is allowed");
+        let (silent, coordinator) = (NodeId::Replica(Slot(2)), NodeId::Replica(slot));
+        assert_ne!(silent, coordinator);
+        cut_links(world, vec![silent], vec![coordinator], Cut::Drop, 2100);
+        world.run_for(2000)?;
+        world.send_to_replica(slot, OperatorRequest::CommitRestore { epoch: plan.epoch });
+        assert!(try_sign_within(world, 20_000)?, "the new epoch does not serve");
         Ok(())
     });
 }

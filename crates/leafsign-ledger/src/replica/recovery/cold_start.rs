@@ -77,7 +77,7 @@ pub struct ColdStartContext<'a> {
 pub enum ColdStartEvent {
     Answer(Caller, Result<OperatorReply, OperatorError>),
     /// Append the epoch's first entry, and send the reply once it serves.
-    Start(Caller, OperatorReply, NewEpoch),
+    Start(Caller, OperatorReply, Box<NewEpoch>),
     Failed(ReplicaError),
 }
 
@@ -87,6 +87,8 @@ pub struct NewEpoch {
     /// Of the leader's claimed head, unless its store fails.
     pub head_address: Option<ObjectAddress>,
     pub voters: Vec<ReplicaId>,
+    /// The replicas that answered when it was planned. They can be silent by the time it starts.
+    pub answering_slots: Vec<Slot>,
     /// The last entry that it keeps.
     pub previous: Option<Mark>,
     pub version: u32,
@@ -603,6 +605,7 @@ impl ColdStart {
                 .has_head(claim.vote.leader)
                 .then(|| self.config.get_store_layout().get_head_address(self.config.slot)),
             voters: self.stores.list_voters(context.objects, claim),
+            answering_slots: context.nodes.participants.iter().map(|it| it.id.slot).collect(),
             previous: attempt.kept.as_ref().and_then(|kept| kept.get_last_mark()),
             version: plan.version,
             decisions: plan.decisions,
@@ -614,8 +617,10 @@ impl ColdStart {
                 attempt.deadline = context.now.monotonic + OPERATOR_TIMEOUT;
                 ColdStartEvent::Answer(attempt.caller, Ok(reply))
             }
-            Recovery::Upgrade { .. } => ColdStartEvent::Start(attempt.caller, reply, new_epoch),
-            _ => ColdStartEvent::Start(attempt.caller, OperatorReply::Done, new_epoch),
+            Recovery::Upgrade { .. } => {
+                ColdStartEvent::Start(attempt.caller, reply, new_epoch.into())
+            }
+            _ => ColdStartEvent::Start(attempt.caller, OperatorReply::Done, new_epoch.into()),
         }
     }
 }
