@@ -85,3 +85,11 @@ Changes without the header are calls of their own. Before cluster version 4, no 
 
 `restored_replicas_keep_their_signatures_and_their_receipt` failed once in CI: a change timed out as one that precedes a restore. By reading, `/v1/time` had answered at cluster version 3, without the restore's margin, and version 4 then required that margin.
 The reported time now has it at every version (`call_after_a_restore_outlasts_the_rise_to_version_4`).
+
+## A restore that returned to version 3
+
+A model-made test of the upgrade restored the backup of its first step without one replica. The cluster version stayed at 3, so the copy of an unfreeze that version 4 had answered undid a later freeze.
+A restore now raises the version without waiting for an abandoned replica (`change_is_not_applied_again_after_a_restore_of_older_data_without_a_replica`). That replica returns only on this release.
+
+The same test applied, at version 4, the copy of a change that version 3 had refused. That is open (`known_issue_applies_no_change_that_was_refused_before_version_4`).
+The state of 0.3.0 records no refusal, so the copy takes effect before the rise too. Refusing every call from before the rise was rejected: it shortens that period by two minutes, and fails the changes that are in flight during each upgrade.

@@ -42,7 +42,7 @@ A model-made test of that fix reused leaves in five more ways. One was the repea
 | A restore of the lost history's backup trusted the stores, and erased the suspect mark | Heads of a higher term counted as continuing the kept entry | The lineage |
 | A second restore of one backup covered the lost mark | It covered every position up to the heads, and the first one's coverage was in the log that it discarded | The lineage |
 | A replica proved the lost history, and no key was frozen | A signer's higher mark hid the replica's, and a seal for a commit mark froze nothing | A commit mark counts as an answer, and a restore adds the keys that a seal lacks |
-| With a backup of cluster version 3, an answer after `--stopped-at` sealed nothing | That version covered every answer up to the restore | It covers them up to the stop time, and a restore with every replica raises the version first |
+| With a backup of cluster version 3, an answer after `--stopped-at` sealed nothing | That version covered every answer up to the restore | It covers them up to the stop time, and a restore on upgraded replicas raises the version first |
 
 The *lineage* is in the records, which outlive every log. Each leader adds the positions between its predecessor's last entry and its own ballot, and the mark of one of its batches.
 Each restore adds the positions after the claimed heads. With intact heads no committed entry is in such a range, and the simulator checks that at each write.

@@ -379,8 +379,8 @@ pub fn plan_recovery(
     Ok(Plan { decisions, version, description, record, creates_records, needs_all_stores })
 }
 
-/// Returns the cluster version of the new epoch. Only version 4 can log what a restore covers, and the
-/// `unretired_urls`. Their records would allow a restore, so for them it waits for no missing replica.
+/// Returns the cluster version of the new epoch. Only version 4 can log what a restore covers and the
+/// `unretired_urls`, and refuses the lost history's calls (I11). So it waits for no missing replica.
 fn choose_version(
     nodes: &NodeReport,
     state: &LedgerState,
@@ -392,9 +392,8 @@ fn choose_version(
         state.header.get_entry_version().max(config.max_cluster_version.min(HEADS_VERSION));
     let raised_version = version.max(config.max_cluster_version.min(EXTENSION_4_VERSION));
     let can_raise = raised_version <= version.max(nodes.common_version);
-    let do_all_answer = nodes.participants.len() == usize::from(nodes.replica_count);
     match unretired_urls {
-        [] if can_raise && do_all_answer && recovery.is_restore() => Ok(raised_version),
+        [] if can_raise && recovery.is_restore() => Ok(raised_version),
         // A new cluster has no history of release 0.3.0 that H13 must exclude first.
         [] if can_raise && matches!(recovery, Recovery::Bootstrap { .. }) => Ok(raised_version),
         [] => Ok(version),
