@@ -10,6 +10,7 @@ Found by model-made tests of the clients and the API, and by a review, on releas
 | `key create` failed if the balancer's timeout was shorter than the build. | The call's timeout ran out, and a retry could start a build on another replica. | The timeout restarts while the endpoint holds an attempt and answers probes. For a tree above height 10, every signer derives the same replica from the operation ID. | `key_creation_outlasts_the_timeouts_of_a_balancer_only_if_probes_are_answered`, `signers_with_different_homes_send_a_long_key_build_to_one_replica` |
 | An interrupted `key create` finished. | A build outlives its caller by 3 s, and was proposed if it ended by then. | The replica withholds the key once a heartbeat omits the caller. Cancelling at once would lose the build at each timeout of a balancer. | `withholds_a_finished_key_until_a_caller_waits_for_it` |
 | A frozen signer made a build start again (found by reading). | The replica cancelled it after 3 s without a heartbeat, and the client hedges after 10 s. | A build whose signers are silent outlasts two hedges, or 33 s. Its key is withheld until a caller returns. | `keeps_the_build_of_a_frozen_signer_for_the_hedged_attempt` |
+| It still did if a balancer's timeout had ended an earlier attempt (a model-made test with HAProxy). | Each heartbeat of the first attempt's signer marked the caller as disconnected. | The replica tracks the waiting callers by connection. The 3 s apply once all have left. | `keeps_the_build_of_a_frozen_signer_after_an_earlier_attempt_has_ended` |
 
 **Cost.** A build runs 30 s longer if its signer and its caller both fail. A wrong `ca_file` is reported after eight handshakes. While no signer is ready, a retrying client reconnects to each endpoint about once a second. A distant replica may build a key.
 

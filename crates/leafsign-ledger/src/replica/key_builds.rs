@@ -1,7 +1,7 @@
 //! The builds of new keys' first trees: one per request, however often signers submit it.
 //! A build ends when no signer waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ struct KeyBuild {
     percent_built: u8,
     /// When a signer last showed that its caller waits.
     renewed_at: Duration,
+    /// The connections whose latest message showed a waiting caller.
+    waiting_connections: BTreeSet<ConnectionId>,
     caller_state: CallerState,
     /// The finished key, unless a caller is waiting. Keys cannot be deleted, so it waits for a caller.
     withheld_key: Option<Arc<GeneratedKey>>,
@@ -45,9 +47,9 @@ struct KeyBuild {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 enum CallerState {
     Waiting,
-    /// Its signers have sent no heartbeat for [`RENEWAL_TIMEOUT`].
+    /// No signer has renewed the build for [`RENEWAL_TIMEOUT`], or since another attempt ended.
     Unknown,
-    /// A signer has shown that its caller has left. A retry may follow.
+    /// Every signer has shown that its caller has left. A retry may follow.
     Disconnected,
 }
 
@@ -80,10 +82,12 @@ impl KeyBuilds {
             spec,
             percent_built: 0,
             renewed_at: now,
+            waiting_connections: BTreeSet::new(),
             caller_state: CallerState::Waiting,
             withheld_key: None,
         };
         let build = self.0.entry(operation_id).or_insert(new_build);
+        build.waiting_connections.insert(waiter.connection);
         build.other_waiters.push(build.waiter);
         build.other_waiters.retain(|other| {
             (other.connection, other.sequence) != (waiter.connection, waiter.sequence)
@@ -99,11 +103,14 @@ impl KeyBuilds {
         operation_ids: &[u128],
     ) {
         for (operation_id, build) in &mut self.0 {
-            let mut waiters = build.other_waiters.iter().chain([&build.waiter]);
             if operation_ids.contains(operation_id) {
+                build.waiting_connections.insert(connection);
                 (build.renewed_at, build.caller_state) = (now, CallerState::Waiting);
-            } else if waiters.any(|waiter| waiter.connection == connection) {
-                build.caller_state = CallerState::Disconnected;
+            } else if build.waiting_connections.remove(&connection) {
+                build.caller_state = match build.waiting_connections.is_empty() {
+                    true => CallerState::Disconnected,
+                    false => CallerState::Unknown,
+                };
             }
         }
     }
@@ -226,6 +233,21 @@ mod tests {
         submit_request(&mut builds, now, 2);
         let (operation_id, key) = builds.take_withheld_keys().remove(0);
         assert!(builds.create_proposal(operation_id, key).is_some());
+    }
+
+    #[test]
+    fn keeps_the_build_of_a_frozen_signer_after_an_earlier_attempt_has_ended() {
+        let (mut builds, now) = (KeyBuilds::default(), KEY_CREATION_HEDGE_TIME);
+        let (first_connection, frozen_connection) = (ConnectionId::default(), ConnectionId(1));
+        submit_request(&mut builds, Duration::ZERO, 1);
+        builds.renew_builds(Duration::ZERO, frozen_connection, &[7]);
+        for heartbeat_time in [NODE_TIMEOUT, now] {
+            builds.renew_builds(heartbeat_time, first_connection, &[]);
+            assert!(builds.record_progress(heartbeat_time, 7, 100));
+            assert!(builds.create_proposal(7, create_key()).is_none());
+        }
+        builds.renew_builds(now, frozen_connection, &[]);
+        assert!(!builds.record_progress(now, 7, 100));
     }
 
     #[test]
