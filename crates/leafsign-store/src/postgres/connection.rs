@@ -68,6 +68,10 @@ impl Connection {
                     (text, _) if text.contains("UnknownIssuer") => {
                         format!("{text} (sslrootcert must have the server's certificate or its CA)")
                     }
+                    (text, _) if text.contains("HandshakeFailure") => format!(
+                        "{text} (the server's key type or ciphers are unsupported: its key must \
+                         be RSA, ECDSA or Ed25519, not RSA-PSS)"
+                    ),
                     (text, _) => text,
                 }
             })?;

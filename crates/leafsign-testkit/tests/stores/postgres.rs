@@ -171,6 +171,19 @@ async fn verifies_certificates_and_passwords_as_libpq_does() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn names_an_unsupported_key_type_of_the_server() {
+    let server = PostgresServer::start();
+    let url = server.create_store("store");
+    let arguments = "req -x509 -newkey rsa-pss -nodes -subj /CN=store \
+                     -addext subjectAltName=IP:127.0.0.1 -keyout server.key -out server.crt";
+    let mut command = std::process::Command::new("openssl");
+    let output = command.args(arguments.split(' ')).current_dir(server.get_path("")).output();
+    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    server.restart();
+    assert_read_error(&open_store(&url), "RSA-PSS").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn cached_copy_does_not_hide_damage_to_the_record() {
     let server = PostgresServer::start();
     let damage_record =
