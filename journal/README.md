@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A late vote could crash a candidate](bug-late-vote-panic.md).
 - [A leader that could not serve kept leading](bug-leader-cannot-serve.md).
 - [One signer behind a load balancer failed a call](bug-load-balancers.md).
+- [Proxy variables that work in curl failed in the client](bug-proxy-variables.md).
 - [An RSA-PSS key made a PostgreSQL store unavailable without a cause](bug-postgres-rsa-pss.md).
 - [Valid records in the wrong place hid bindings](bug-misplaced-records.md).
 - [MinIO lost acknowledged writes in a power loss](bug-minio-loses-writes.md).

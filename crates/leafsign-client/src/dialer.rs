@@ -97,11 +97,18 @@ impl Dialer {
                     .await
             }
             "socks5" | "socks5h" => {
-                let mut socks = SocksV5::new(address, connector).local_dns(scheme == "socks5");
-                if let Some((user, password)) = proxy.raw_auth() {
-                    socks = socks.with_auth(user.into(), password.into());
+                let socks = SocksV5::new(address, connector).local_dns(scheme == "socks5");
+                let Some((user, password)) = proxy.raw_auth() else {
+                    return open_stream(socks, target).await;
+                };
+                // `SocksV5` offers one authentication method per connection; curl offers both.
+                let authenticated_socks = socks.clone().with_auth(user.into(), password.into());
+                match open_stream(authenticated_socks, target.clone()).await {
+                    Ok(stream) => Ok(stream),
+                    Err(first_error) => open_stream(socks, target).await.map_err(|error| {
+                        format!("{first_error}; without credentials: {error}").into()
+                    }),
                 }
-                open_stream(socks, target).await
             }
             "https" => {
                 let connector = HttpsConnector::from((connector, load_system_roots()?));
@@ -150,12 +157,22 @@ fn read_proxies() -> Result<Matcher, Error> {
     };
     let (name, proxy) = find_variable(&["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"]);
     let (_, exceptions) = find_variable(&["no_proxy", "NO_PROXY"]);
-    Matcher::builder().https(proxy).no(exceptions).build_strict().map_err(|_| {
+    let exceptions = exceptions.replace(char::is_whitespace, ",");
+    Matcher::builder().https(normalize_proxy_url(&proxy)).no(exceptions).build_strict().map_err(|_| {
         Error::Config(format!(
             "{name} is invalid: use [SCHEME://][USER:PASSWORD@]HOST:PORT, where SCHEME is http, \
-             https, socks4, socks4a, socks5 or socks5h"
+             https, socks4, socks4a, socks5 or socks5h, and USER and PASSWORD are percent-encoded"
         ))
     })
+}
+
+/// Unlike curl, `Matcher` needs a scheme before a path, a lowercase scheme, and no backslash.
+fn normalize_proxy_url(url: &str) -> String {
+    if url.is_empty() {
+        return String::new();
+    }
+    let (scheme, remainder) = url.split_once("://").unwrap_or(("http", url));
+    format!("{}://{}", scheme.to_ascii_lowercase(), remainder.replace('\\', "%5C"))
 }
 
 fn create_uri(scheme: Scheme, authority: &Authority, default_port: u16) -> Uri {

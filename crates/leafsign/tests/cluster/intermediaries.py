@@ -4,6 +4,7 @@ Prints its port, appends one line per tunnel or request to --log, and exits when
 """
 
 import argparse
+import base64
 import http.client
 import http.server
 import select
@@ -16,7 +17,10 @@ from pathlib import Path
 
 # The only name that the proxies resolve, so that a client cannot reach it without them.
 PROXIED_HOST = "signer.invalid"
-EXPECTED_CREDENTIALS = "Basic dXNlcjpwQHNz"  # user:p@ss
+EXPECTED_CREDENTIALS = [
+    f"Basic {base64.b64encode(text).decode()}" for text in (b"user:p@ss", rb"CORP\user:p@ss")
+]
+SOCKS_NO_AUTHENTICATION = 0
 
 
 def write_log(line: str) -> None:
@@ -51,7 +55,7 @@ class SocksProxy(socketserver.StreamRequestHandler):
 
 class HttpProxy(http.server.BaseHTTPRequestHandler):
     def do_CONNECT(self) -> None:
-        if self.headers["Proxy-Authorization"] != EXPECTED_CREDENTIALS:
+        if self.headers["Proxy-Authorization"] not in EXPECTED_CREDENTIALS:
             self.send_error(407)
             return
         host, port = self.path.rsplit(":", 1)

@@ -79,6 +79,30 @@ fn signs_and_fails_over_through_each_kind_of_proxy() {
 }
 
 #[test]
+fn accepts_the_proxy_values_that_curl_accepts() {
+    let builder = create_builder().signer_toml("extra_hosts = [\"signer.invalid\"]");
+    let fixture = Fixture::start_with(builder, "h5w4");
+    let port = fixture.cluster.get_signer(0).address.port();
+    let endpoints = [format!("https://signer.invalid:{port}")];
+    let leafsign = write_config(&fixture, &endpoints, &format_ca_field(&fixture));
+    for (kind, value) in [
+        ("proxy", "user:p%40ss@ADDRESS/"),
+        ("proxy", r"http://CORP\user:p%40ss@ADDRESS"),
+        ("socks", "SOCKS5H://ADDRESS"),
+        ("socks", "socks5h://user:unused@ADDRESS"),
+    ] {
+        let proxy = Intermediary::start(&fixture, kind);
+        let value = value.replace("ADDRESS", &proxy.address);
+        fixture.run_shell(&format!("https_proxy='{value}' {leafsign} key list"));
+    }
+    let proxy = Intermediary::start(&fixture, "proxy");
+    fixture.run_shell(&format!(
+        "https_proxy=user:wrong@{} no_proxy='localhost 127.0.0.1' leafsign key list",
+        proxy.address
+    ));
+}
+
+#[test]
 fn bypasses_the_proxy_as_configured_and_names_its_errors() {
     let fixture = Fixture::start("h5w4");
     let proxy = Intermediary::start(&fixture, "proxy");
