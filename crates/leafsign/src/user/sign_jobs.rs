@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -68,6 +69,8 @@ pub struct SignedFile {
 pub struct FileError {
     pub text: String,
     pub code: Option<ErrorCode>,
+    /// Whether the call timed out without any reply from a signer.
+    is_unanswered: bool,
 }
 
 pub type FileResult = Result<SignedFile, FileError>;
@@ -90,7 +93,9 @@ impl SignOptions {
 
 impl From<anyhow::Error> for FileError {
     fn from(error: anyhow::Error) -> Self {
-        Self { text: format!("{error:#}"), code: super::find_error_code(&error) }
+        let is_unanswered =
+            matches!(error.downcast_ref(), Some(Error::Unavailable { problem: None, .. }));
+        Self { text: format!("{error:#}"), code: super::find_error_code(&error), is_unanswered }
     }
 }
 
@@ -98,8 +103,11 @@ struct FileSigner<'a> {
     client: &'a Client,
     options: &'a SignOptions,
     progress_bar: ProgressBar,
-    /// Set once a call has timed out, so that the remaining groups do not each wait as long.
+    /// Set once a timeout shows that the remaining groups would each wait as long.
     outage: OnceLock<FileError>,
+    signature_count: AtomicUsize,
+    /// `signature_count` at the end of the latest unanswered call.
+    signature_count_at_timeout: AtomicUsize,
 }
 
 /// Signs each job's input, writes the verified signature to its output, and returns one result
@@ -109,36 +117,54 @@ pub async fn sign_files(
     jobs: &[FileJob],
     options: SignOptions,
 ) -> Vec<FileResult> {
-    let mut results = try_each_file(client, jobs, &options).await;
-    // The groups compete for the team's rate limit, so some time out while others advance.
+    let is_rate_limited = |result: &FileResult| {
+        result.as_ref().is_err_and(|error| error.code == Some(ErrorCode::RateLimited))
+    };
+    let (mut results, mut outage) = try_each_file(client, jobs, &options).await;
+    // Some groups time out while others advance: they compete for the team's rate limit, or a load
+    // balancer sends their attempts to a frozen signer.
     let mut has_advanced = results.iter().any(Result::is_ok);
-    while has_advanced {
-        let is_rate_limited = |result: &FileResult| {
-            result.as_ref().is_err_and(|error| error.code == Some(ErrorCode::RateLimited))
-        };
+    while has_advanced && !outage.is_some_and(|error| error.is_unanswered) {
         let (retries, old_results): (Vec<_>, Vec<_>) = (jobs.iter().zip(&mut results))
-            .filter(|(_, result)| is_rate_limited(result))
+            // A pipe cannot be read again.
+            .filter(|(job, _)| job.len.is_some())
+            .filter(|(_, result)| {
+                is_rate_limited(result) || result.as_ref().is_err_and(|error| error.is_unanswered)
+            })
             .map(|(job, result)| (job.clone(), result))
             .unzip();
-        let new_results = try_each_file(client, &retries, &options).await;
+        let new_results;
+        (new_results, outage) = try_each_file(client, &retries, &options).await;
         has_advanced = new_results.iter().any(Result::is_ok);
-        let pairs = old_results.into_iter().zip(new_results);
-        pairs.filter(|(_, new)| !is_rate_limited(new)).for_each(|(old, new)| *old = new);
+        for (old, new) in old_results.into_iter().zip(new_results) {
+            // Only a signature settles the unknown outcome of an unanswered call.
+            if new.is_ok() || (is_rate_limited(old) && !is_rate_limited(&new)) {
+                *old = new;
+            }
+        }
     }
     results
 }
 
+/// Returns one result per job, and the error of the outage that ended the pass, if any.
 async fn try_each_file(
     client: &Client,
     jobs: &[FileJob],
     options: &SignOptions,
-) -> Vec<FileResult> {
+) -> (Vec<FileResult>, Option<FileError>) {
     let style = ProgressStyle::with_template("signing {wide_bar} {percent}% ({eta})")
         .expect("the template is valid");
     let progress_bar =
         ProgressBar::new(jobs.iter().map(|job| job.len.unwrap_or(0) + FILE_PROGRESS_LEN).sum());
     let progress_bar = progress_bar.with_style(style).with_finish(ProgressFinish::AndClear);
-    let signer = &FileSigner { client, options, progress_bar, outage: OnceLock::new() };
+    let signer = &FileSigner {
+        client,
+        options,
+        progress_bar,
+        outage: OnceLock::new(),
+        signature_count: AtomicUsize::new(0),
+        signature_count_at_timeout: AtomicUsize::new(0),
+    };
     let count_upload_bytes =
         |range: &Range<usize>| count_transfer_bytes(&jobs[range.clone()], options.prehash);
     let mut groups = split_into_groups(jobs, options.prehash).into_iter().peekable();
@@ -157,7 +183,7 @@ async fn try_each_file(
         results.push((range.start, group_results));
     }
     results.sort_by_key(|(start_index, _)| *start_index);
-    results.into_iter().flat_map(|(_, results)| results).collect()
+    (results.into_iter().flat_map(|(_, results)| results).collect(), signer.outage.get().cloned())
 }
 
 fn count_transfer_bytes(jobs: &[FileJob], prehash: Option<Prehash>) -> u64 {
@@ -191,6 +217,7 @@ fn split_into_groups(jobs: &[FileJob], prehash: Option<Prehash>) -> Vec<Range<us
 
 impl FileSigner<'_> {
     async fn sign_group(&self, jobs: &[FileJob]) -> Vec<FileResult> {
+        let baseline_count = self.signature_count_at_timeout.load(Ordering::Relaxed);
         let results = match (self.outage.get(), jobs) {
             (Some(error), _) => vec![Err(error.clone()); jobs.len()],
             (None, [job]) => {
@@ -198,6 +225,7 @@ impl FileSigner<'_> {
             }
             (None, _) => self.sign_small_files(jobs).await,
         };
+        self.detect_outage(baseline_count, &results);
         let (format, outputs) = (self.options.format, jobs.to_vec());
         // The client has verified each signature, so it has the public key.
         let public_key = match results.iter().any(Result::is_ok) {
@@ -215,6 +243,20 @@ impl FileSigner<'_> {
             spawn_blocking(write_outputs).await.expect("writing signatures does not panic");
         self.progress_bar.inc(jobs.len() as u64 * FILE_PROGRESS_LEN);
         results
+    }
+
+    /// An unanswered call shows an outage only if `signature_count` is still `baseline_count`: its
+    /// value at the last timeout before the call started, or else 0.
+    fn detect_outage(&self, baseline_count: usize, results: &[SignResult]) {
+        let new_count = results.iter().flatten().count();
+        let total_count = self.signature_count.fetch_add(new_count, Ordering::Relaxed) + new_count;
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        if let Some(error) = errors.find(|error| error.is_unanswered) {
+            self.signature_count_at_timeout.store(total_count, Ordering::Relaxed);
+            if total_count == baseline_count {
+                self.outage.get_or_init(|| error.clone());
+            }
+        }
     }
 
     async fn sign_single_file(&self, job: &FileJob) -> anyhow::Result<Signature> {
@@ -277,7 +319,8 @@ impl FileSigner<'_> {
     }
 
     fn record_error(&self, error: anyhow::Error) -> FileError {
-        let is_outage = matches!(error.downcast_ref(), Some(Error::Unavailable { .. }));
+        let is_outage =
+            matches!(error.downcast_ref(), Some(Error::Unavailable { problem: Some(_), .. }));
         let mut error = FileError::from(error);
         if let SignOptions { key, public_key_path: Some(path), .. } = self.options
             && error.code == Some(ErrorCode::PublicKeyMismatch)

@@ -43,9 +43,20 @@ def relay_bytes(client: socket.socket, target: socket.socket) -> None:
             (target if source is client else client).sendall(chunk)
 
 
+def stall_upload(first_byte: int) -> None:
+    """Blocks if --stalled-bytes has first_byte, until an upload starts with a greater byte."""
+    if first_byte in args.stalled_bytes:
+        write_log(f"stall {first_byte}")
+        stall_end.wait()
+    elif first_byte > max(args.stalled_bytes):
+        stall_end.set()
+
+
 class SocksProxy(socketserver.StreamRequestHandler):
     def handle(self) -> None:
-        self.rfile.read(self.rfile.read(2)[1])
+        if SOCKS_NO_AUTHENTICATION not in self.rfile.read(self.rfile.read(2)[1]):
+            self.wfile.write(b"\x05\xff")
+            return
         self.wfile.write(b"\x05\x00")
         host = self.rfile.read(self.rfile.read(5)[4]).decode()
         with connect_to_target(host, int.from_bytes(self.rfile.read(2), "big")) as target:
@@ -82,6 +93,8 @@ class LoadBalancer(http.server.BaseHTTPRequestHandler):
             self.send_error(400)
             return
         body = self.rfile.read(int(self.headers.get("Content-Length", "0")))
+        if body and args.stalled_bytes:
+            stall_upload(body[0])
         context = ssl.create_default_context(cafile=args.backend_ca_file)
         backend = http.client.HTTPSConnection(args.backend, context=context)
         try:
@@ -134,7 +147,9 @@ parser.add_argument("--tls-1-2", action="store_true")
 parser.add_argument("--backend")
 parser.add_argument("--backend-ca-file")
 parser.add_argument("--status", type=int)
+parser.add_argument("--stalled-bytes", type=int, nargs="+")
 args = parser.parse_args()
+stall_end = threading.Event()
 
 server = Server(("127.0.0.1", 0), HANDLERS[args.kind])
 if args.certificate:

@@ -157,6 +157,47 @@ fn signs_and_fails_over_behind_http1_load_balancers() {
     assert_eq!(fixture.get_status().spent, 15);
 }
 
+/// Returns a load balancer that stalls the files with the indexes `stalled_indexes`, and a command
+/// that signs five files through it. They are so large that it starts with one at a time.
+fn start_stalling_balancer(fixture: &Fixture, stalled_indexes: &str) -> (Intermediary, String) {
+    fixture.run_shell(CREATE_CERTIFICATE);
+    for index in 0..5 {
+        fixture.write_file(&format!("dist/{index}"), vec![index; 300_000]);
+    }
+    let arguments = format!(
+        "balancer --certificate server.pem --backend {} --backend-ca-file {:?} \
+         --stalled-bytes {stalled_indexes}",
+        fixture.cluster.get_signer(0).address,
+        fixture.cluster.get_ca_path()
+    );
+    let balancer = Intermediary::start(fixture, &arguments);
+    let endpoints = [format!("https://{}", balancer.address)];
+    let leafsign = write_config(fixture, &endpoints, "ca_file = \"public.pem\"\ntimeout_ms = 5000");
+    (balancer, format!("{leafsign} sign --key key dist/?"))
+}
+
+#[test]
+fn signs_every_file_after_one_call_times_out_behind_a_balancer() {
+    let fixture = Fixture::start("h5w4/h5w4");
+    let (_balancer, command) = start_stalling_balancer(&fixture, "1");
+    fixture.run_shell(&format!(
+        "{command}; grep 'stall 1' log
+        leafsign key public key | leafsign verify --public-key - dist/?"
+    ));
+    assert_eq!(fixture.get_status().spent, 5);
+}
+
+#[test]
+fn sends_no_more_files_after_two_consecutive_timeouts() {
+    let fixture = Fixture::start("h5w4/h5w4");
+    let (_balancer, command) = start_stalling_balancer(&fixture, "1 2 3 4");
+    fixture.assert_failure(&command, 1, "4 of 5 files are unsigned");
+    let log = String::from_utf8(fixture.read_file("log")).unwrap();
+    let mut stalls: Vec<_> = log.lines().filter(|line| line.starts_with("stall")).collect();
+    stalls.dedup();
+    assert_eq!(stalls, ["stall 1", "stall 2"]);
+}
+
 #[test]
 fn uses_the_system_trust_store_only_without_ca_file() {
     let fixture = Fixture::start("h5w4");
