@@ -57,22 +57,20 @@ A majority has confirmed what it copies. Its log keeps those entries, so they wa
 In three simulated regions, 200 lost bindings stopped signing for over 10 s after a restart: each one that stopped the indexing needed a round trip per peer before the next was found.
 Once one such record is lost, all later damaged ones now get placeholders at once, and each scrub step asks the peers for 8 of them (`signs_soon_after_a_restart_with_many_lost_records_in_three_regions`).
 
-A record without an index gets no placeholder, as any request could be in it, and that stopped even newer keys. The state names each key's first record, and no binding of the key precedes it.
-So a lookup that fails at an earlier record now scans from there (`signs_with_a_new_key_after_the_loss_of_a_record_and_its_index`). It fails unless every scanned record is anchored, is no placeholder, and is in a span
-that passes the indexing's check. Each key's entry therefore starts a span.
-
 ## Rejected
 
 - **Skip the record.** The copy would treat its retry as new, and spend a second leaf.
 - **Overwrite the damaged bytes.** A read can fail only for a while, and a write to part of a bad sector fails.
 - **Sign a lost certificate again, over roots from the seed.** If a builder was faulty, the top leaf would sign two roots.
 - **Skip a lost tree as a faulty one.** The retries of its signed requests would get new leaves.
+- **Sign with keys that are newer than a record without an index.** Commit 64fca14 built this, and it was reverted. No binding of a key precedes the key's first record, so a lookup that failed at an earlier record scanned up to 64 MiB from there.
+  Such keys signed in the simulator and on real processes, unless the replicas had to replay an older key's binding. But backups and catch-ups still stopped at the lost record, so no backup could hold the new bindings.
+  The restore that ends the outage would then lose confirmed bindings, which is worse than the outage. Another attempt must first let a backup pass that record.
 
 ## Cost
 
 Each checkpoint writes one more file, with about 13 bytes per binding of the latest chunk (computed). A placeholder in a run needs one read of that run's table of requests.
 Each lost older record delays a catch-up by one round trip per peer: 700 took 57 s in three simulated regions.
-The scan for a newer key covers at most 64 MiB. No backup holds what that key signs meanwhile, so a restore loses those bindings too.
 A signer that has a lost tree in memory also waits for its skip, about 5 s.
 Each backup reads its placeholders' ranges again. A lost top summary costs one build of that tree per process.
 
@@ -94,9 +92,9 @@ Each backup reads its placeholders' ranges again. A lost top summary costs one b
   A certificate's record names no key, so finding it needs a scan of the archive with a verification per candidate. That is not built.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.
-- If the record's index is lost too, older keys, catch-ups and backups wait for the restore. So does every key if the log has an older key's binding after the checkpoint,
-  since no replica can check it (`known_issue_replays_a_binding_after_the_loss_of_a_record_and_its_index`).
+- If the record's index is lost too, no placeholder is made, as any request could be in it. Even keys that are newer than the record wait for the restore
+  (`known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index`); see [Rejected](#rejected).
 
 ## Tests
 
-`placeholders.rs` and `suffix_index.rs` in `storage/tests/archive`, the simulator's `damage.rs`, `finds_all_lost_records_in_one_step`, `tree_skip_keeps_bindings_and_uses_up_pacing`, `names_the_remedy_for_a_record_that_is_lost_with_its_index`, and the tests of `cluster/archive.rs` with `no_replica_has` in their names.
+`storage/tests/archive/placeholders.rs`, the simulator's `damage.rs`, `finds_all_lost_records_in_one_step`, `tree_skip_keeps_bindings_and_uses_up_pacing`, `names_the_remedy_for_a_record_that_is_lost_with_its_index`, and the tests of `cluster/archive.rs` with `no_replica_has` in their names.

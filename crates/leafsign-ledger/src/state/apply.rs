@@ -434,7 +434,6 @@ impl LedgerState {
             self.find_key(&new_key.name).is_err() && !self.key_ids.contains_key(&new_key.id);
         let is_lost = self.header.has_heads() && self.is_key_lost(&new_key.public_key);
         ensure(is_new && !is_lost, CheckFailure::DuplicateSubject)?;
-        records.start_span();
         let top_summary_offset =
             records.append_blob(BlobKind::Summary, &upload.top_summary_nodes)?;
         let mut key = Key::new(new_key, operation_id, top_summary_offset, self.header.clock);

@@ -31,17 +31,14 @@ pub enum Records<'a> {
 }
 
 impl Records<'_> {
-    /// `min_offset` is that of the key's first record.
     pub fn find_binding(
         &self,
         team_id: TeamId,
-        (key_id, min_offset): (KeyId, u64),
+        key_id: KeyId,
         request_id: &str,
     ) -> Result<Option<BindingRecord>, StorageError> {
         match self {
-            Self::Archive(archive) => {
-                archive.find_binding_since(min_offset, (team_id.0, key_id.0, request_id))
-            }
+            Self::Archive(archive) => archive.find_binding(team_id.0, key_id.0, request_id),
             Self::Speculative => Ok(None),
         }
     }
@@ -70,13 +67,6 @@ impl Records<'_> {
     pub(super) fn set_history_hash(&mut self, history_hash: Option<HistoryHash>) {
         if let Self::Archive(archive) = self {
             archive.set_history_hash(history_hash);
-        }
-    }
-
-    /// See [`Archive::start_span`].
-    pub(super) fn start_span(&mut self) {
-        if let Self::Archive(archive) = self {
-            archive.start_span();
         }
     }
 

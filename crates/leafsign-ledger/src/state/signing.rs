@@ -43,11 +43,7 @@ impl LedgerState {
         let quoted_id = item.is_id_quoted.then(|| quote_request_id(&item.request_id));
         let mut lookup = Lookup::Unbound;
         for request_id in quoted_id.as_deref().into_iter().chain([item.request_id.as_str()]) {
-            let Some(binding) = records.find_binding(
-                item.team_id,
-                (key.identity.id, key.identity.top_summary_offset),
-                request_id,
-            )?
+            let Some(binding) = records.find_binding(item.team_id, key.identity.id, request_id)?
             else {
                 continue;
             };

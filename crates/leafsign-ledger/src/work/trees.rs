@@ -184,10 +184,8 @@ impl Applier {
             }
             TreeClaim::Binding { team_id, request_id } => {
                 for stored_id in [request_id.as_str(), &quote_request_id(request_id)] {
-                    let request = (team_id.0, tree_id.key_id.0, stored_id);
-                    let binding = self
-                        .archive
-                        .find_binding_since(key.identity.top_summary_offset, request)?;
+                    let binding =
+                        self.archive.find_binding(team_id.0, tree_id.key_id.0, stored_id)?;
                     let leaf = binding.map(|binding| binding.leaf_index);
                     if leaf.is_some_and(|leaf| {
                         !key.voided_leaves.contains(leaf) && key.locate_leaf(leaf).0 == tree_id

@@ -206,38 +206,6 @@ fn reports_a_record_that_no_replica_has_and_keeps_signing() {
 }
 
 #[test]
-fn newer_key_signs_while_no_replica_has_a_record_or_its_index() {
-    let builder = create_builder().ledger_toml("timing.checkpoint_interval_ms = 200");
-    let fixture = Fixture::start_with_key(builder, "--params h5w8 --max-rate 1000");
-    let ledgers = &fixture.cluster.ledgers;
-    fixture.sign_on(0, "lost-request").unwrap();
-    fixture.run_shell("echo 1 > image; leafsign key create newer --params h5w8 --max-rate 1000");
-    let sign_image = |index: usize| {
-        let script =
-            format!("leafsign sign --key newer --request-id id-{index} -o {index}.sig image");
-        wait_until("the newer key signs", || fixture.is_successful(&script).then_some(()));
-        let signature = fixture.read_file(&format!("{index}.sig"));
-        fixture.run_shell(&format!("rm {index}.sig"));
-        signature
-    };
-    // The spans of the checksums merge after eight checkpoints.
-    let signatures =
-        Vec::from_iter((0..10).map(sign_image).inspect(|_| ledgers[0].wait_for_checkpoint()));
-    ledgers.iter().for_each(|node| node.wait_for_checkpoint());
-    ledgers.iter().for_each(|node| node.kill());
-    for node in ledgers {
-        flip_binding_bit(node, "lost-request");
-        std::fs::remove_file(node.data_dir.join("archive-index-tail")).unwrap();
-    }
-    ledgers.iter().for_each(|node| node.start());
-    assert_eq!(Vec::from_iter((0..10).map(sign_image)), signatures);
-    assert_eq!(sign_image(10), sign_image(10));
-    assert_eq!(fixture.runtime.block_on(fixture.client.get_key("newer")).unwrap().spent, 11);
-    assert!(fixture.sign_on(0, "lost-request").is_err());
-    assert_eq!(fixture.get_status().spent, 1);
-}
-
-#[test]
 fn backup_passes_a_record_that_no_replica_has_and_adds_it_after_its_repair() {
     let mut recorded = RecordedCluster::start();
     damage_all_copies(&recorded);

@@ -51,7 +51,6 @@ struct State {
     /// By their end.
     spans: BTreeMap<u64, Span>,
     checkpoint_lens: VecDeque<u64>,
-    split_offsets: BTreeSet<u64>,
     /// The spans that [`Checksums::find_mismatch`] need not read again.
     cached_spans: VecDeque<Span>,
 }
@@ -174,11 +173,6 @@ impl Checksums {
     /// Returns the start of the span that contains `offset`, or `offset` if none does.
     pub fn find_span_start(&self, offset: u64) -> u64 {
         self.list_spans(offset..offset + 1).first().map_or(offset, |span| span.start)
-    }
-
-    /// Makes a span start at the flushed length.
-    pub fn start_span(&self) {
-        self.state.lock().split_offsets.insert(self.segments.get_flushed_len());
     }
 
     /// Call it before a checkpoint is saved, as the file may have spans of truncated records.
@@ -370,7 +364,6 @@ impl State {
             && (left.get_end(), right.start) == (offset, offset)
             && left.start / window_len == offset / window_len
             && !self.checkpoint_lens.contains(&offset)
-            && !self.split_offsets.contains(&offset)
         {
             let mut hasher = Hasher::new_with_initial(left.checksum);
             hasher.combine(&Hasher::new_with_initial_len(right.checksum, right.len));

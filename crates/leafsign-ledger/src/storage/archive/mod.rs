@@ -8,7 +8,6 @@
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
 //! | `placeholders` | what stands in for records that no peer supplies |
-//! | `suffix_index` | lookups after a damaged record that has no placeholder |
 
 mod checksums;
 mod frame;
@@ -20,7 +19,6 @@ mod record;
 mod scrub;
 mod search;
 mod segments;
-mod suffix_index;
 mod writer;
 
 use std::sync::Arc;
@@ -40,7 +38,6 @@ use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::scrub::ScrubCursor;
 pub use self::search::SearchFilter;
 use self::segments::Segments;
-use self::suffix_index::SuffixIndex;
 use self::writer::Writer;
 use super::error::ensure_argument;
 use super::{FileSystem, Result, StorageError, StorageOptions, SyncJob};
@@ -50,7 +47,6 @@ pub struct Archive {
     writer: Writer,
     /// Lookups load filters, and resume indexing after a repair.
     index: Mutex<RequestIndex>,
-    suffix_index: Mutex<Option<SuffixIndex>>,
     reader: ArchiveReader,
     options: StorageOptions,
     history_hash: Option<HistoryHash>,
@@ -79,7 +75,6 @@ impl Archive {
         Ok(Self {
             writer,
             index,
-            suffix_index: Mutex::default(),
             reader: ArchiveReader { catalog },
             options: options.clone(),
             history_hash: None,
@@ -272,7 +267,6 @@ impl Archive {
         if len == self.len() {
             return self.create_sync_job()?.run();
         }
-        *self.suffix_index.get_mut() = None;
         let index = self.index.get_mut();
         index.stop_workers();
         self.writer.truncate(len)?;

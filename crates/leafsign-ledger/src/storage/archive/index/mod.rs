@@ -54,7 +54,7 @@ const WORKERS: [(&str, TaskKind); 4] = [
     ("archive-merge", TaskKind::Merge),
     ("archive-filter", TaskKind::LoadFilter),
 ];
-pub const SCAN_READ_LEN: usize = 256 << 10;
+const SCAN_READ_LEN: usize = 256 << 10;
 /// Holds a binding with a typical request ID.
 const BINDING_READ_LEN: usize = 256;
 /// The cache misses of this many requests fit the TLB.
@@ -475,7 +475,7 @@ impl RequestIndex {
 
     /// Returns the last binding of `request` among the bindings at `offsets`, which the index
     /// lists under the upper half of `hash`.
-    pub fn find_latest_match(
+    fn find_latest_match(
         &self,
         writer: &Writer,
         offsets: &[u64],

@@ -3,7 +3,6 @@ mod migration;
 mod misplacement;
 mod placeholders;
 mod search;
-mod suffix_index;
 
 use fastrand::Rng;
 use proptest::prelude::*;

@@ -38,8 +38,7 @@ fn describe_unindexed_records(statuses: &[&ReplicaStatus]) -> Option<String> {
     (!replicas.is_empty()).then(|| {
         format!(
             "a record and its index are damaged in the archive of {}, and no peer has supplied the record. \
-             That stops catch-ups, backups, and the keys that are older than the record. \
-             Start or reconnect any missing replica, or copy the segment \
+             That stops new bindings and catch-ups. Start or reconnect any missing replica, or copy the segment \
              from a backup (docs/storage.md). If neither helps, stop each named replica, move its data directory \
              aside, and start it. If no other replica holds a history, first put a backup in place with \
              `leafsign cluster restore`. If the ledger is then sealed, run `leafsign recover --operator-config \
