@@ -22,6 +22,8 @@ pub enum Mutant {
     BindsBeforeRaisingMark,
     /// R3: restarted replicas elect a leader in the next term, which a lost history may have had.
     RepeatsTerm,
+    /// R3: a cold start adds no range to the lineage, as in release 0.3.0.
+    OmitsColdStartRange,
     /// R4: a receipt drops the keys that the restored backup lacks.
     DropsAbsentKeysFromReceipt,
     /// P3: a wrong stored leaf takes its whole subtree with it.

@@ -173,7 +173,8 @@ impl HeadWriter {
                 if now < due_at {
                     return Some(due_at);
                 }
-                let update = update.map(|update| apply_update(known, update, wall_time_ms));
+                let update =
+                    update.map(|update| apply_update(known, update, wall_time_ms, objects));
                 self.write_head(now, objects, self.attempt.or(update).expect("a write is due"));
             }
             _ => {}
@@ -241,6 +242,7 @@ pub(super) fn apply_update(
     known: Head,
     HeadUpdate { vote, mark, excludes_release_0_3 }: HeadUpdate,
     wall_time_ms: u64,
+    objects: &Objects,
 ) -> Head {
     assert!(vote >= known.vote, "vote {vote:?} is below the head's {:?}", known.vote);
     let is_moved = mark != known.mark;
@@ -250,5 +252,12 @@ pub(super) fn apply_update(
     );
     let marked_at_ms = if is_moved { wall_time_ms } else { known.marked_at_ms };
     let excludes_release_0_3 = excludes_release_0_3 || known.excludes_release_0_3;
-    Head { vote, mark, marked_at_ms, counter: known.counter + 1, excludes_release_0_3, ..known }
+    let [previous, next] =
+        [known.mark, mark].map(|it| it.map(|it| it.position).unwrap_or_default());
+    let is_recorded = |term| {
+        objects.list_records().any(|it| it.origin == known.origin && it.lineage.has_reached(term))
+    };
+    let term_jumps = known.term_jumps.apply_move(previous, next.term, is_recorded);
+    let counter = known.counter + 1;
+    Head { vote, mark, marked_at_ms, counter, excludes_release_0_3, term_jumps, ..known }
 }

@@ -10,6 +10,7 @@ use leafsign_protocol::{Ballot, LogPosition, Mark, Term};
 use serde::{Deserialize, Serialize};
 
 use super::recorded_seals::RecordedSeals;
+use super::head::Head;
 
 /// Of marks, of ranges of failovers, and of other ranges. Forgetting one loses evidence, and never creates any.
 const MAX_ITEM_COUNT: usize = 64;
@@ -42,6 +43,11 @@ impl SkippedRange {
     }
 }
 
+/// Returns the lowest term from which failovers, without a restart or a cold start, explain `term`.
+pub(super) fn compute_min_failover_term(term: Term) -> Term {
+    Term { number: term.number.saturating_sub(MAX_FAILOVER_TERM_COUNT), ..term }
+}
+
 impl Lineage {
     /// A failover evicts no range of a restart or a restore, in which a lost history has its marks.
     pub fn add_range(&mut self, range: SkippedRange) {
@@ -67,6 +73,39 @@ impl Lineage {
         self.seals.merge(&other.seals);
     }
 
+    /// Returns whether a range ends after the last restart or cold start before `term`.
+    pub(super) fn has_reached(&self, term: Term) -> bool {
+        self.ranges.last().is_some_and(|range| range.ballot.term >= compute_min_failover_term(term))
+    }
+
+    /// Adds the range of each restart that `heads` have crossed since the last recorded range.
+    pub fn add_head_ranges<'a>(&mut self, heads: impl Iterator<Item = &'a Head> + Clone) {
+        let jumps = heads.clone().flat_map(|head| head.term_jumps.list_jumps());
+        let terms = BTreeSet::from_iter(jumps.clone().map(|jump| jump.term));
+        let mut positions = BTreeSet::from_iter(jumps.map(|jump| jump.previous));
+        positions.extend(heads.clone().filter_map(|head| Some(head.mark?.position)));
+        // A head may lag or lack a jump, so a mark in such a range proves no rollback.
+        let create_range = |term| SkippedRange {
+            ballot: Ballot { term, ..Ballot::default() },
+            previous: positions.iter().copied().rfind(|it| it.term < term).unwrap_or_default(),
+            allows_other_histories: true,
+            passed_from: None,
+        };
+        for term in terms {
+            if !self.has_reached(term) {
+                self.add_range(create_range(term));
+            }
+        }
+        // Release 0.3.0 removes the jumps, so a restart can directly precede the last failovers.
+        let ends = heads
+            .filter_map(|head| Some((head.mark?.position.term, head.term_jumps.latest.is_some())));
+        if let Some((term, false)) = ends.max()
+            && !self.has_reached(term)
+        {
+            self.add_range(create_range(compute_min_failover_term(term)));
+        }
+    }
+
     /// Returns the range by which a committed entry at `position` proves a rollback of the stores.
     pub fn find_contradiction(&self, position: LogPosition) -> Option<SkippedRange> {
         let mut ranges = self.ranges.iter().copied().filter(|range| !range.allows_other_histories);
@@ -90,7 +129,7 @@ impl Lineage {
     ///
     /// Before a recorded range, a part that spans a restart or a cold start has lost the range of it.
     /// A lost history can have any position before that step, so the part starts after it. The part that
-    /// ends at `highest` is exempt, since its leaders may not have written a record yet. So is one that an
+    /// ends at `highest` is exempt, so [`Self::add_head_ranges`] must have completed it. So is one that an
     /// earlier restore has found to be passed.
     pub fn list_passed_ranges(
         &self,
@@ -102,8 +141,7 @@ impl Lineage {
         let (mut passed_ranges, mut start) = (Vec::new(), kept);
         for SkippedRange { ballot, previous, passed_from, .. } in skipped_ranges {
             if *ballot <= highest.ballot() {
-                let number = previous.term.number.saturating_sub(MAX_FAILOVER_TERM_COUNT);
-                let term = Term { number, ..previous.term };
+                let term = compute_min_failover_term(previous.term);
                 start = start
                     .max(passed_from.unwrap_or(LogPosition { term, ..LogPosition::default() }));
             }
@@ -210,12 +248,59 @@ mod tests {
         }
     }
 
+    /// Returns a head whose mark has had each of `positions`, beside records with `lineage`.
+    fn create_head(lineage: &Lineage, positions: &[(u8, u64)]) -> Head {
+        positions.iter().copied().map(create_position).fold(Head::default(), |head, position| {
+            let previous = head.mark.map(|mark| mark.position).unwrap_or_default();
+            let term_jumps =
+                head.term_jumps.apply_move(previous, position.term, |it| lineage.has_reached(it));
+            Head { mark: Some(Mark { position, hash: [0; 16] }), term_jumps, ..head }
+        })
+    }
+
+    #[track_caller]
+    fn assert_coverage(
+        mut lineage: Lineage,
+        heads: &[Head],
+        passed: &[(u8, u64)],
+        skipped: &[(u8, u64)],
+    ) {
+        lineage.add_head_ranges(heads.iter());
+        let highest = heads.iter().map(|head| head.mark.unwrap().position).max().unwrap();
+        let mut actual = [passed, skipped].concat();
+        actual.retain(|it| is_passed(&lineage, create_position(*it), highest));
+        assert_eq!(actual, passed);
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: an unrecorded restart counts as passed")]
-    fn known_issue_passes_no_position_before_an_unrecorded_restart() {
-        let (position, highest) = (create_position((0, 2)), create_position((100, 9)));
-        let is_passed = is_passed(&Lineage::default(), position, highest);
-        assert!(!is_passed, "known issue: an unrecorded restart counts as passed");
+    fn passes_no_position_before_an_unrecorded_restart() {
+        let head = create_head(&Lineage::default(), &[(0, 2), (100, 9)]);
+        let head_of_release_0_3 = Head { term_jumps: Default::default(), ..head };
+        assert_coverage(Lineage::default(), &[head_of_release_0_3], &[(100, 9)], &[(0, 2)]);
+    }
+
+    #[test]
+    fn passes_the_positions_that_any_head_had_before_unrecorded_restarts() {
+        let heads = [&[(0, 3), (50, 6), (100, 7), (150, 8)][..], &[(0, 5), (151, 9)], &[(0, 2)]]
+            .map(|positions| create_head(&Lineage::default(), positions));
+        let (passed, skipped) = ([(0, 5), (100, 7), (151, 9)], [(0, 6), (1, 2), (50, 7), (100, 8)]);
+        assert_coverage(Lineage::default(), &heads, &passed, &skipped);
+    }
+
+    #[test]
+    fn head_drops_a_recorded_jump_in_favour_of_an_unrecorded_one() {
+        let mut lineage = Lineage::default();
+        lineage.add_range(create_range((0, 3), 50));
+        let positions = [(0, 3), (50, 6), (100, 7), (150, 8)];
+        let head = create_head(&lineage, &positions);
+        assert_coverage(lineage, &[head], &positions, &[(0, 4), (50, 7), (100, 8)]);
+    }
+
+    #[test]
+    fn passes_unrecorded_failovers() {
+        let positions = Vec::from_iter((50..150).map(|number| (number, u64::from(number))));
+        let head = create_head(&Lineage::default(), &positions);
+        assert_coverage(Lineage::default(), &[head], &positions, &[(0, 2)]);
     }
 
     proptest! {

@@ -31,6 +31,7 @@ mod recorded_seals;
 mod retirement;
 mod seal_write;
 mod store_id;
+mod term_jumps;
 #[cfg(test)]
 mod tests;
 

@@ -181,6 +181,14 @@ impl Objects {
         self.objects.get(address)
     }
 
+    /// Returns each record as it was last observed.
+    pub(super) fn list_records(&self) -> impl Iterator<Item = &Record> {
+        self.objects.values().filter_map(|object| match object.get_content()? {
+            Content::Record(record) => Some(&**record),
+            _ => None,
+        })
+    }
+
     /// See [`Object::get_error`].
     pub fn find_error(&self, address: &ObjectAddress) -> Option<&str> {
         self.find_object(address)?.get_error()

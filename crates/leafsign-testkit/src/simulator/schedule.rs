@@ -291,13 +291,16 @@ impl Schedule {
     }
 
     fn generate_store_degradation(&mut self, world: &World) -> Option<Fault> {
-        let degradation = StoreDegradation {
+        let mut degradation = StoreDegradation {
             delay_ms: choose(&mut self.rng, &[0, 0, 100, 1500]),
             refuses_writes: self.rng.bool(),
             refuses_record_writes: false,
             lost_reply_percent: choose(&mut self.rng, &[0, 0, 30, 100]),
             until_ms: world.now_ms + self.rng.u64(..12_000),
+            refuses_record_writes: false,
         };
+        degradation.refuses_record_writes =
+            degradation.delay_ms == 0 && degradation.lost_reply_percent == 0;
         let count = choose(&mut self.rng, &[1, 1, 2, 3]);
         let indexes = (0..world.stores.len())
             .filter(|index| world.list_stores().contains(&NodeId::Store(*index)));

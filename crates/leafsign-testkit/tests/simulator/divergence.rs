@@ -435,6 +435,44 @@ fn seals_after_a_restore_that_discarded_the_denial() {
     assert_restore_does_not_cover_witness(recover_nothing_lost);
 }
 
+fn refuse_record_writes(world: &mut World, duration_ms: u64) {
+    let degradation = StoreDegradation {
+        refuses_record_writes: true,
+        until_ms: world.now_ms + duration_ms,
+        ..StoreDegradation::default()
+    };
+    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
+}
+
+/// Runs `scenario` while no leader can write a record, and then puts `SHARED_BACKUP` on every replica.
+fn run_without_record_writes(
+    world: &mut World,
+    scenario: impl FnOnce(&mut World) -> Outcome,
+) -> Outcome {
+    refuse_record_writes(world, 600_000);
+    scenario(world)?;
+    world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: SHARED_BACKUP });
+    drop_frames_in_flight(world)?;
+    refuse_record_writes(world, 500);
+    world.run_for(1000)
+}
+
+#[test]
+fn seals_after_a_restart_that_no_record_holds() {
+    assert_restore_does_not_cover_witness(|world| {
+        run_without_record_writes(world, recover_nothing_lost)
+    });
+}
+
+#[test]
+fn seals_after_two_restores_that_follow_an_unrecorded_restart() {
+    assert_restore_does_not_cover_witness(|world| {
+        run_without_record_writes(world, recover_nothing_lost)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
+        Ok(())
+    });
+}
+
 #[test]
 fn seals_after_a_restore_that_followed_a_move() {
     assert_restore_does_not_cover_witness(|world| {
@@ -549,24 +587,101 @@ fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
     assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }
 
-fn find_seal_after_refills(refill_count: usize) -> Option<String> {
+/// The mutant elects in the next term, as release 0.3.0 does.
+#[test]
+#[should_panic(expected = "known issue: a restore covers a lost mark whose ballot 0.3.0 repeated")]
+fn known_issue_seals_on_a_lost_mark_after_a_restart_on_release_0_3() {
+    ACTIVE_MUTANT.set(Some(Mutant::RepeatsTerm));
+    let is_sealed = is_sealed_after_two_histories(restore_disks);
+    assert!(is_sealed, "known issue: a restore covers a lost mark whose ballot 0.3.0 repeated");
+}
+
+/// `WITNESS` has a mark after `SHARED_BACKUP`, and is down for `absence_ms`, during `scenario` and a
+/// restore of that backup. No store goes back. Returns the seal after its return.
+fn find_seal_after_absence(
+    absence_ms: u64,
+    scenario: impl FnOnce(&mut World) -> Outcome,
+) -> Option<String> {
     run_to_result(|world| {
         take_backup(world)?;
         kill(world, vec![WITNESS], 100);
         keep_signing(world, 2000)?;
-        let return_ms = world.now_ms + 60_000;
-        kill(world, vec![WITNESS], 60_000);
+        let return_ms = world.now_ms + absence_ms;
+        kill(world, vec![WITNESS], absence_ms);
+        scenario(world)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        assert!(world.now_ms < return_ms, "absence_ms {absence_ms} ended before the restore");
+        world.run_for(return_ms + 5000 - world.now_ms)?;
+        let seal = world.find_seal().map(str::to_owned);
+        // The simulated operator does not skip by time with intact stores.
+        if seal.is_some() {
+            world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
+        }
+        Ok(seal)
+    })
+}
+
+fn restart_replicas(world: &mut World, restart_count: usize) -> Outcome {
+    (0..restart_count).try_for_each(|_| {
+        kill(world, list_replicas(world), 100);
+        world.run_for(3000)
+    })
+}
+
+fn find_seal_after_refills(refill_count: usize) -> Option<String> {
+    find_seal_after_absence(60_000, |world| {
         for _ in 0..refill_count {
             world.inject_fault(Fault::EraseDisks(world.list_stores()));
             crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
             world.run_for(3000)?;
         }
-        kill(world, list_replicas(world), 100);
-        world.run_for(3000)?;
-        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
-        world.run_for(return_ms + 5000 - world.now_ms)?;
-        Ok(world.find_seal().map(str::to_owned))
+        restart_replicas(world, 1)
     })
+}
+
+#[test]
+fn restore_covers_a_mark_from_before_unrecorded_restarts() {
+    for restart_count in [1, 4] {
+        let seal = find_seal_after_absence(60_000, |world| {
+            run_without_record_writes(world, |world| restart_replicas(world, restart_count))
+        });
+        assert_eq!(seal, None, "restart_count {restart_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a head has only two jumps")]
+fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
+    let seal = find_seal_after_absence(60_000, |world| {
+        world.end_faults();
+        run_without_record_writes(world, |world| {
+            restart_replicas(world, 1)?;
+            kill(world, vec![WITNESS], 100);
+            world.run_for(3000)?;
+            kill(world, vec![WITNESS], 50_000);
+            restart_replicas(world, 2)
+        })
+    });
+    assert!(seal.is_none(), "known issue: a head has only two jumps");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an evicted range seals the ledger")]
+fn known_issue_restore_covers_a_mark_from_before_64_restarts() {
+    let seal = find_seal_after_absence(300_000, |world| restart_replicas(world, 70));
+    assert!(seal.is_none(), "known issue: an evicted range seals the ledger");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore without a range seals the ledger")]
+fn known_issue_restore_covers_a_mark_from_before_a_restore_with_release_0_3() {
+    let seal = find_seal_after_absence(60_000, |world| {
+        ACTIVE_MUTANT.set(Some(Mutant::OmitsColdStartRange));
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        ACTIVE_MUTANT.set(None);
+        restart_replicas(world, 1)
+    });
+    assert!(seal.is_none(), "known issue: a restore without a range seals the ledger");
 }
 
 #[test]

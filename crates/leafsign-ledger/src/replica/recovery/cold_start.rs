@@ -22,7 +22,7 @@ use crate::replica::io::Now;
 use crate::replica::marks::{Marks, Relation};
 use crate::replica::seal_cause::{Loss, SealCause};
 use crate::reservations::{
-    Head, ObjectAddress, Objects, Record, SkippedRange, StoreLayout, StorePlacement,
+    Head, Lineage, ObjectAddress, Objects, Record, SkippedRange, StoreLayout, StorePlacement,
 };
 use crate::state::{Decision, LedgerState};
 use crate::timing::{
@@ -371,8 +371,8 @@ impl ColdStart {
                         let cause = format!("the head of {} has changed or failed.", leader.slot);
                         return Err(AttemptError::Unavailable(cause));
                     }
-                    if let Some(range) = self.find_skipped_range(attempt, context, &claim) {
-                        claim.record.lineage.add_range(range);
+                    if let Some(lineage) = self.extend_lineage(attempt, context, &claim) {
+                        claim.record.lineage.merge(&lineage);
                     }
                     Step::ClaimingRecords(claim)
                 }
@@ -409,15 +409,18 @@ impl ColdStart {
         !voters.iter().all(|id| claim.has_head(*id)) && voters.iter().any(is_awaited)
     }
 
-    /// Returns the positions that the new epoch skips, now that the heads are claimed. Only a restore
-    /// rules out commits in them, since any other cold start can commit entries beyond the heads.
-    fn find_skipped_range(
+    /// Returns the lineage up to the new epoch, now that the heads are claimed. Only a restore rules out
+    /// commits in the epoch's range, since any other cold start can commit entries beyond the heads.
+    fn extend_lineage(
         &self,
         attempt: &Attempt,
         context: &ColdStartContext<'_>,
         claim: &Claim,
-    ) -> Option<SkippedRange> {
-        let kept = attempt.kept.as_ref()?;
+    ) -> Option<Lineage> {
+        let kept = attempt
+            .kept
+            .as_ref()
+            .filter(|_| !leafsign_protocol::is_mutant!(OmitsColdStartRange))?;
         let origin = Some(claim.record.origin);
         let stores = self.stores.create_report(context.objects, origin, 0, Some(claim));
         let is_time_skip = claim.record.lost_epoch == Some(claim.get_epoch());
@@ -426,13 +429,14 @@ impl ColdStart {
         let covered_position = stores.find_covered_position().filter(|_| trusts_heads);
         let highest = covered_position.or(stores.find_highest_mark());
         let previous = highest.max(kept.get_last_mark().map(|mark| mark.position))?;
-        Some(SkippedRange {
+        let mut lineage = stores.complete_lineage();
+        lineage.add_range(SkippedRange {
             ballot: claim.vote,
             previous,
             allows_other_histories: covered_position.is_none(),
-            passed_from: covered_position
-                .and_then(|_| stores.merge_lineages().find_passed_start(previous)),
-        })
+            passed_from: covered_position.and_then(|_| lineage.find_passed_start(previous)),
+        });
+        Some(lineage)
     }
 
     fn plan_attempt(

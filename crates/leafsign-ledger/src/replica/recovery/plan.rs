@@ -673,7 +673,7 @@ fn compute_coverage(
     let last_position = kept.get_last_mark().map(|mark| mark.position);
     let ends = last_position.zip(highest_position);
     let positions =
-        ends.map(|(last, highest)| stores.merge_lineages().list_passed_ranges(last, highest));
+        ends.map(|(last, highest)| stores.complete_lineage().list_passed_ranges(last, highest));
     Coverage {
         positions: positions.unwrap_or_default(),
         answer_times_ms: times_ms

@@ -167,6 +167,13 @@ impl StoresReport {
         lineage
     }
 
+    /// Returns the lineage with the restarts that only the heads show.
+    pub fn complete_lineage(&self) -> Lineage {
+        let mut lineage = self.merge_lineages();
+        lineage.add_head_ranges(self.list_heads());
+        lineage
+    }
+
     pub fn find_highest_mark(&self) -> Option<LogPosition> {
         self.list_heads().filter_map(|head| Some(head.mark?.position)).max()
     }

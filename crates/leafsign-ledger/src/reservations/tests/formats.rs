@@ -4,6 +4,7 @@ use super::*;
 use crate::KeyEncryptionKey;
 use crate::reservations::ceiling_id::SeedId;
 use crate::reservations::envelope::{FormatError, TAG_BYTES, append_tag};
+use crate::reservations::term_jumps::{TermJump, TermJumps};
 
 /// The record that `leafsign dev` of release 0.2.0 wrote for two keys, and its key-encryption key.
 const RELEASED_RECORD: &[u8] = include_bytes!("../../../tests/data/record-format-1");
@@ -17,6 +18,7 @@ const MAX_MARK: Mark = Mark {
     position: LogPosition { term: MAX_TERM, leader: MAX_ID, index: u64::MAX },
     hash: [9; 16],
 };
+const MAX_JUMP: TermJump = TermJump { previous: MAX_MARK.position, term: MAX_TERM };
 const HEAD: Head = Head {
     origin: ORIGIN,
     store_id: u64::MAX,
@@ -26,6 +28,7 @@ const HEAD: Head = Head {
     marked_at_ms: 5,
     counter: 6,
     excludes_release_0_3: true,
+    term_jumps: TermJumps { first_unrecorded: Some(MAX_JUMP), latest: Some(MAX_JUMP) },
 };
 
 /// Returns a record whose header is as long as one can be.
