@@ -37,6 +37,11 @@ pub struct SkippedRange {
 }
 
 impl SkippedRange {
+    /// Returns the position before every entry of `ballot`. Only a bootstrap has index 0.
+    fn get_end(&self) -> LogPosition {
+        LogPosition { term: self.ballot.term, leader: self.ballot.leader, index: 0 }
+    }
+
     fn is_failover(&self) -> bool {
         let (first, last) = (self.previous.term, self.ballot.term);
         first.epoch == last.epoch && last.number.abs_diff(first.number) <= MAX_FAILOVER_TERM_COUNT
@@ -106,6 +111,11 @@ impl Lineage {
         }
     }
 
+    /// Returns the end of the last range that rules out other histories.
+    pub fn find_proven_end(&self) -> Option<LogPosition> {
+        self.ranges.iter().rfind(|range| !range.allows_other_histories).map(SkippedRange::get_end)
+    }
+
     /// Returns the range by which a committed entry at `position` proves a rollback of the stores.
     pub fn find_contradiction(&self, position: LogPosition) -> Option<SkippedRange> {
         let mut ranges = self.ranges.iter().copied().filter(|range| !range.allows_other_histories);
@@ -139,15 +149,14 @@ impl Lineage {
         let mut skipped_ranges = Vec::from_iter(&self.ranges);
         skipped_ranges.sort_by_key(|range| range.previous);
         let (mut passed_ranges, mut start) = (Vec::new(), kept);
-        for SkippedRange { ballot, previous, passed_from, .. } in skipped_ranges {
+        for range @ SkippedRange { ballot, previous, passed_from, .. } in skipped_ranges {
             if *ballot <= highest.ballot() {
                 let term = compute_min_failover_term(previous.term);
                 start = start
                     .max(passed_from.unwrap_or(LogPosition { term, ..LogPosition::default() }));
             }
             passed_ranges.push((start, highest.min(*previous)));
-            // Only a bootstrap has index 0.
-            start = start.max(LogPosition { term: ballot.term, leader: ballot.leader, index: 0 });
+            start = start.max(range.get_end());
         }
         passed_ranges.push((start, highest));
         passed_ranges.retain(|(start, end)| start < end);

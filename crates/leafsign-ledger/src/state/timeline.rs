@@ -48,8 +48,8 @@ pub struct Coverage {
     pub positions: Vec<(LogPosition, LogPosition)>,
     /// The wall times at which a node got the mark, both inclusive.
     pub answer_times_ms: Option<(u64, u64)>,
-    /// The last kept entry, if `answer_times_ms` covers only its descendants. A mark that does not
-    /// follow it is from an earlier branch, whatever its time.
+    /// `answer_times_ms` covers only later positions. It is the last kept entry, before which a mark is
+    /// from an earlier branch, or the end of trusted stores' history, before which `positions` decides.
     pub ancestor: Option<LogPosition>,
 }
 

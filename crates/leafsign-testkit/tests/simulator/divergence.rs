@@ -435,6 +435,15 @@ fn seals_after_a_restore_that_discarded_the_denial() {
     assert_restore_does_not_cover_witness(recover_nothing_lost);
 }
 
+#[test]
+fn seals_after_a_restore_without_one_store() {
+    assert_restore_does_not_cover_witness(|world| {
+        recover_nothing_lost(world)?;
+        isolate(world, vec![NodeId::Store(2)], 25_000);
+        Ok(())
+    });
+}
+
 fn refuse_record_writes(world: &mut World, duration_ms: u64) {
     let degradation = StoreDegradation {
         refuses_record_writes: true,

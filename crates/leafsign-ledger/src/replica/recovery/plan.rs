@@ -655,7 +655,9 @@ fn compute_coverage(
     has_divergence: bool,
 ) -> Coverage {
     let has_ceilings = skip_start_ms.is_none() || stores.records.len() == stores.store_count;
-    let highest_position = stores.find_highest_mark().filter(|_| has_ceilings);
+    let lineage = stores.complete_lineage();
+    let highest_position =
+        stores.find_highest_mark().max(lineage.find_proven_end()).filter(|_| has_ceilings);
     let written_time_ms = stores.find_written_time_ms().unwrap_or(0);
     let marked_count = stores.list_heads().filter(|head| head.mark.is_some()).count();
     let times_ms = match skip_start_ms {
@@ -672,13 +674,14 @@ fn compute_coverage(
     let margin_ms = nodes.timing.get_answer_margin_ms();
     let last_position = kept.get_last_mark().map(|mark| mark.position);
     let ends = last_position.zip(highest_position);
-    let positions =
-        ends.map(|(last, highest)| stores.complete_lineage().list_passed_ranges(last, highest));
+    let positions = ends.map(|(last, highest)| lineage.list_passed_ranges(last, highest));
+    // Up to `highest_position`, the lineage shows which histories the ceilings cover, whatever their times.
+    let ancestor = last_position.max(highest_position.filter(|_| skip_start_ms.is_none()));
     Coverage {
         positions: positions.unwrap_or_default(),
         answer_times_ms: times_ms
             .map(|(start_ms, end_ms)| (start_ms.saturating_sub(margin_ms), end_ms + margin_ms)),
-        ancestor: last_position.filter(|_| kept.state.header.has_heads() && !has_divergence),
+        ancestor: ancestor.filter(|_| kept.state.header.has_heads() && !has_divergence),
     }
 }
 
