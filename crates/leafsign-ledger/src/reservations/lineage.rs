@@ -78,6 +78,13 @@ impl Lineage {
         self.seals.merge(&other.seals);
     }
 
+    /// Returns the ranges that a merge would add to `other`.
+    pub fn list_additional_ranges(&self, other: &Self) -> Vec<SkippedRange> {
+        let mut merged = Self { ranges: other.ranges.clone(), ..Self::default() };
+        self.ranges.iter().for_each(|range| merged.add_range(*range));
+        merged.ranges.difference(&other.ranges).copied().collect()
+    }
+
     /// Returns whether a range ends after the last restart or cold start before `term`.
     pub(super) fn has_reached(&self, term: Term) -> bool {
         self.ranges.last().is_some_and(|range| range.ballot.term >= compute_min_failover_term(term))

@@ -320,6 +320,11 @@ impl LedgerState {
             Decision::ArchiveTrees { key_index, tree_count } => {
                 self.archive_trees(key_index, tree_count as usize, records)?
             }
+            Decision::RecordSkippedRanges(ranges) => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                let lineage = Arc::make_mut(&mut self.extension_4.lineage);
+                ranges.into_iter().for_each(|range| lineage.add_range(range));
+            }
             Decision::RecordEpoch(record) => {
                 ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
                 self.extension_4.timeline.record_epoch(*record);

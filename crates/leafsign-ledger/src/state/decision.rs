@@ -159,6 +159,8 @@ pub enum Decision {
         tree_index: u32,
         description: String,
     },
+    /// Adds to [`super::Extension4::lineage`]. Since cluster version 4.
+    RecordSkippedRanges(Vec<crate::reservations::SkippedRange>),
 }
 
 /// What the copies of one change have in common.

@@ -134,6 +134,8 @@ pub struct Extension {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extension4 {
     pub timeline: Timeline,
+    /// The ranges that the records have held, so that a refill writes them again (R3).
+    pub lineage: Arc<crate::reservations::Lineage>,
     pub operations: Operations,
     /// The latest entry that refused a caller's request, or may have given a team a right. A new leader
     /// knows no more of those.

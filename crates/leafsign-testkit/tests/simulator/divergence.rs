@@ -637,13 +637,15 @@ fn restart_replicas(world: &mut World, restart_count: usize) -> Outcome {
     })
 }
 
+fn refill_emptied_stores(world: &mut World) -> Outcome {
+    world.inject_fault(Fault::EraseDisks(world.list_stores()));
+    crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
+    world.run_for(3000)
+}
+
 fn find_seal_after_refills(refill_count: usize) -> Option<String> {
     find_seal_after_absence(60_000, |world| {
-        for _ in 0..refill_count {
-            world.inject_fault(Fault::EraseDisks(world.list_stores()));
-            crate::refills_during_moves::refill_stores(world)?.expect("the disks are intact");
-            world.run_for(3000)?;
-        }
+        (0..refill_count).try_for_each(|_| refill_emptied_stores(world))?;
         restart_replicas(world, 1)
     })
 }
@@ -699,7 +701,25 @@ fn restore_covers_a_mark_from_before_a_refill() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a missing range seals the ledger")]
-fn known_issue_restore_covers_a_mark_from_before_two_refills() {
-    assert!(find_seal_after_refills(2).is_none(), "known issue: a missing range seals the ledger");
+fn restore_covers_a_mark_from_before_two_refills() {
+    assert_eq!(find_seal_after_refills(2), None);
+}
+
+#[test]
+fn restore_covers_a_mark_from_before_a_restore_and_a_refill() {
+    let seal = find_seal_after_absence(60_000, |world| {
+        restart_replicas(world, 1)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        world.run_for(1000)?;
+        refill_emptied_stores(world)
+    });
+    assert_eq!(seal, None);
+}
+
+#[test]
+fn seals_after_a_restore_that_followed_a_refill() {
+    assert_restore_does_not_cover_witness(|world| {
+        recover_nothing_lost(world)?;
+        refill_emptied_stores(world)
+    });
 }

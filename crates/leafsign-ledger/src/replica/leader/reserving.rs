@@ -168,7 +168,16 @@ impl Reserving {
             return false;
         };
         Self::accept_write(entry, certification, context, effects);
+        self.log_skipped_ranges(entry);
         true
+    }
+
+    fn log_skipped_ranges(&self, entry: &mut EntryBuilder) {
+        let state = entry.get_state();
+        let ranges = self.record.lineage.list_additional_ranges(&state.extension_4.lineage);
+        if state.header.has_version_4() && !ranges.is_empty() {
+            entry.decide(Decision::RecordSkippedRanges(ranges));
+        }
     }
 
     pub fn allow_switch_to_heads(&mut self, state: &LedgerState, layout: Option<StoreLayout>) {

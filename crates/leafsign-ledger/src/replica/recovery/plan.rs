@@ -324,7 +324,7 @@ pub fn plan_recovery(
         (None, None) => 0,
     };
     let missing_seal = create_missing_seal(report, kept, &divergences);
-    let lineage = create_lineage(report, kept, divergence, missing_seal.as_ref());
+    let mut lineage = create_lineage(report, kept, divergence, missing_seal.as_ref());
     let mut decisions = Vec::from_iter(missing_seal);
     decisions.push(Decision::StartEpoch(Box::new(start)));
     if let Recovery::Restore { request, certificate, .. } = recovery
@@ -363,6 +363,10 @@ pub fn plan_recovery(
         return Err(RecoveryError::EntryTooLong(decision_bytes));
     }
     let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
+    // No older data trusts the stores after a skip by time, so only a refill needs the earlier ranges.
+    if let Recovery::Refill(_) = recovery {
+        lineage.merge(&state.extension_4.lineage);
+    }
     let record = Record {
         origin: header.origin.unwrap_or(epoch),
         owner: epoch,

@@ -192,6 +192,12 @@ fn create_log() -> Vec<Entry> {
                 ancestor: Some(Default::default()),
             }),
         })),
+        Decision::RecordSkippedRanges(vec![crate::reservations::SkippedRange {
+            ballot: fixture.get_mark().position.ballot(),
+            previous: Default::default(),
+            allows_other_histories: true,
+            passed_from: Some(Default::default()),
+        }]),
         Decision::ArchiveTrees { key_index: KEY, tree_count: 1 },
         Decision::Checkpoint,
         Decision::CheckDigest(StateDigest { mark: fixture.get_mark(), digest: [6; 32] }),
