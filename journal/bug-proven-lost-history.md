@@ -61,7 +61,9 @@ Rejected: the time of each ballot in the lineage, compared with the time of the 
 The expected failure was wrong: its lost history had no entry, so no seal was due. `seals_on_a_lost_mark_whose_position_the_stores_repeated` now has entries in both, and requires that the mutant `RepeatsTerm` misses the seal.
 
 **What remains.** If memory, clocks and stores go back together, no replica has an input that differs, so both histories have the same positions. After a restore that keeps neither, only the hash tells a lost mark from a covered one.
-A node may hold any of the n covered marks, their hashes are random, and a test of membership among n random values needs space in proportion to n. So the stores would have to keep the log's hashes for ever.
+Take two runs from one snapshot. In the first, history A answers a node at index i and is reverted; B then runs to index n > i. In the second, nothing is reverted, and A runs to n.
+After a restore of a backup from before i, the disks, the clocks, the node's mark and all positions are equal in both runs. Only the hash at n differs, and the entries that it covers are lost, so nobody can recompute it. The first run needs a seal, and the second is an ordinary restore.
+The node may hold any of the n marks, so the stores would need a value for each entry, for ever. Entropy in the ballot does not help, since a snapshot can repeat it (I10). Nor do a Merkle tree's peaks in the marks: their consistency proof needs the lost nodes between i and n.
 A restart on release 0.3.0 raises the term by one and records no range, so it leaves the same heads and records as a failover.
 
 ## A missing range
@@ -73,16 +75,39 @@ Each leader also writes the ranges of the earlier elections in its log, whose le
 Every cold start writes one too: without it, simulator seed 1562 sealed after two restores of data from release 0.2.0.
 
 Rejected: covering only the ballots whose end a range records. If all replicas stop during a failover, the signers' marks would seal the restored ledger, with intact stores.
-Applying the rule after the last range too was tried, and sealed `reports_the_loss_of_a_record_and_its_index_until_a_restore`, in which no store goes back. A restart whose leader wrote no record leaves
-the same stores with or without a rollback before it. That case is open, as `known_issue_passes_no_position_before_an_unrecorded_restart`; a range in each head could close it.
 
 `seals_after_restarts_have_evicted_the_range_of_the_rollback` fails without the fix. The cost: a node that was offline since before such a step seals a ledger that is restored from still older data, even if no store went back.
 More than 32 failovers without a range count as such a step.
-Model-made tests met this false seal after a restore with 0.3.0, and after two refills (`known_issue_restore_covers_a_mark_from_before_two_refills`).
-The rule stays, since the bug that it fixes reuses leaves. Ranges in the state would outlive the refills.
+Model-made tests met this false seal after a restore with 0.3.0, and after two refills. The rule stays, since the bug that it fixes reuses leaves.
 
 Four of 14,000 simulator seeds at 8fc039b (93003207, 93005882, 93011318, 93012065) met it in the second restore after a restart whose leader wrote no record: the first restore's range ended the exemption.
-A restore that trusts the stores now records from where it found them to have passed (`later_restore_passes_what_an_earlier_one_has_passed`), and those seeds pass. So the open case above extends to later restores.
+A restore that trusts the stores now records from where it found them to have passed (`later_restore_passes_what_an_earlier_one_has_passed`), and those seeds pass.
+
+## An unrecorded restart
+
+A leader moves the heads before it writes a record, so the part after the last range was exempt from that rule. A restore covered a lost mark if no leader had written a record since the rollback. The previous fix had left that open.
+
+The write that moves a head's mark across a restart now keeps the replaced position in the head, and a cold start turns those *jumps* into ranges. A head has the latest jump, and the first one that no record holds.
+Release 0.3.0 removes them; the rule of the missing range then applies up to the heads. Such a range withholds coverage but proves no rollback, since a new leader can commit older entries that no head held.
+The simulator's stores can now refuse writes of the record alone (`seals_after_a_restart_that_no_record_holds`).
+
+Rejected: no signing before the election is recorded. The leader's first entry has already replaced the heads' marks by then.
+
+The search for the same mistake found that a restore with one emptied store covered every mark by its time, even in a recorded range. With trusted stores, a time now covers only positions beyond the heads and the ranges (`seals_after_a_restore_with_an_emptied_store`).
+
+A head grows by one position and one term per jump. Three cases remain:
+
+- If the heads are lost too, the stores are the same with and without the rollback.
+- A restore that stays at cluster version 3 can log only one covered position.
+- Three unrecorded restarts drop the middle jump, so a mark from just before it causes a false seal.
+
+## Ranges after a refill
+
+A refill started with an empty lineage, so the second one lost the range of the first. The leader now logs the ranges of each accepted write, and a refill writes the state's (`restore_covers_a_mark_from_before_two_refills`).
+That costs one decision per election, and up to 10 kB of state. It needs cluster version 4.
+
+The state cannot supply the other missing ranges, since the restore discards it. After 64 restarts, or a restore with 0.3.0, nothing holds the position at which the earlier ballot ended.
+A history that passed the mark, and one that was rolled back to just before it, then leave the same positions in the stores. Covering the mark would reuse leaves in the second, so both seal. Only a record that grows without bound could keep every restart.
 
 ## Coverage by time
 

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use leafsign_protocol::{Ballot, LogPosition, Mark, Term};
 use serde::{Deserialize, Serialize};
 
-use super::recorded_seals::RecordedSeals;
 use super::head::Head;
+use super::recorded_seals::RecordedSeals;
 
 /// Of marks, of ranges of failovers, and of other ranges. Forgetting one loses evidence, and never creates any.
 const MAX_ITEM_COUNT: usize = 64;

@@ -297,7 +297,6 @@ impl Schedule {
             refuses_record_writes: false,
             lost_reply_percent: choose(&mut self.rng, &[0, 0, 30, 100]),
             until_ms: world.now_ms + self.rng.u64(..12_000),
-            refuses_record_writes: false,
         };
         degradation.refuses_record_writes =
             degradation.delay_ms == 0 && degradation.lost_reply_percent == 0;

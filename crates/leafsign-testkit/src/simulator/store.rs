@@ -39,7 +39,7 @@ pub struct Store {
 pub struct StoreDegradation {
     pub delay_ms: u64,
     pub refuses_writes: bool,
-    /// The heads stay writable, so a leader commits without recording its election.
+    /// Like `refuses_writes`, but heads can still be written.
     pub refuses_record_writes: bool,
     /// The percentage of operations that take effect, and then report an error.
     pub lost_reply_percent: u8,

@@ -2,6 +2,8 @@
 //!
 //! The simulator exempts a run after such a denial, so each test checks its result outside the run.
 
+use leafsign_ledger::reservations::ObjectName;
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
@@ -29,7 +31,12 @@ const LOST_BACKUP: usize = 2;
 const UNSEALED_BACKUP: usize = 3;
 
 pub fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
-    let (settings, mut result) = (Settings { signer_count: 2, ..create_settings() }, None);
+    run_at_version(CLUSTER_VERSION, scenario)
+}
+
+fn run_at_version<T>(first_version: u32, scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
+    let settings = Settings { signer_count: 2, first_version, ..create_settings() };
+    let mut result = None;
     let report = run_scenario(0, settings, |world| scenario(world).map(|it| result = Some(it)));
     assert_eq!(report.violation, None);
     result.unwrap_or_else(|| panic!("the scenario ended early: {report:?}"))
@@ -411,15 +418,49 @@ fn distrusts_stores_whose_history_skipped_the_mark_of_a_node() {
 
 /// Asserts that `WITNESS` seals the ledger after `prepare_stores` and a restore that trusts them.
 fn assert_restore_does_not_cover_witness(prepare_stores: Scenario) {
-    let is_sealed = run_to_result(|world| {
+    let is_sealed = is_sealed_after_restore(CLUSTER_VERSION, prepare_stores);
+    assert!(is_sealed, "the restore covered a mark that the stores never passed");
+}
+
+fn is_sealed_after_restore(first_version: u32, prepare_stores: Scenario) -> bool {
+    run_at_version(first_version, |world| {
         let snapshot_ms = roll_back(world, false, 40_000)?;
         prepare_stores(world)?;
         world.run_for(1000)?;
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("nothing shows the rollback");
         world.run_for(snapshot_ms + LOST_HISTORY_MS + 45_000 - world.now_ms)?;
         Ok(world.find_seal().is_some())
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: cluster version 3 covers every position up to the heads")]
+fn known_issue_seals_on_a_lost_mark_after_a_restore_at_version_3() {
+    let is_sealed = is_sealed_after_restore(3, recover_nothing_lost);
+    assert!(is_sealed, "known issue: cluster version 3 covers every position up to the heads");
+}
+
+fn delete_heads(world: &mut World) {
+    for slot in world.list_slots() {
+        world.delete_object(get_head_store(NodeId::Replica(slot)), ObjectName::Head(slot.0));
+    }
+}
+
+#[test]
+fn seals_after_a_restore_without_heads() {
+    assert_restore_does_not_cover_witness(|world| {
+        recover_nothing_lost(world)?;
+        run_without_record_writes(world, |_| Ok(())).map(|()| delete_heads(world))
     });
-    assert!(is_sealed, "the restore covered a mark that the stores never passed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: neither a record nor a head shows the restart")]
+fn known_issue_seals_on_a_lost_mark_after_an_unrecorded_restart_without_heads() {
+    let is_sealed = is_sealed_after_restore(CLUSTER_VERSION, |world| {
+        run_without_record_writes(world, recover_nothing_lost).map(|()| delete_heads(world))
+    });
+    assert!(is_sealed, "known issue: neither a record nor a head shows the restart");
 }
 
 #[test]
@@ -436,10 +477,10 @@ fn seals_after_a_restore_that_discarded_the_denial() {
 }
 
 #[test]
-fn seals_after_a_restore_without_one_store() {
+fn seals_after_a_restore_with_an_emptied_store() {
     assert_restore_does_not_cover_witness(|world| {
         recover_nothing_lost(world)?;
-        isolate(world, vec![NodeId::Store(2)], 25_000);
+        world.inject_fault(Fault::EraseDisks(vec![NodeId::Store(2)]));
         Ok(())
     });
 }
@@ -608,10 +649,11 @@ fn known_issue_seals_on_a_lost_mark_after_a_restart_on_release_0_3() {
 /// `WITNESS` has a mark after `SHARED_BACKUP`, and is down for `absence_ms`, during `scenario` and a
 /// restore of that backup. No store goes back. Returns the seal after its return.
 fn find_seal_after_absence(
+    first_version: u32,
     absence_ms: u64,
     scenario: impl FnOnce(&mut World) -> Outcome,
 ) -> Option<String> {
-    run_to_result(|world| {
+    run_at_version(first_version, |world| {
         take_backup(world)?;
         kill(world, vec![WITNESS], 100);
         keep_signing(world, 2000)?;
@@ -643,9 +685,13 @@ fn refill_emptied_stores(world: &mut World) -> Outcome {
     world.run_for(3000)
 }
 
-fn find_seal_after_refills(refill_count: usize) -> Option<String> {
-    find_seal_after_absence(60_000, |world| {
+fn find_seal_after_refills(first_version: u32, refill_count: usize) -> Option<String> {
+    find_seal_after_absence(first_version, 60_000, |world| {
         (0..refill_count).try_for_each(|_| refill_emptied_stores(world))?;
+        for slot in world.list_slots().into_iter().filter(|_| first_version < CLUSTER_VERSION) {
+            world.inject_fault(Fault::InstallBuild { slot, build: Default::default() });
+            world.run_for(3000)?;
+        }
         restart_replicas(world, 1)
     })
 }
@@ -653,7 +699,7 @@ fn find_seal_after_refills(refill_count: usize) -> Option<String> {
 #[test]
 fn restore_covers_a_mark_from_before_unrecorded_restarts() {
     for restart_count in [1, 4] {
-        let seal = find_seal_after_absence(60_000, |world| {
+        let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
             run_without_record_writes(world, |world| restart_replicas(world, restart_count))
         });
         assert_eq!(seal, None, "restart_count {restart_count}");
@@ -663,7 +709,7 @@ fn restore_covers_a_mark_from_before_unrecorded_restarts() {
 #[test]
 #[should_panic(expected = "known issue: a head has only two jumps")]
 fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
-    let seal = find_seal_after_absence(60_000, |world| {
+    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
         world.end_faults();
         run_without_record_writes(world, |world| {
             restart_replicas(world, 1)?;
@@ -679,14 +725,15 @@ fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
 #[test]
 #[should_panic(expected = "known issue: an evicted range seals the ledger")]
 fn known_issue_restore_covers_a_mark_from_before_64_restarts() {
-    let seal = find_seal_after_absence(300_000, |world| restart_replicas(world, 70));
+    let seal =
+        find_seal_after_absence(CLUSTER_VERSION, 300_000, |world| restart_replicas(world, 70));
     assert!(seal.is_none(), "known issue: an evicted range seals the ledger");
 }
 
 #[test]
 #[should_panic(expected = "known issue: a restore without a range seals the ledger")]
 fn known_issue_restore_covers_a_mark_from_before_a_restore_with_release_0_3() {
-    let seal = find_seal_after_absence(60_000, |world| {
+    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
         ACTIVE_MUTANT.set(Some(Mutant::OmitsColdStartRange));
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         ACTIVE_MUTANT.set(None);
@@ -697,17 +744,24 @@ fn known_issue_restore_covers_a_mark_from_before_a_restore_with_release_0_3() {
 
 #[test]
 fn restore_covers_a_mark_from_before_a_refill() {
-    assert_eq!(find_seal_after_refills(1), None);
+    assert_eq!(find_seal_after_refills(CLUSTER_VERSION, 1), None);
 }
 
 #[test]
 fn restore_covers_a_mark_from_before_two_refills() {
-    assert_eq!(find_seal_after_refills(2), None);
+    assert_eq!(find_seal_after_refills(CLUSTER_VERSION, 2), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the state of cluster version 3 has no ranges")]
+fn known_issue_restore_covers_a_mark_from_before_two_refills_at_version_3() {
+    let seal = find_seal_after_refills(3, 2);
+    assert!(seal.is_none(), "known issue: the state of cluster version 3 has no ranges");
 }
 
 #[test]
 fn restore_covers_a_mark_from_before_a_restore_and_a_refill() {
-    let seal = find_seal_after_absence(60_000, |world| {
+    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
         restart_replicas(world, 1)?;
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         world.run_for(1000)?;
