@@ -11,11 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::head::Head;
 use super::recorded_seals::RecordedSeals;
+use super::term_jumps::{MAX_FAILOVER_TERM_COUNT, compute_min_failover_term};
 
 /// Of marks, of ranges of failovers, and of other ranges. Forgetting one loses evidence, and never creates any.
 const MAX_ITEM_COUNT: usize = 64;
-/// After a restart of most replicas, the term rises by at least the milliseconds of an election timeout.
-const MAX_FAILOVER_TERM_COUNT: u64 = 32;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -46,11 +45,6 @@ impl SkippedRange {
         let (first, last) = (self.previous.term, self.ballot.term);
         first.epoch == last.epoch && last.number.abs_diff(first.number) <= MAX_FAILOVER_TERM_COUNT
     }
-}
-
-/// Returns the lowest term from which failovers, without a restart or a cold start, explain `term`.
-pub(super) fn compute_min_failover_term(term: Term) -> Term {
-    Term { number: term.number.saturating_sub(MAX_FAILOVER_TERM_COUNT), ..term }
 }
 
 impl Lineage {

@@ -6,7 +6,13 @@
 use leafsign_protocol::{LogPosition, Term};
 use serde::{Deserialize, Serialize};
 
-use super::lineage::compute_min_failover_term;
+/// After a restart of most replicas, the term rises by at least the milliseconds of an election timeout.
+pub(super) const MAX_FAILOVER_TERM_COUNT: u64 = 32;
+
+/// Returns the lowest term from which failovers, without a restart or a cold start, explain `term`.
+pub(super) fn compute_min_failover_term(term: Term) -> Term {
+    Term { number: term.number.saturating_sub(MAX_FAILOVER_TERM_COUNT), ..term }
+}
 
 /// A move of a mark from `previous` to a `term` that no failover reaches.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]

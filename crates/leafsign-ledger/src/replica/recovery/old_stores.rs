@@ -121,6 +121,7 @@ impl OldStoreSearch<'_> {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "a cold start has one per store object")]
 enum ReadState {
     Pending,
     Done(Content),
