@@ -85,8 +85,8 @@ A directory on a failed disk, or one that the replica may not create again, need
 A model-made review of that check noticed that it used only the times in the old stores. In the simulator, a restore on other stores with a false `--no-earlier-restore` then resumed a key at leaf 1888, although leaves below 2748 were leased.
 
 - The old records now enter the plan like the configured ones: their ceilings, the keys that the backup lacks, and the extension that replaces a missing receipt (`record_in_an_old_store_replaces_a_missing_receipt`, `names_a_lost_key_that_only_an_old_store_lists`).
-- A placeholder has the ceilings from before the restore that wrote it. It now has that leader's `lost_epoch`, and a skip that neither a receipt nor a record covers is refused (`refuses_a_denial_of_the_restore_that_retired_an_old_store`).
-- `lost_epoch` alone is no proof, since an interrupted restore writes it too, perhaps without a saved receipt (`accepts_no_earlier_restore_after_interrupted_restores_on_both_store_sets`). So a placeholder counts only if its owner is the skip itself. One that a later epoch wrote shows no restore.
+- A placeholder has the ceilings from before the restore that wrote it. It now has that leader's latest skip, and a skip that neither a receipt nor a record covers is refused (`refuses_a_denial_of_the_restore_that_retired_an_old_store`).
+- `lost_epoch` alone is no proof, since an interrupted restore writes it too, perhaps without a saved receipt (`accepts_no_earlier_restore_after_interrupted_restores_on_both_store_sets`). So the retirement writes a field of its own, `committed_time_skip`.
 
 Such a restore now skips at least to the old ceilings, and can ask for `--accept-key-loss`.
 
@@ -139,6 +139,9 @@ A model-made test of the upgrade from 0.2.0 found another such case. Store 2 fai
 In both, store 1 then fails, store 2 returns, and the snapshots are restored. Only 0.2.0 runs, and it reads the same bytes in both, since nothing could write to store 2. It resumes in the second history, and so reuses leaves in the first.
 It also does if store 1 answers, since it takes the new format for a failure. Only never signing without store 2 would prevent both. The retirement covers a store that returns before the rollback.
 
+A clone on copied stores shares no node or store with the original. The original's backup, receipts and stores are the same whether or not it ran, so `--stores-lost` skips equally in both histories.
+Each skip by time in the clone adds a burst, so only the exhaustion of every key would cover it (`known_issue_skip_by_time_covers_a_clone_on_copied_stores`).
+
 ## Cost
 
 A forced move needs cluster version 4, and waits for one failed request to each lost store. After a cold start on other stores, a missing replica of 0.3.0 returns only once it is upgraded. The leader polls a store that never returns, or was emptied before its retirement, for ever. Each later move and cold start waits for one failed request to it. Each change of the list takes one more write of the record.
@@ -152,3 +155,20 @@ A forced move needs cluster version 4, and waits for one failed request to each 
 A model-made test of the heads' claims reused 5 leaves. A skip by time from an early backup had lost the names of the old stores, a move entered them in another order, and a snapshot resumed on their heads.
 Like a cold start, a move now lists every store that it enters (`resumed_snapshot_commits_nothing_after_a_move_to_stores_that_a_restore_forgot`).
 The same test found that the status called a store in use "old" if it denied access (`calls_no_store_in_use_old`). The metric and its alert did too, and now use the same list.
+
+## Heads that the retirement missed
+
+A model-made review found these by reading. In the simulator, each of the first four forked the committed history.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An old store without a record | The claim followed only a retired record | It follows any outcome of the record | `resumed_snapshot_commits_nothing_on_old_stores_without_records` |
+| A damaged record or head | One failed object ended the attempt | It ends once every object is done or has failed | `resumed_snapshot_commits_nothing_beside_a_damaged_record`, `retires_an_old_store_with_a_damaged_head` |
+| A released head, and another in an unreachable store | A redirect counted as no head | The retirement finishes the transfer, and claims the head | `resumed_snapshot_commits_nothing_with_a_released_head` |
+| A refill of reordered stores at cluster version 3 | Only a left store raised the version | With `--stores-lost`, a head that changes its store does too | `resumed_snapshot_commits_nothing_after_a_refill_of_reordered_stores_of_version_3` |
+| A false `--no-earlier-restore` passed | A placeholder proved a skip only if that epoch owned it | `committed_time_skip`, appended to the record | `refuses_a_denial_of_a_restore_whose_old_stores_a_later_epoch_retired` |
+| A zeroed file in an old directory store refused `--stores-lost` | Its error counted as a denial | It counts as a loss, since no client can read that file | `distinguishes_a_denial_from_a_zeroed_file` |
+
+A claim inside the release was rejected, since a snapshot may have read that already.
+Each retry now reads every head address of an unretired store, not only its record. A store stays listed while it has a damaged file, or a reservation whose source fails.
+A skip by time beside a running replica of 0.3.0 stays at version 3 if its backup has the configured layout, and so misses the heads of a lost move (`known_issue_restore_beside_release_0_3_claims_the_heads_of_a_lost_move`).

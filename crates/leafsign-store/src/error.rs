@@ -48,6 +48,8 @@ const ABSENCE_MESSAGES: [&str; 14] = [
 ];
 /// ENOENT, EEXIST and ENOTDIR: the path is no directory. In any other store they concern a credential file.
 const DIRECTORY_ABSENCE_MESSAGES: [&str; 3] = ["(os error 2)", "(os error 17)", "(os error 20)"];
+/// A file of a directory store that no client can read, whatever its permissions.
+const DIRECTORY_DAMAGE_MESSAGES: [&str; 2] = [" is damaged", " has no header \""];
 
 impl StoreError {
     /// Returns whether the store may exist, and work with other permissions, credentials or TLS parameters.
@@ -59,6 +61,7 @@ impl StoreError {
             contains_any(&ABSENCE_MESSAGES)
                 || (part.contains("fatal: database \"") && part.contains("\" does not exist"))
                 || (store.starts_with("file:") && contains_any(&DIRECTORY_ABSENCE_MESSAGES))
+                || (store.starts_with("file:") && contains_any(&DIRECTORY_DAMAGE_MESSAGES))
         };
         // A host with several addresses has one part for each distinct error.
         !problem.split("; ").all(shows_absence) || problem.contains("cannot obtain credentials")

@@ -103,6 +103,15 @@ impl StorePlacement {
         placeholder
     }
 
+    /// Returns whether the store at `url` may hold a head that `layout` puts in another store.
+    pub fn has_head_outside(&self, layout: &StoreLayout, url: &str) -> bool {
+        let is_same_store = |other: &str| compute_store_id(other) == compute_store_id(url);
+        [&self.layout, self.get_final_layout()]
+            .into_iter()
+            .flat_map(|own| own.head_urls.iter().zip(&layout.head_urls))
+            .any(|(own_url, other_url)| is_same_store(own_url) && !is_same_store(other_url))
+    }
+
     /// Returns the layout in which the heads belong, or `None` while its records are not in use yet.
     pub fn find_head_layout(&self) -> Option<&StoreLayout> {
         match &self.pending_move {

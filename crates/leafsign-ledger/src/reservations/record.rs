@@ -64,6 +64,10 @@ pub struct Record {
     /// The stores that may hold a valid record: this set, and the unretired ones (S9). Appended too.
     #[serde(skip)]
     pub known_urls: Vec<String>,
+    /// The latest skip by time in the log of a leader that retired this store. Unlike `lost_epoch`, it
+    /// is never an interrupted restore. Appended too.
+    #[serde(skip)]
+    pub committed_time_skip: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -189,8 +193,13 @@ impl Record {
             false => {
                 let Self { keys, generation, successor_urls, resumed_epoch, head_urls, .. } = self;
                 let seed_ids = Vec::from_iter(keys.iter().map(|key| key.seed_id));
-                let appended =
-                    (seed_ids, &self.lineage, &self.earlier_pending_restores, &self.known_urls);
+                let appended = (
+                    seed_ids,
+                    &self.lineage,
+                    &self.earlier_pending_restores,
+                    &self.known_urls,
+                    self.committed_time_skip,
+                );
                 encode(&(keys, generation, successor_urls, resumed_epoch, head_urls, appended))
             }
         });
@@ -210,8 +219,16 @@ impl Record {
             }
             (2, fields) => {
                 let (mut keys, generation, successor_urls, resumed_epoch, head_urls, appended) =
-                    decode::<(Vec<RecordedKey>, _, _, _, _, Appended<(Vec<_>, _, _, _)>)>(body)?;
-                let (seed_ids, lineage, earlier_pending_restores, known_urls) = appended.0;
+                    decode::<(
+                        Vec<RecordedKey>,
+                        _,
+                        _,
+                        _,
+                        _,
+                        Appended<(Vec<_>, _, _, _, Appended<_>)>,
+                    )>(body)?;
+                let (seed_ids, lineage, earlier_pending_restores, known_urls, time_skip) =
+                    appended.0;
                 keys.iter_mut().zip(seed_ids).for_each(|(key, seed_id)| key.seed_id = seed_id);
                 Ok(Self {
                     keys,
@@ -222,6 +239,7 @@ impl Record {
                     lineage,
                     earlier_pending_restores,
                     known_urls,
+                    committed_time_skip: time_skip.0,
                     ..decode(fields)?
                 })
             }

@@ -8,12 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use leafsign_protocol::{Ballot, Epoch};
+use leafsign_protocol::{Ballot, Epoch, is_mutant};
 use leafsign_store::ObjectName;
 
 use super::head::Head;
 use super::objects::{Content, Object, ObjectAddress, Objects};
-use super::placement::StorePlacement;
+use super::placement::{StorePlacement, resolve_url};
 use super::store_id::compute_store_id;
 use crate::timing::STORE_TIMEOUT;
 
@@ -92,65 +92,34 @@ impl Retirement {
         url: &str,
         context: RetirementContext<'_>,
     ) -> bool {
-        let RetirementContext { placement, origin, ballot, lost_epoch, logged_urls } = context;
-        let (generation, owner) = (placement.generation, ballot.term.epoch);
         let min_sequence = objects.get_next_sequence();
         let new_attempt = Attempt { due_at: now, min_sequence, is_first: true };
         let attempt = self.attempts.entry(url.to_owned()).or_insert(new_attempt);
         if now < attempt.due_at {
             return false;
         }
+        let layout = &context.placement.layout;
+        let is_in_use = layout.has_record_store(url);
+        let mut step = AttemptStep { now, objects, min_sequence: attempt.min_sequence, context };
         let address = ObjectAddress { name: ObjectName::Record, url: url.into() };
-        let head_addresses = (0..placement.layout.head_urls.len() as u8)
-            .map(|slot| ObjectAddress { name: ObjectName::Head(slot), ..address.clone() });
-        let has_failed = head_addresses.clone().chain([address.clone()]).any(|address| {
-            objects
-                .find_object(&address)
-                .is_some_and(|it| it.has_failed_since(attempt.min_sequence))
-        });
-        if !has_failed {
-            let claim_heads = |objects: &mut Objects| {
-                let mut are_claimed = true;
-                for address in head_addresses {
-                    are_claimed &=
-                        claim_earlier_head(now, objects, &address, attempt.min_sequence, context);
-                }
-                are_claimed
-            };
-            if placement.layout.has_record_store(url) {
-                return claim_heads(objects);
-            }
-            let store_id = compute_store_id(url);
-            let object = objects.refresh_object(now, &address, attempt.min_sequence, Duration::MAX);
-            match object.find_content_since(attempt.min_sequence) {
-                None => return false,
-                Some(Content::Record(stored))
-                    if stored.origin == origin
-                        && stored.owner <= owner
-                        && stored.store_id == store_id =>
-                {
-                    // A skip by time replaces every earlier history, whatever its generation.
-                    let is_superseded =
-                        !stored.store_ids.is_empty() && Some(stored.owner) < lost_epoch;
-                    if stored.generation >= generation && !is_superseded {
-                        let is_retired = claim_heads(objects);
-                        self.retired_ids.extend(is_retired.then_some(store_id));
-                        return is_retired;
-                    }
-                    let mut record = placement.create_placeholder(stored, owner);
-                    record.generation = generation.max(stored.generation + 1);
-                    record.lost_epoch = record.lost_epoch.max(lost_epoch);
-                    record.known_urls = logged_urls.to_vec();
-                    record.merge_urls(stored, &BTreeSet::new());
-                    objects.write_record(now, &address, record);
-                    return false;
-                }
-                // A missing record can return, with its disk or by a delayed write.
-                Some(_) => {}
+        let record_result = if is_in_use { Ok(()) } else { step.replace_record(&address) };
+        let mut error = record_result.err();
+        for slot in 0..layout.head_urls.len() as u8 {
+            let address = ObjectAddress { name: ObjectName::Head(slot), ..address.clone() };
+            error = error.max(match record_result {
+                // All reads start at once, so that an unreachable store costs one timeout.
+                Err(Incomplete::Pending) => step.read_object(&address).err(),
+                _ => step.claim_earlier_head(&address).err(),
+            });
+        }
+        match error {
+            None => self.retired_ids.extend((!is_in_use).then(|| compute_store_id(url))),
+            Some(Incomplete::Pending) => {}
+            Some(Incomplete::Failed) => {
+                *attempt = Attempt { due_at: now + STORE_TIMEOUT, is_first: false, ..new_attempt };
             }
         }
-        *attempt = Attempt { due_at: now + STORE_TIMEOUT, is_first: false, ..new_attempt };
-        false
+        error.is_none()
     }
 
     /// Returns whether an attempt on `url` has ended without a retired record.
@@ -159,28 +128,85 @@ impl Retirement {
     }
 }
 
-/// Starts the read or the write that is due, and returns whether no earlier epoch can use the head at `address`.
-fn claim_earlier_head(
+/// The maximum over a store's objects is the attempt's state, so a failed object stops no other.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Incomplete {
+    Failed,
+    Pending,
+}
+
+/// Each method starts the read or the write that is due for one object.
+struct AttemptStep<'a> {
     now: Duration,
-    objects: &mut Objects,
-    address: &ObjectAddress,
+    objects: &'a mut Objects,
     min_sequence: u64,
-    RetirementContext { origin, ballot, .. }: RetirementContext<'_>,
-) -> bool {
-    let object = objects.refresh_object(now, address, min_sequence, Duration::MAX);
-    match object.find_content_since(min_sequence) {
-        Some(&Content::Head(head))
-            if !leafsign_protocol::is_mutant!(KeepsRetiredHeads)
-                && head.origin == origin
-                && head.vote.term.epoch < ballot.term.epoch =>
-        {
-            objects.write_head(
-                now,
-                address,
-                Head { vote: ballot, counter: head.counter + 1, ..head },
-            );
-            false
+    context: RetirementContext<'a>,
+}
+
+impl AttemptStep<'_> {
+    fn read_object(&mut self, address: &ObjectAddress) -> Result<Content, Incomplete> {
+        let min_sequence = self.min_sequence;
+        if self.objects.find_object(address).is_some_and(|it| it.has_failed_since(min_sequence)) {
+            return Err(Incomplete::Failed);
         }
-        content => content.is_some(),
+        let object = self.objects.refresh_object(self.now, address, min_sequence, Duration::MAX);
+        object.find_content_since(min_sequence).cloned().ok_or(Incomplete::Pending)
+    }
+
+    /// Succeeds once the record at `address` refuses a restore.
+    fn replace_record(&mut self, address: &ObjectAddress) -> Result<(), Incomplete> {
+        let RetirementContext { placement, origin, ballot, lost_epoch, logged_urls } = self.context;
+        let (generation, owner) = (placement.generation, ballot.term.epoch);
+        let stored = match self.read_object(address)? {
+            Content::Record(stored)
+                if stored.origin == origin
+                    && stored.owner <= owner
+                    && stored.store_id == compute_store_id(&address.url) =>
+            {
+                stored
+            }
+            // A missing record can return, with its disk or by a delayed write.
+            _ => return Err(Incomplete::Failed),
+        };
+        // A skip by time replaces every earlier history, whatever its generation.
+        let is_superseded = !stored.store_ids.is_empty() && Some(stored.owner) < lost_epoch;
+        if stored.generation >= generation && !is_superseded {
+            return Ok(());
+        }
+        let mut record = placement.create_placeholder(&stored, owner);
+        record.generation = generation.max(stored.generation + 1);
+        record.committed_time_skip = record.committed_time_skip.max(lost_epoch);
+        record.known_urls = logged_urls.to_vec();
+        record.merge_urls(&stored, &BTreeSet::new());
+        self.objects.write_record(self.now, address, record);
+        Err(Incomplete::Pending)
+    }
+
+    /// Succeeds once no earlier epoch can use the head at `address`, or one that was released to it.
+    fn claim_earlier_head(&mut self, address: &ObjectAddress) -> Result<(), Incomplete> {
+        let RetirementContext { placement, origin, ballot, .. } = self.context;
+        let head = match self.read_object(address)? {
+            Content::Head(head) => Some(head),
+            // A snapshot may have read the release, so only the reservation's replacement stops it.
+            Content::Redirect(reservation)
+                if reservation.origin == origin && reservation.head.is_none() =>
+            {
+                let url = resolve_url(&reservation.url, &placement.layout.record_urls).into();
+                match self.read_object(&ObjectAddress { name: address.name, url })? {
+                    Content::Redirect(release) => release.find_released_head(&reservation),
+                    _ => None,
+                }
+            }
+            _ => None,
+        };
+        let is_earlier = |it: &Head| it.origin == origin && it.vote.term.epoch < ballot.term.epoch;
+        let Some(head) = head.filter(|it| is_earlier(it) && !is_mutant!(KeepsRetiredHeads)) else {
+            return Ok(());
+        };
+        let (store_id, counter) = (compute_store_id(&address.url), head.counter + 1);
+        // A transfer changes no vote (H8), so the claim is the next write.
+        let vote = if head.store_id == store_id { ballot } else { head.vote };
+        self.objects.write_head(self.now, address, Head { store_id, vote, counter, ..head });
+        Err(Incomplete::Pending)
     }
 }

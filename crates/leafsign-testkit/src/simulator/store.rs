@@ -30,6 +30,8 @@ pub type StoredObjects = BTreeMap<ObjectName, Bytes>;
 #[derive(Clone, Default)]
 pub struct Store {
     pub objects: StoredObjects,
+    /// Every operation on it fails, as on a zeroed file in a directory store.
+    pub damaged_object: Option<ObjectName>,
     pub degradation: StoreDegradation,
     pub responses: ResponseLog,
 }
@@ -61,6 +63,9 @@ impl Store {
         name: ObjectName,
         operation: StoreOperation,
     ) -> Result<StoreResult, String> {
+        if self.damaged_object == Some(name) {
+            return Err(format!("{name} is damaged"));
+        }
         let object = self.objects.get(&name).cloned();
         let version = object.as_deref().map(compute_content_etag);
         let degradation = self.get_degradation(now_ms);

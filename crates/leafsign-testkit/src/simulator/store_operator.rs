@@ -1,7 +1,7 @@
 //! What the operator does about the stores: refills, moves, and the configuration for a restore.
 
 use leafsign_ledger::consensus::is_majority;
-use leafsign_ledger::reservations::{ObjectName, Record, compute_store_ids};
+use leafsign_ledger::reservations::{Content, ObjectName, Record, compute_store_ids};
 use leafsign_protocol::operator::{
     MoveOptions, OperatorError, OperatorRequest, ReplicaStatus, StoreState,
 };
@@ -52,6 +52,15 @@ impl World {
 
     pub fn is_record_retired(&self, store_index: usize) -> bool {
         self.stores[store_index].read_record().is_some_and(|record| record.successor_urls.is_some())
+    }
+
+    pub fn read_object(&self, store_index: usize, name: ObjectName) -> Content {
+        self.stores[store_index].read_object(name)
+    }
+
+    /// Makes every later operation on the object `name` fail.
+    pub fn damage_object(&mut self, store_index: usize, name: ObjectName) {
+        self.stores[store_index].damaged_object = Some(name);
     }
 
     pub fn delete_object(&mut self, store: NodeId, name: ObjectName) {

@@ -1,6 +1,6 @@
 //! No restore trusts the records that a move with `--stores-lost` has left, and no move is repeated.
 
-use leafsign_ledger::reservations::ObjectName;
+use leafsign_ledger::reservations::{Content, ObjectName};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
@@ -378,9 +378,13 @@ fn assert_retires_older_stores(start_epoch: Scenario) {
 
 /// Asserts that `scenario` passes, and that it violates `expected` with `mutant`.
 fn assert_needs_head_claim(mutant: Mutant, expected: Property, scenario: Scenario) {
+    assert_caught(mutant, expected, create_snapshot_settings(), scenario);
+}
+
+fn create_snapshot_settings() -> Settings {
     let mut settings = create_settings();
     settings.timing.session_timeout_ms = 60_000;
-    assert_caught(mutant, expected, settings, scenario);
+    settings
 }
 
 /// Takes a snapshot with the last entry of the old heads, and restarts the replicas on `store_set`
@@ -399,6 +403,10 @@ fn restart_after_snapshot(world: &mut World, store_set: usize, failed_count: usi
 fn assert_snapshot_cannot_sign(world: &mut World) -> Outcome {
     sign(world, MAIN_KEY)?;
     assert!(world.list_statuses().all(|status| status.unretired_stores.0.is_empty()));
+    assert_resumed_snapshot_cannot_sign(world)
+}
+
+fn assert_resumed_snapshot_cannot_sign(world: &mut World) -> Outcome {
     drop_frames_in_flight(world)?;
     let nodes = world.list_nodes();
     world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 10_000 });
@@ -489,4 +497,136 @@ fn resumed_snapshot_commits_nothing_on_a_shared_store_that_a_restore_could_not_r
         world.run_for(12_000)?;
         assert_snapshot_cannot_sign(world)
     });
+}
+
+/// Refills other stores, and applies `damage_store` to the index of each old one before that returns.
+fn leave_damaged_stores(world: &mut World, damage_store: fn(&mut World, usize)) -> Outcome {
+    restart_after_snapshot(world, 2, 3)?;
+    world.run_for(8000)?;
+    refill_stores(world)?;
+    (0..3).for_each(|store_index| damage_store(world, store_index));
+    world.end_faults();
+    world.run_for(12_000)?;
+    sign(world, MAIN_KEY)?;
+    assert_resumed_snapshot_cannot_sign(world)
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_on_old_stores_without_records() {
+    assert_passes(&create_snapshot_settings(), |world| {
+        leave_damaged_stores(world, |world, store_index| {
+            world.delete_object(NodeId::Store(store_index), ObjectName::Record)
+        })
+    });
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_beside_a_damaged_record() {
+    assert_passes(&create_snapshot_settings(), |world| {
+        leave_damaged_stores(world, |world, index| world.damage_object(index, ObjectName::Record))
+    });
+}
+
+#[test]
+fn retires_an_old_store_with_a_damaged_head() {
+    assert_passes(&Settings { store_count: 1, ..create_snapshot_settings() }, |world| {
+        leave_damaged_stores(world, |world, index| {
+            world.damage_object(index, ObjectName::Head(0))
+        })?;
+        assert!(world.is_record_retired(0), "store 0 is not retired");
+        Ok(())
+    });
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_with_a_released_head() {
+    assert_passes(&create_snapshot_settings(), |world| {
+        sign(world, MAIN_KEY)?;
+        world.inject_fault(Fault::MoveStores(4));
+        let find_release = |world: &World| {
+            (0..3).find(|index| {
+                let content = world.read_object(*index, ObjectName::Head(*index as u8));
+                matches!(content, Content::Redirect(_))
+            })
+        };
+        assert!(world.run_until(5000, |world| find_release(world).is_some())?);
+        let source_index = find_release(world).unwrap();
+        refuse_writes(world, vec![4], 60_000);
+        restart_after_snapshot(world, 5, 5)?;
+        let reservation = world.read_object(4, ObjectName::Head(source_index as u8));
+        assert!(matches!(reservation, Content::Redirect(_)), "{reservation:?}");
+        world.run_for(8000)?;
+        refill_stores(world)?;
+        world.end_faults();
+        // The head in this store and the released one are a majority.
+        isolate(world, vec![NodeId::Store((source_index + 1) % 3)], 60_000);
+        world.run_for(12_000)?;
+        sign(world, MAIN_KEY)?;
+        kill(world, list_replicas(world), 1000);
+        drop_frames_in_flight(world)?;
+        world.end_faults();
+        assert_resumed_snapshot_cannot_sign(world)
+    });
+}
+
+#[test]
+fn resumed_snapshot_commits_nothing_after_a_refill_of_reordered_stores_of_version_3() {
+    assert_passes(&Settings { first_version: 3, ..create_snapshot_settings() }, |world| {
+        restart_after_snapshot(world, 6, 3)?;
+        upgrade_replicas(world, 3, false)?;
+        (0..3).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
+        world.run_for(8000)?;
+        world.end_faults();
+        refill_stores(world)?;
+        world.run_for(12_000)?;
+        assert_snapshot_cannot_sign(world)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: data of cluster version 2 names no store")]
+fn known_issue_restore_retires_the_stores_of_data_of_release_0_2() {
+    let mut is_retired = None;
+    let report = run_scenario(0, Settings { first_version: 2, ..create_settings() }, |world| {
+        sign(world, MAIN_KEY)?;
+        drop_frames_in_flight(world)?;
+        world.configure_stores(2);
+        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
+        upgrade_replicas(world, 3, false)?;
+        wait_for_seal(world)?;
+        skip_by_time(world)?;
+        world.run_for(12_000)?;
+        sign(world, MAIN_KEY)?;
+        is_retired = Some((0..3).all(|store_index| world.is_record_retired(store_index)));
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    assert!(is_retired.unwrap(), "known issue: data of cluster version 2 names no store");
+}
+
+#[test]
+#[should_panic(expected = "known issue: cluster version 3 claims no head of a lost move")]
+fn known_issue_restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
+    let settings = Settings { first_version: 3, ..create_snapshot_settings() };
+    let report = run_scenario(0, settings, |world| {
+        move_stores(world, 1)?;
+        world.run_for(3000)?;
+        restart_after_snapshot(world, 0, 1)?;
+        world.inject_fault(Fault::EraseDisks((1..3).map(NodeId::Store).collect()));
+        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+        let slots = world.list_slots()[..2].to_vec();
+        world.inject_fault(Fault::RestoreBackup { slots, backup: 0 });
+        upgrade_replicas(world, 2, false)?;
+        world.run_for(8000)?;
+        skip_by_time(world)?;
+        world.end_faults();
+        world.run_for(12_000)?;
+        assert_snapshot_cannot_sign(world)
+    });
+    assert!(
+        !report.violation.iter().any(|it| it.description.contains("the old history has signed")),
+        "known issue: cluster version 3 claims no head of a lost move"
+    );
+    assert_eq!(report.violation, None);
 }

@@ -2,9 +2,10 @@
 
 use leafsign_protocol::admin::{AdminRequest, TeamSpec};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
+use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    AlteredState, Answer, Cut, Fault, MAIN_KEY, Property, Request, Settings, TEAM, World,
-    create_quota_update, run_scenario,
+    AlteredState, Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, TEAM,
+    Violation, World, create_quota_update, run_scenario,
 };
 
 use crate::rollbacks::sign_after_snapshot;
@@ -108,4 +109,77 @@ fn recovers_with_a_new_key_if_the_main_key_is_exhausted() {
     assert_counted("exemption.KeyExhausted", &settings, |world| {
         (0..32).try_for_each(|_| sign(world, MAIN_KEY))
     });
+}
+
+/// Rolls two replicas back with the stores of their heads. The third has missed the lost entries.
+fn assert_tolerates_rollback_of_most_heads(store_count: usize) {
+    let report =
+        run_scenario(0, Settings { store_count, signer_count: 2, ..create_settings() }, |world| {
+            keep_signing(world, 2000)?;
+            let [leader, follower, survivor] = rank_replicas(world)[..] else { unreachable!() };
+            isolate(world, vec![survivor, NodeId::Signer(1)], 700);
+            world.inject_fault(Fault::TakeSnapshot);
+            keep_signing(world, 500)?;
+            drop_frames_in_flight(world)?;
+            let mut nodes = match store_count {
+                1 => world.list_stores(),
+                _ => [leader, follower].map(get_head_store).into(),
+            };
+            nodes.extend([leader, follower, NodeId::Signer(0)]);
+            world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+            try_sign_within(world, 5000).map(drop)
+        });
+    assert_eq!(report.violation, None);
+    assert!(
+        !report.counters.contains_key("limit.UnreportedStoreRollback"),
+        "known issue: a second history commits on the old heads"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second history commits on the old heads")]
+fn known_issue_two_stores_go_back_with_their_replicas() {
+    assert_tolerates_rollback_of_most_heads(3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second history commits on the old heads")]
+fn known_issue_store_of_most_heads_goes_back_with_their_replicas() {
+    assert_tolerates_rollback_of_most_heads(1);
+}
+
+/// The clone shares no node or store with the original, so it runs first, and a snapshot of everything
+/// then returns to the original.
+#[test]
+#[should_panic(expected = "known issue: the skip by time ends below the clone's leaves")]
+fn known_issue_skip_by_time_covers_a_clone_on_copied_stores() {
+    let restore_and_sign = |world: &mut World, backup, request| -> Outcome {
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+        wait_for_seal(world)?;
+        world.recover_restored(request)?.expect("the restore is accepted");
+        world.run_for(UNSEAL_NOTICE_MS)?;
+        sign(world, MAIN_KEY)
+    };
+    let create_request = |world: &World| RestoreRequest {
+        stores: StoresAssertion::Lost,
+        ..world.create_restore_request()
+    };
+    let report = run_scenario(0, create_settings(), |world| {
+        world.inject_fault(Fault::TakeSnapshot);
+        let original_request = create_request(world);
+        restore_and_sign(world, 0, create_request(world))?;
+        take_backup(world)?;
+        restore_and_sign(world, 1, create_request(world))?;
+        drop_frames_in_flight(world)?;
+        world.inject_fault(Fault::RestoreDisks { nodes: world.list_endpoints(), snapshot: 0 });
+        restore_and_sign(world, 0, original_request)
+    });
+    let is_below = |it: &Violation| it.description.contains("a cold start resumes key main");
+    assert!(
+        !report.violation.as_ref().is_some_and(is_below),
+        "known issue: the skip by time ends below the clone's leaves"
+    );
+    assert_eq!(report.violation, None);
 }

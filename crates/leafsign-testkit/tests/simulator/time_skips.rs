@@ -236,14 +236,40 @@ fn names_a_lost_key_that_only_an_old_store_lists() {
 fn refuses_a_denial_of_the_restore_that_retired_an_old_store() {
     assert_passes(&create_settings(), |world| {
         let stale_requests = skip_by_time_twice(world, 2)?;
-        assert!((0..3).all(|store_index| world.is_record_retired(store_index)));
+        assert_refuses_stale_requests(world, stale_requests)
+    });
+}
+
+/// Loses the stores 3 to 5, so that only the placeholders in the others disprove `stale_requests`.
+fn assert_refuses_stale_requests(
+    world: &mut World,
+    stale_requests: impl IntoIterator<Item = RestoreRequest>,
+) -> Outcome {
+    assert!((0..3).all(|store_index| world.is_record_retired(store_index)));
+    restore_backup_on(world, 2, 0)?;
+    world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
+    restore_backup_on(world, 2, 0)?;
+    for request in stale_requests {
+        assert_refused(world.recover_restored(request)?, "a retired store shows");
+    }
+    restore_and_sign(world, create_time_skip_request(world))
+}
+
+#[test]
+fn refuses_a_denial_of_a_restore_whose_old_stores_a_later_epoch_retired() {
+    assert_passes(&create_settings(), |world| {
+        refuse_writes(world, vec![0, 1, 2], FAULT_DURATION_MS);
         restore_backup_on(world, 2, 0)?;
-        world.inject_fault(Fault::EraseDisks((3..6).map(NodeId::Store).collect()));
-        restore_backup_on(world, 2, 0)?;
-        for request in stale_requests {
-            assert_refused(world.recover_restored(request)?, "a retired store shows");
-        }
-        restore_and_sign(world, create_time_skip_request(world))
+        let stale_request = create_time_skip_request(world);
+        restore_and_sign(world, stale_request.clone())?;
+        take_backup(world)?;
+        restore_backup_on(world, 2, 1)?;
+        let request =
+            RestoreRequest { stores: StoresAssertion::Intact, ..world.create_restore_request() };
+        restore_and_sign(world, request)?;
+        world.end_faults();
+        world.run_for(12_000)?;
+        assert_refuses_stale_requests(world, [stale_request])
     });
 }
 

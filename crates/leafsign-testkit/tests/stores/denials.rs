@@ -1,6 +1,6 @@
 //! Which errors of real servers are denials, and which a lost store causes too.
 
-use leafsign_store::{ReservationStore, StoreError};
+use leafsign_store::{ObjectName, ReservationStore, StoreError};
 use leafsign_testkit::postgres::PostgresServer;
 use leafsign_testkit::s3::{S3Server, format_store_url, write_credentials};
 
@@ -57,5 +57,27 @@ async fn distinguishes_a_denial_from_a_missing_directory() {
         let problem = std::io::Error::from_raw_os_error(code).to_string();
         let error = StoreError::Request { store: url.clone(), problem };
         assert_eq!(error.is_denial(), is_denial, "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinguishes_a_denial_from_a_zeroed_file() {
+    for name in [ObjectName::Record, ObjectName::Head(0)] {
+        for keeps_header in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let url = format!("file://{}", directory.path().display());
+            let open_store = || ReservationStore::open(&url).unwrap();
+            open_store().write(name, "content".into(), None).await.unwrap();
+            let path = directory.path().join(name.to_string());
+            let mut bytes = std::fs::read(&path).unwrap();
+            let header_len = bytes.iter().position(|byte| *byte == b'\n').unwrap() + 1;
+            bytes[if keeps_header { header_len } else { 0 }..].fill(0);
+            std::fs::write(&path, bytes).unwrap();
+            match open_store().read(name).await {
+                Err(error) => assert!(!error.is_denial(), "{error}"),
+                // Only the ledger checks the content of a record.
+                Ok(_) => assert!(keeps_header && name == ObjectName::Record),
+            }
+        }
     }
 }

@@ -256,7 +256,8 @@ pub fn plan_recovery(
     }
     store_commands.enter_stores(&layout);
     let mut left_urls = store_commands.unretired_urls.clone();
-    left_urls.retain(|url| !layout.has_record_store(url));
+    let is_head_left = |url: &str| earlier.is_some_and(|it| it.has_head_outside(&layout, url));
+    left_urls.retain(|url| !layout.has_record_store(url) || (!trusts_stores && is_head_left(url)));
     let version = choose_version(nodes, state, recovery, &left_urls, config)?;
 
     let mut record = collect_ceilings(report, state);

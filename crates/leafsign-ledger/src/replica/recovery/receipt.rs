@@ -176,8 +176,6 @@ pub fn check_stop_time(
 
 /// Refuses a skip by time that a placeholder in `records` shows, unless the request's receipt or another
 /// record covers it. The placeholder's own ceilings are from before that skip.
-///
-/// Only a leader writes a placeholder, so an interrupted restore never owns one.
 pub fn check_placeholders(
     request: &RestoreRequest,
     records: &[Arc<Record>],
@@ -186,8 +184,8 @@ pub fn check_placeholders(
         records.iter().partition(|record| record.store_ids.is_empty());
     let owners = others.iter().filter(|it| it.pending_restore.is_none()).map(|it| it.owner);
     let covered_epoch = owners.chain(request.earlier_receipt.as_ref().map(|it| it.epoch)).max();
-    let time_skips = placeholders.iter().filter(|it| it.lost_epoch == Some(it.owner));
-    match time_skips.map(|it| it.owner).max().filter(|epoch| Some(*epoch) > covered_epoch) {
+    let time_skips = placeholders.iter().filter_map(|it| it.committed_time_skip);
+    match time_skips.max().filter(|epoch| Some(*epoch) > covered_epoch) {
         Some(epoch) => Err(TimeSkipError::UncoveredRestore(epoch)),
         None => Ok(()),
     }

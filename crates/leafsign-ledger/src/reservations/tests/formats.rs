@@ -58,6 +58,7 @@ fn create_record() -> Record {
         lineage,
         earlier_pending_restores: vec![ORIGIN],
         known_urls: vec!["s3://bucket/unretired".into()],
+        committed_time_skip: Some(ORIGIN),
     }
 }
 
