@@ -93,3 +93,11 @@ A restore now raises the version without waiting for an abandoned replica (`chan
 
 The same test applied, at version 4, the copy of a change that version 3 had refused. That is open (`known_issue_applies_no_change_that_was_refused_before_version_4`).
 The state of 0.3.0 records no refusal, so the copy takes effect before the rise too. Refusing every call from before the rise was rejected: it shortens that period by two minutes, and fails the changes that are in flight during each upgrade.
+
+## A corrected clock reached removed minutes
+
+A model-made test of wrong clocks ran two regions six minutes ahead. After the correction, every change got 503 for two minutes, freezes included, since the state had removed those minutes' outcomes.
+It now keeps the start times modulo 32 of each removed minute, and refuses only those. `/v1/time` reports the first residue that is free, so it can be up to 63 ms further ahead
+(`accepts_new_calls_and_no_copies_when_a_corrected_clock_reaches_removed_minutes`).
+
+The list still has 1,024 minutes, and refuses every earlier one (`known_issue_accepts_new_calls_after_clocks_were_a_day_ahead_for_a_day`). Without that bound, the state would grow for ever.

@@ -199,7 +199,7 @@ impl Replica {
             }),
             backlog_ms: Appended(convert_to_millis(self.get_backlog_delay())),
             has_version_4: Appended(self.summary.header.has_version_4()),
-            ledger_time_ms: Appended(Some(self.summary.header.get_call_time_ms())),
+            ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             revocations: Appended(if has_revocations { Vec::new() } else { revocations.to_vec() }),
         };
         self.send_to_signer(to, ReplicaMessage::Heartbeat(reply), actions);

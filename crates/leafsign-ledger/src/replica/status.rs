@@ -74,7 +74,7 @@ impl Replica {
             acknowledged: Appended(Some(
                 acknowledged.map(|mark| mark.position).unwrap_or_default(),
             )),
-            ledger_time_ms: Appended(Some(self.summary.header.get_call_time_ms())),
+            ledger_time_ms: Appended(Some(self.summary.call_time_ms)),
             unindexed_archive_offset: Appended(self.scrub.get_unindexed_offset()),
             unretired_stores: Appended(unretired_stores),
         }

@@ -1,6 +1,6 @@
 //! The first outcome of each recent change, which every later copy of that change gets (I11).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leafsign_protocol::Refusal;
@@ -15,16 +15,19 @@ const MINUTE_MS: u64 = 60_000;
 /// Whole minutes before the current one whose outcomes are kept. It is part of the cluster version.
 const RETAINED_MINUTE_COUNT: u64 = 2;
 const MAX_REMOVED_MINUTE_COUNT: usize = 1024;
+/// The modulus of a start time's residue, which is its bit in the mask of a removed minute.
+const RESIDUE_COUNT: u64 = u32::BITS as u64;
 
+const _: () = assert!(MINUTE_MS.is_multiple_of(RESIDUE_COUNT));
 const _: () = assert!(RETAINED_MINUTE_COUNT * MINUTE_MS >= OPERATION_LIFETIME_MS);
 
 /// Every minute here is one of the calls' start times.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Operations {
     outcomes: BTreeMap<u64, RedBlackTreeMapSync<OperationKey, Result<(), Refusal>>>,
-    /// The latest minutes whose outcomes were removed. They stay expired if the clock goes back.
-    /// With `min_minute` alone, the correction of a clock that was ahead would block every change.
-    removed_minutes: Arc<BTreeSet<u64>>,
+    /// The latest minutes whose outcomes were removed, each with a mask of those calls' residues. These
+    /// stay expired if the clock goes back, and new calls then start at another residue.
+    removed_minutes: Arc<BTreeMap<u64, u32>>,
     /// Every earlier minute counts as removed. It only grows.
     min_minute: u64,
 }
@@ -39,8 +42,19 @@ impl Operations {
         }
         let is_expired = now_ms.abs_diff(started_at_ms) > OPERATION_LIFETIME_MS
             || minute < self.min_minute
-            || self.removed_minutes.contains(&minute);
+            || self.get_removed_mask(minute) & compute_residue_mask(started_at_ms) != 0;
         is_expired.then_some(Err(Refusal::OperationExpired))
+    }
+
+    /// Returns a start time at or just after `time_ms` that no removed call has. The calls of one minute
+    /// share a residue, so that the others remain for a clock that passes that minute again.
+    pub fn choose_start_time_ms(&self, time_ms: u64) -> u64 {
+        let aligned_ms = time_ms.next_multiple_of(RESIDUE_COUNT);
+        aligned_ms + u64::from(self.get_removed_mask(aligned_ms / MINUTE_MS).trailing_ones())
+    }
+
+    fn get_removed_mask(&self, minute: u64) -> u32 {
+        self.removed_minutes.get(&minute).copied().unwrap_or(0)
     }
 
     pub(super) fn record_outcome(
@@ -53,17 +67,24 @@ impl Operations {
             get_start_time_ms(key.operation_id).ok_or(CheckFailure::UnknownSubject)?;
         self.outcomes.entry(started_at_ms / MINUTE_MS).or_default().insert_mut(key, result);
         let first_retained = (now_ms / MINUTE_MS).saturating_sub(RETAINED_MINUTE_COUNT);
-        for (minute, _) in self.outcomes.extract_if(..first_retained, |_, _| true) {
+        for (minute, results) in self.outcomes.extract_if(..first_retained, |_, _| true) {
             let removed_minutes = Arc::make_mut(&mut self.removed_minutes);
-            removed_minutes.insert(minute);
+            let mask = removed_minutes.entry(minute).or_default();
+            for time_ms in results.keys().filter_map(|key| get_start_time_ms(key.operation_id)) {
+                *mask |= compute_residue_mask(time_ms);
+            }
             if removed_minutes.len() > MAX_REMOVED_MINUTE_COUNT
-                && let Some(oldest) = removed_minutes.pop_first()
+                && let Some((oldest, _)) = removed_minutes.pop_first()
             {
                 self.min_minute = self.min_minute.max(oldest + 1);
             }
         }
         Ok(())
     }
+}
+
+fn compute_residue_mask(started_at_ms: u64) -> u32 {
+    1 << (started_at_ms % RESIDUE_COUNT)
 }
 
 #[cfg(test)]
@@ -112,5 +133,39 @@ mod tests {
     fn accepts_new_operations_after_the_correction_of_a_clock_that_was_ahead() {
         let operations = record_calls([0, 1000, 1010, 1020].map(|minute| minute * MINUTE_MS));
         assert_eq!(operations.find_outcome(create_key(30 * MINUTE_MS), 30 * MINUTE_MS), None);
+    }
+
+    /// Starts one call in each of the first `minute_count` minutes, and returns the accepted start times.
+    fn pass_minutes(operations: &mut Operations, minute_count: u64) -> Vec<u64> {
+        let start_call = |minute: u64| {
+            let now_ms = minute * MINUTE_MS + 7;
+            let started_at_ms = operations.choose_start_time_ms(now_ms);
+            let key = create_key(started_at_ms);
+            (operations.find_outcome(key, now_ms) != EXPIRED).then_some(())?;
+            operations.record_outcome(key, Ok(()), now_ms).unwrap();
+            Some(started_at_ms)
+        };
+        (0..minute_count).filter_map(start_call).collect()
+    }
+
+    #[test]
+    fn accepts_new_calls_and_no_copies_when_a_corrected_clock_reaches_removed_minutes() {
+        let (mut operations, mut times_ms) = (Operations::default(), Vec::new());
+        for pass_count in 1..=3 {
+            times_ms.extend(pass_minutes(&mut operations, 10));
+            assert_eq!(times_ms.len(), 10 * pass_count);
+            for &time_ms in &times_ms {
+                assert_ne!(operations.find_outcome(create_key(time_ms), time_ms), None);
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a new call is refused")]
+    fn known_issue_accepts_new_calls_after_clocks_were_a_day_ahead_for_a_day() {
+        let mut operations = Operations::default();
+        assert_eq!(pass_minutes(&mut operations, 1440).len(), 1440);
+        let accepted_count = pass_minutes(&mut operations, 1440).len();
+        assert_eq!(accepted_count, 1440, "known issue: a new call is refused");
     }
 }

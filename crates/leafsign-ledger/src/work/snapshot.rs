@@ -18,6 +18,8 @@ pub struct AppliedSummary {
     pub generation: u64,
     pub mark: Option<Mark>,
     pub header: Header,
+    /// The start time for a new call (I11).
+    pub call_time_ms: u64,
     pub archive_len: u64,
     /// The growth of the log or of the archive since the last checkpoint, whichever is larger.
     pub unsaved_bytes: u64,

@@ -43,6 +43,7 @@ impl Harness {
     fn from_fixture(applied: Fixture, policy: Policy) -> Self {
         let state = &applied.state;
         let summary = AppliedSummary {
+            call_time_ms: 0,
             generation: 0,
             mark: state.history.get_mark(),
             header: state.header,
