@@ -15,6 +15,6 @@ Found by model-made tests of the clients and the API, and by a review, on releas
 
 **Cost.** If all signers become unreachable during `sign` of many files, it fails after two timeouts instead of one. A build runs 30 s longer if its signer and its caller both fail. A wrong `ca_file` is reported after eight handshakes. While no signer is ready, a retrying client reconnects to each endpoint about once a second. A distant replica may build a key.
 
-Only the balancer chooses the signer, so the client cannot tell a call whose attempts all stall from a cluster whose signers are all frozen. With one of three signers frozen behind HAProxy, 200 files of 300 kB took 2 to 3 minutes without health checks, and 5 to 9 s with them.
+Only the balancer chooses the signer, so the client cannot tell a call whose attempts all stall from a cluster whose signers are all frozen. With one of three signers frozen behind HAProxy, 200 files of 300 kB took from 102 s to over 250 s without health checks, and 5 to 9 s with them. That delay is open: a stalled upload counts in the upload window like a slow one, so later files wait (`known_issue_uploads_the_next_file_beside_a_stalled_upload`).
 
 Signers of release 0.3.0 ignore a call's identity, so with them `key create` still makes one long attempt.

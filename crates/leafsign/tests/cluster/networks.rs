@@ -188,6 +188,18 @@ fn signs_every_file_after_one_call_times_out_behind_a_balancer() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a stalled upload blocked the next file")]
+fn known_issue_uploads_the_next_file_beside_a_stalled_upload() {
+    let fixture = Fixture::start("h5w4/h5w4");
+    let (_balancer, command) = start_stalling_balancer(&fixture, "1");
+    fixture.run_shell(&format!("{command}; grep 'stall 1' log"));
+    // File 2 ends the stall, so file 1 needs a second pass only if file 2 waited for its timeout.
+    let log = String::from_utf8(fixture.read_file("log")).unwrap();
+    let last_upload = log.lines().rfind(|line| !line.starts_with("GET")).unwrap();
+    assert!(last_upload != "stall 1", "known issue: a stalled upload blocked the next file");
+}
+
+#[test]
 fn sends_no_more_files_after_two_consecutive_timeouts() {
     let fixture = Fixture::start("h5w4/h5w4");
     let (_balancer, command) = start_stalling_balancer(&fixture, "1 2 3 4");
