@@ -91,6 +91,9 @@ The write that moves a head's mark across a restart now keeps the replaced posit
 Release 0.3.0 removes them; the rule of the missing range then applies up to the heads. Such a range withholds coverage but proves no rollback, since a new leader can commit older entries that no head held.
 The simulator's stores can now refuse writes of the record alone (`seals_after_a_restart_that_no_record_holds`).
 
+The jumps also end a false seal that seed 100017796 found at 55a9fe2. A restore of version 2's data, or without one head, does not record from where the stores had passed, so a second restore
+covered no mark from before an unrecorded restart (`second_restore_covers_a_mark_from_before_an_unrecorded_restart`).
+
 Rejected: no signing before the election is recorded. The leader's first entry has already replaced the heads' marks by then.
 
 The search for the same mistake found that a restore with one emptied store covered every mark by its time, even in a recorded range. With trusted stores, a time now covers only positions beyond the heads and the ranges (`seals_after_a_restore_with_an_emptied_store`).

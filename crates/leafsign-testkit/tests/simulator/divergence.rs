@@ -706,6 +706,18 @@ fn restore_covers_a_mark_from_before_unrecorded_restarts() {
     }
 }
 
+/// Without one head, the first restore records no `passed_from`.
+#[test]
+fn second_restore_covers_a_mark_from_before_an_unrecorded_restart() {
+    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+        run_without_record_writes(world, |world| restart_replicas(world, 1))?;
+        world.delete_object(NodeId::Store(2), ObjectName::Head(2));
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        world.run_for(5000)
+    });
+    assert_eq!(seal, None);
+}
+
 #[test]
 #[should_panic(expected = "known issue: a head has only two jumps")]
 fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
