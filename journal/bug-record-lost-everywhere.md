@@ -15,6 +15,7 @@ Model-made tests found these cases on real processes: the first two in release 0
 | In about 1 of 34,000 simulator seeds, nothing signed, and no status named a remedy. | The only copy had lost a record and its index, so it made no placeholder. |
 | In a model-made scenario, a key stopped at a lower tree without a certificate, roots and leaf hashes. | Nothing skipped that tree. |
 | In the simulator, with frequent damage, a correct signer went out of service. | Leaf hashes from the seed contradicted a faulty builder's root, so it disputed a correct leaf. |
+| The same in seed 100052646, at 55a9fe2. | A replica that had lost the summary too sent such hashes, and blamed the signer after its repair. A verdict now blames a signer only if the seed gives the subtree's certified root (`keeps_a_signer_in_service_if_a_faulty_tree_is_damaged_after_it_has_read_the_summary`). So a signer's own fault in a faulty subtree is only logged; its self-verification still withholds the signature. |
 | With the same faults, catch-ups never ended. | More than 64 placeholders evicted a damaged record from the scrub's list; a placeholder crossed the end of the copied checkpoint; or the scrub skipped the records of a damaged run. |
 | After all replicas restarted with 12 lost recent bindings, nothing signed for 23 s. | Only the indexing found the next damaged record, and each took two scrub steps of 1 s. |
 | A review restored a test's 10 s deadline, and a key without a certificate signed after 11.4 s. | Only a waiting request caused checks of the tree, so the skip needed a second one, which was bound in that tree too. |

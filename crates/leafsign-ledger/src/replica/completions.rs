@@ -210,7 +210,7 @@ impl Replica {
             }
             JobOutput::LeafChecked { to, tree_id, subtree_index, faulty_leaves } => {
                 let is_ledger_correct = faulty_leaves.is_none();
-                if let Some(leaves) = faulty_leaves {
+                if let Some(leaves) = faulty_leaves.filter(|leaves| !leaves.is_empty()) {
                     self.propose(
                         Proposer::Replica,
                         Request::SkipLeaves { tree_id, leaves },

@@ -109,7 +109,7 @@ pub enum JobOutput {
         to: ConnectionId,
         message: Box<ReplicaMessage>,
     },
-    /// `faulty_leaves` is `None` if the ledger's nodes are right.
+    /// `faulty_leaves` is `None` if the ledger's nodes are right, and empty if no leaf needs a skip.
     LeafChecked {
         to: ConnectionId,
         tree_id: TreeId,

@@ -301,7 +301,7 @@ impl StoredTree {
     }
 
     /// Returns what [`SliceReader::read_leaf_hashes`] would, or `None` if a builder was faulty. The signer
-    /// would dispute those hashes, and be blamed if its own leaf was built correctly.
+    /// would dispute those hashes.
     fn compute_leaf_hashes(
         &self,
         context: &JobContext,
@@ -377,6 +377,8 @@ impl StoredTree {
     }
 
     /// Returns the leaves from which no valid signature can have come, if `leaf_index` is one.
+    /// The range is empty if only other leaves of its subtree are wrong: a correct signer disputes that
+    /// subtree if it gets the hashes of [`Self::compute_leaf_hashes`].
     ///
     /// Stored hashes that give the certified root let each correct leaf sign, whatever its
     /// neighbors are. Those leaves must keep their bindings, so only the disputed leaf is judged.
@@ -397,15 +399,15 @@ impl StoredTree {
             .read_leaf_hashes(subtree_index..subtree_index + 1)?;
         let stored =
             Subtree::from_leaf_hashes(params, secret.identifier(), subtree_index, &stored_hashes);
+        let is_wrong = Some(computed.root()) != root;
         if stored.is_ok_and(|stored| Some(stored.root()) == root)
             && !is_mutant!(SkipsNeighborsOfFaultyLeaf)
         {
             let start = (leaf_index - first_leaf) as usize * node_len;
-            let is_wrong =
+            let is_leaf_wrong =
                 stored_hashes[start..][..node_len] != computed.leaf_hashes()[start..][..node_len];
-            return Ok(is_wrong.then_some(leaf_index..leaf_index + 1));
+            return Ok(is_wrong.then_some(leaf_index..leaf_index + u32::from(is_leaf_wrong)));
         }
-        let is_wrong = Some(computed.root()) != root;
         // The roots derive from the committed hashes, so other replicas may have correct ones.
         if !is_wrong && !stored_hashes.is_empty() {
             let slice_index = subtree_index / SliceLayout(params).get_subtrees_per_slice();

@@ -4,7 +4,7 @@ use leafsign_ledger::Policy;
 use leafsign_ledger::state::BlobKind;
 use leafsign_protocol::{ErrorCode, Slot};
 use leafsign_testkit::simulator::{
-    Answer, Build, Fault, MAIN_KEY, NodeId, Request, Settings, World,
+    Answer, Build, Fault, MAIN_KEY, NodeId, Request, Settings, World, run_scenario,
 };
 
 use crate::script::*;
@@ -378,6 +378,32 @@ fn skips_no_tree_that_an_absent_replica_has() {
         assert_eq!(get_key_status(world, "other")?.skipped, 0);
         Ok(())
     });
+}
+
+/// With some `delay_ms`, the damage is between the signer's reads of the summary and the leaf hashes.
+#[test]
+fn keeps_a_signer_in_service_if_a_faulty_tree_is_damaged_after_it_has_read_the_summary() {
+    for delay_ms in (0..100).step_by(5) {
+        let report = run_scenario(0, create_checkpointing_settings(), |world| {
+            choose_home(world, 0)?;
+            world.inject_fault(Fault::CorruptTreeJobs { percent: 100 });
+            create_key(world, "other", "h5w2/h5w2")?;
+            world.run_for(4000)?;
+            world.inject_fault(Fault::CorruptTreeJobs { percent: 0 });
+            // The ledger builds the first tree itself.
+            (0..34).try_for_each(|_| try_sign(world, 0, "other", 3000).map(drop))?;
+            kill(world, vec![NodeId::Signer(0)], 100);
+            world.run_for(4000)?;
+            let request = world.create_sign_request("other");
+            world.send_request(0, request);
+            world.run_for(delay_ms)?;
+            let leader = rank_slots(world)[0];
+            world.damage_replica_blobs(&[leader], &[BlobKind::Summary, BlobKind::Leaves]).unwrap();
+            world.run_for(6000)?;
+            sign(world, MAIN_KEY)
+        });
+        assert_eq!(report.violation, None, "delay_ms {delay_ms}");
+    }
 }
 
 #[test]
