@@ -106,6 +106,22 @@ Three cases are left, each with a `known_issue_` test:
 - A blob, or another archive's binding, that exactly fills overwritten bindings is no duplicate.
 - A catch-up or a restore trusts what 0.3.0 sent. A refusal would make the only backup useless.
 
+### A failed attempt: compare with a peer first
+
+In a prototype, a span of such records got its first checksum only after a peer's copy had matched it. Until then, a lookup that found no binding failed, and asked for that copy as a repair does.
+The three tests then passed, since their lookups failed. Unit tests with two archives, in which a blob had overwritten one binding, showed that it is unsafe:
+
+| local copy | peer's copy | result |
+|---|---|---|
+| intact | none, as in a restore | The lookup of a new request failed. |
+| intact | overwritten at the requested offset | **The peer's blob replaced the intact binding.** |
+| intact | overwritten later | Neither copy was accepted, so lookups of new requests kept failing. They did with the copies swapped too. |
+| overwritten | the same, as after a catch-up from 0.3.0 | The span got its checksum, and the binding stayed hidden. |
+
+A vote of three copies was not built. It would decide the second and third rows only while every replica runs. In the last row, it would replace the only intact copy.
+Either design also reads the whole archive before the first new binding after the upgrade. A comparison in the background avoids that outage, but fixes none of the three tests.
+It could shorten the exposure, if a replica then refused the requests that either differing copy binds. That is not built.
+
 ## A misplaced write that ends inside a record
 
 A model-made test of these fixes wrote 4,096 bytes of release 0.3.0's bindings over later ones, and a catch-up copied 45 of them. A span with a damaged record was never a mismatch.
