@@ -171,4 +171,4 @@ A model-made review found these by reading. In the simulator, each of the first 
 
 A claim inside the release was rejected, since a snapshot may have read that already.
 Each retry now reads every head address of an unretired store, not only its record. A store stays listed while it has a damaged file, or a reservation whose source fails.
-A skip by time beside a running replica of 0.3.0 stays at version 3 if its backup has the configured layout, and so misses the heads of a lost move (`known_issue_restore_beside_release_0_3_claims_the_heads_of_a_lost_move`).
+A skip by time beside a running replica of 0.3.0 stayed at version 3, and so missed the heads of a lost move. It is now refused until that replica is upgraded (`restore_beside_release_0_3_claims_the_heads_of_a_lost_move`).

@@ -606,8 +606,7 @@ fn known_issue_restore_retires_the_stores_of_data_of_release_0_2() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cluster version 3 claims no head of a lost move")]
-fn known_issue_restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
+fn restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
     let settings = Settings { first_version: 3, ..create_snapshot_settings() };
     let report = run_scenario(0, settings, |world| {
         move_stores(world, 1)?;
@@ -619,14 +618,14 @@ fn known_issue_restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
         world.inject_fault(Fault::RestoreBackup { slots, backup: 0 });
         upgrade_replicas(world, 2, false)?;
         world.run_for(8000)?;
+        let request =
+            RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
+        assert_refused(world.recover_restored(request)?, "Restart every replica on this release");
+        upgrade_replicas(world, 3, false)?;
         skip_by_time(world)?;
         world.end_faults();
         world.run_for(12_000)?;
         assert_snapshot_cannot_sign(world)
     });
-    assert!(
-        !report.violation.iter().any(|it| it.description.contains("the old history has signed")),
-        "known issue: cluster version 3 claims no head of a lost move"
-    );
     assert_eq!(report.violation, None);
 }

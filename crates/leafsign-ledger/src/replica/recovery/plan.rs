@@ -256,7 +256,9 @@ pub fn plan_recovery(
     }
     store_commands.enter_stores(&layout);
     let mut left_urls = store_commands.unretired_urls.clone();
-    let is_head_left = |url: &str| earlier.is_some_and(|it| it.has_head_outside(&layout, url));
+    // Before a skip by time, a lost move may have put a head in any store.
+    let is_head_left =
+        |url: &str| is_time_skip || earlier.is_some_and(|it| it.has_head_outside(&layout, url));
     left_urls.retain(|url| !layout.has_record_store(url) || (!trusts_stores && is_head_left(url)));
     let version = choose_version(nodes, state, recovery, &left_urls, config)?;
 

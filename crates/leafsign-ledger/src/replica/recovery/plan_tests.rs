@@ -55,7 +55,7 @@ pub fn create_node_report(wall_time_ms: u64) -> NodeReport {
         highest_commit: None,
         voters: None,
         lost_marks: Vec::new(),
-        common_version: 0,
+        common_version: crate::state::CLUSTER_VERSION,
     }
 }
 
