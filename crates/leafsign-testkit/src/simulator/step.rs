@@ -4,6 +4,7 @@ use std::hash::Hash;
 
 use bytes::Bytes;
 use leafsign_ledger::ReplicaError;
+use leafsign_ledger::disk::{Damage, read_metadata};
 use leafsign_ledger::replica::Input as ReplicaInput;
 use leafsign_ledger::reservations::{Content, StoreRequest, StoreResponse, StoreResult};
 use leafsign_ledger::state::CLUSTER_VERSION;
@@ -309,8 +310,13 @@ impl World {
             if cause == Some("its_version") {
                 build.max_cluster_version = build.max_cluster_version.max(CLUSTER_VERSION);
             }
-            // The next start quarantines the files. A failing disk alone is no cause for that.
-            if error.is_corruption() && (is_diverged || !truth.is_disk_failing) {
+            // The next start quarantines the files. A failing disk alone is no cause for that, and
+            // can prevent it by failing the write of the metadata.
+            let keeps_files = |disk| matches!(read_metadata(&disk), Ok(Some(metadata)) if metadata.damage == Damage::None);
+            if error.is_corruption()
+                && (!truth.is_disk_failing
+                    || (is_diverged && !keeps_files(self.replicas[&node].disk.deep_copy())))
+            {
                 let (now_ms, truth) = (self.now_ms, &mut self.get_replica(node).truth);
                 (truth.may_be_ineligible, truth.lost_data_at_ms) = (true, Some(now_ms));
             }

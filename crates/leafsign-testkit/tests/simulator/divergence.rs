@@ -214,7 +214,11 @@ fn seal_without_record_writes(world: &mut World) -> Outcome {
     let degradation =
         StoreDegradation { refuses_record_writes: true, until_ms, ..Default::default() };
     world.inject_fault(Fault::DegradeStores { store_indexes: vec![0, 1, 2], degradation });
-    world.run_for(14_000)
+    world.run_for(14_000)?;
+    let counts =
+        ["seals_with_suspect_keys", "recorded_seals"].map(|it| world.get_counters().get(it));
+    assert_eq!(counts, [Some(&1), None]);
+    Ok(())
 }
 
 #[test]
@@ -233,9 +237,6 @@ fn known_issue_keeps_a_seal_that_the_records_refused() {
 fn seals_while_the_records_refuse_writes_and_records_the_seal_afterwards() {
     assert_stores_keep_the_seal(|world| {
         seal_without_record_writes(world)?;
-        let counts =
-            ["seals_with_suspect_keys", "recorded_seals"].map(|it| world.get_counters().get(it));
-        assert_eq!(counts, [Some(&1), None]);
         world.run_for(10_000)
     });
 }
