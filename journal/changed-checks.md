@@ -126,6 +126,28 @@ Another model reviewed these, 7d489d4 and 7ca0470 by reading, and wrote none of 
 | The prefixes of `archive-index-tail` | Each test damages the same file as before. |
 | `rejects_invalid_arguments` | As strict: a binding at a blob's offset must now be reported as damage. |
 
+## The changes after dad1a90
+
+Another model reviewed these up to be0e1ee, and wrote none of them. The verdicts rest on reading unless they name a run.
+
+| loosened check | what it could hide | now |
+|---|---|---|
+| Simulator: a divergence on a failing disk counts as a lost disk (41a8271) | A needless wait for the operator, if the disk's failure prevented the quarantine. | It does not count if the disk's metadata is intact and shows no damage. |
+
+| changed check | verdict |
+|---|---|
+| `repairs_three_replicas` | It merges an unverified copy if no verified one exists, as the scrub does, and requires the same bytes. A run showed that its anchored case now needs that step too. |
+| `create_token_before_the_scan` | Stricter: the old token's ID was beyond the first step, so the scan had not passed it. |
+| Simulator: `finish_upgrade` | It also restarts an old process that resumed from a snapshot, as the restore's refusal advises. |
+| Simulator: `refuses_record_writes`, and seals in records | Stricter: a degradation that had no effect is now a fault, with the same random draws. A recorded seal needs a cause. |
+| `find_seal_after_absence` | It reads the seal before its added skip by time, and now requires that the witness is absent during the restore. |
+| The proxies of `intermediaries.py` | One more user is valid. A wrong password is still refused. |
+| The former `known_issue_` tests | Each requires at least its old result, with two exceptions that remain known issues: an unrecorded restart without heads, and a later operator of 0.3.0 before version 4. |
+| `known_issue_keeps_a_seal_that_the_records_refused` | It would also have failed as expected without any seal. It now requires one. |
+
+Eight new `known_issue_` scenarios passed in a run without their triggers: the four `restore_covers_a_mark_*`, the two in `forced_moves.rs`, the clone on copied stores, and the change refused before version 4.
+Only the unreleased version's golden log changed.
+
 ## Checks that earlier releases loosened
 
 | check | verdict |
