@@ -125,7 +125,7 @@ The same test lost every disk after a seal, while the node with the mark was dow
 
 - The leader now adds the seal, its branch and its suspect keys to the lineage. It logs the seal once a majority of the records holds that, or after 2.5 election timeouts; its process then keeps trying.
 - A leader that finds such a seal in a record logs it.
-- A restore takes it as proof, unless its data has a later skip by time. A restore also records the proof that it finds itself.
+- A restore takes it as proof, unless a skip by time in its data has read it. A restore also records the proof that it finds itself.
 
 Nothing clears a recorded seal, since a second restore of the same backup would then unfreeze the suspect keys. Each seal adds about 90 bytes to the record, and each suspect key about 18.
 Release 0.3.0 ignores the field. No model has seals; `restore::timeline` checks the branch that is recorded.
@@ -135,6 +135,21 @@ and `seals_while_the_records_refuse_writes_and_records_the_seal_afterwards` each
 
 If no record, disk or node keeps the proof, a restore has the same inputs as after a history without a rollback, so it cannot refuse.
 If only the records refuse writes, the heads could carry the seal; that was not attempted (`known_issue_keeps_a_seal_that_the_records_refused`).
+
+## A seal that a skip by time did not read
+
+A model-made test of the recorded seals found that any skip by time hid the seals of all earlier epochs:
+
+- The sealed stores were unreachable during a restore on new stores. When they returned, the leader retired them, and 100 of 100 later signatures reused a leaf.
+- The lost history had skipped by time before the rollback. A restore of its backup left a key with reused leaves active.
+
+A skip by time now logs the seals that it has read (`Decision::CoverSeals`), and every other seal is pending. The state grows by their size.
+The leader checks every record that it has read, before it retires a store. It copies a pending seal to the current records, and seals the ledger.
+The tests are `seals_when_an_old_store_returns_with_a_seal` and `freezes_the_keys_of_a_seal_although_the_backup_has_an_earlier_time_skip`.
+
+Until a sealed store returns, the restored ledger has the same inputs as after the permanent loss of stores without a seal, so it signs (`known_issue_freezes_the_keys_of_a_seal_in_unreachable_stores`).
+A log of cluster version 3 cannot hold the decision, so its skips still compare epochs; otherwise its leader would seal after every recovery.
+A stricter rule for restores alone was not attempted (`known_issue_freezes_the_keys_of_a_seal_after_a_time_skip_of_version_3`).
 
 ## Cost
 

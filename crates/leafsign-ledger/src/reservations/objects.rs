@@ -183,7 +183,7 @@ impl Objects {
     }
 
     /// Returns each record as it was last observed.
-    pub(super) fn list_records(&self) -> impl Iterator<Item = &Record> {
+    pub fn list_records(&self) -> impl Iterator<Item = &Record> {
         self.objects.values().filter_map(|object| match object.get_content()? {
             Content::Record(record) => Some(&**record),
             _ => None,

@@ -80,8 +80,19 @@ impl RecordedSeals {
         }
     }
 
-    pub fn list_seals_since(&self, min_epoch: Epoch) -> impl Iterator<Item = RecordedSeal> {
-        self.seals.range(min_epoch..).map(|(_, seal)| *seal)
+    pub fn list_seals_since(
+        &self,
+        min_epoch: Epoch,
+    ) -> impl Iterator<Item = (Epoch, RecordedSeal)> {
+        self.seals.range(min_epoch..).map(|(epoch, seal)| (*epoch, *seal))
+    }
+
+    /// Returns whether the seal of `epoch` in `other` adds no earlier branch and no suspect key.
+    pub fn contains_seal(&self, other: &Self, epoch: Epoch) -> bool {
+        let seals = self.seals.get(&epoch).zip(other.seals.get(&epoch));
+        let mut keys = other.suspect_keys.iter().filter(|(_, it)| **it == epoch);
+        seals.is_some_and(|(own, other)| own.branch.time_ms <= other.branch.time_ms)
+            && keys.all(|(id, _)| self.is_suspect_since(*id, epoch))
     }
 
     pub fn is_suspect_since(&self, id: CeilingId, min_epoch: Epoch) -> bool {

@@ -325,6 +325,10 @@ impl LedgerState {
                 let lineage = Arc::make_mut(&mut self.extension_4.lineage);
                 ranges.into_iter().for_each(|range| lineage.add_range(range));
             }
+            Decision::CoverSeals(seals) => {
+                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
+                Arc::make_mut(self.extension_4.covered_seals.get_or_insert_default()).merge(&seals);
+            }
             Decision::RecordEpoch(record) => {
                 ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
                 self.extension_4.timeline.record_epoch(*record);

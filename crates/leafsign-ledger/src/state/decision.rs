@@ -161,6 +161,8 @@ pub enum Decision {
     },
     /// Adds to [`super::Extension4::lineage`]. Since cluster version 4.
     RecordSkippedRanges(Vec<crate::reservations::SkippedRange>),
+    /// Adds to [`super::Extension4::covered_seals`]. Since cluster version 4.
+    CoverSeals(Box<crate::reservations::RecordedSeals>),
 }
 
 /// What the copies of one change have in common.

@@ -136,6 +136,8 @@ pub struct Extension4 {
     pub timeline: Timeline,
     /// The ranges that the records have held, so that a refill writes them again (R3).
     pub lineage: Arc<crate::reservations::Lineage>,
+    /// The recorded seals that the skips by time have read (R1). `None` before the first such skip.
+    pub covered_seals: Option<Arc<crate::reservations::RecordedSeals>>,
     pub operations: Operations,
     /// The latest entry that refused a caller's request, or may have given a team a right. A new leader
     /// knows no more of those.

@@ -1,4 +1,4 @@
-//! Relates the seals in the records to one history. A seal is *pending* until that has a later skip by time (R1).
+//! Relates the seals in the records to one history. A seal is *pending* until a skip by time in it has read that seal (R1).
 
 use leafsign_protocol::Epoch;
 
@@ -22,7 +22,7 @@ impl LedgerState {
     }
 
     pub fn list_pending_seals(&self, seals: &RecordedSeals) -> impl Iterator<Item = RecordedSeal> {
-        seals.list_seals_since(self.get_min_pending_epoch())
+        self.list_pending_seals_by_epoch(seals).map(|(_, seal)| seal)
     }
 
     /// Returns the keys that a pending seal has frozen.
@@ -30,14 +30,23 @@ impl LedgerState {
         &self,
         seals: &RecordedSeals,
     ) -> impl Iterator<Item = KeyIndex> {
-        self.list_keys().map(|(key_index, _)| key_index).filter(|key_index| {
-            seals
-                .is_suspect_since(self.compute_ceiling_id(*key_index), self.get_min_pending_epoch())
+        let min_epoch = self.list_pending_seals_by_epoch(seals).next().map(|(epoch, _)| epoch);
+        self.list_keys().map(|(key_index, _)| key_index).filter(move |key_index| {
+            min_epoch
+                .is_some_and(|it| seals.is_suspect_since(self.compute_ceiling_id(*key_index), it))
         })
     }
 
-    fn get_min_pending_epoch(&self) -> Epoch {
-        self.header.origin.max(self.header.stores_lost_epoch).unwrap_or_default()
+    fn list_pending_seals_by_epoch(
+        &self,
+        seals: &RecordedSeals,
+    ) -> impl Iterator<Item = (Epoch, RecordedSeal)> {
+        let own_seals = seals.list_seals_since(self.header.origin.unwrap_or_default());
+        own_seals.filter(|(epoch, _)| match &self.extension_4.covered_seals {
+            Some(covered_seals) => !covered_seals.contains_seal(seals, *epoch),
+            // A skip by time before cluster version 4 cannot log the seals that it has read.
+            None => Some(*epoch) >= self.header.stores_lost_epoch,
+        })
     }
 
     fn compute_ceiling_id(&self, key_index: KeyIndex) -> CeilingId {

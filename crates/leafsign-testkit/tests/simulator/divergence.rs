@@ -270,6 +270,95 @@ fn trusts_the_stores_with_a_backup_from_after_the_recovery_from_a_seal() {
     assert_eq!(list_suspect_names(&statuses), [MAIN_KEY, IDLE_KEY]);
 }
 
+/// Restores `UNSEALED_BACKUP` on new stores while the sealed ones are unreachable.
+/// Returns the time of the snapshot.
+fn restore_during_outage_of_sealed_stores(world: &mut World) -> Outcome<u64> {
+    let snapshot_ms = diverge_after_backup(world)?;
+    wait_for_seal(world)?;
+    isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+    world.configure_stores(2);
+    replace_all_disks(world, UNSEALED_BACKUP)?;
+    skip_by_time(world, create_time_skip_request(world), snapshot_ms).map(|_| snapshot_ms)
+}
+
+#[test]
+#[should_panic(expected = "known issue: no reachable store has the seal")]
+fn known_issue_freezes_the_keys_of_a_seal_in_unreachable_stores() {
+    let status = run_to_result(|world| {
+        restore_during_outage_of_sealed_stores(world)?;
+        get_key_status(world, MAIN_KEY)
+    });
+    assert!(status.reuse_suspected, "known issue: no reachable store has the seal");
+}
+
+fn count_suspect_seals(world: &World) -> u64 {
+    world.get_counters().get("seals_with_suspect_keys").copied().unwrap_or(0)
+}
+
+#[test]
+fn seals_when_an_old_store_returns_with_a_seal() {
+    let (seal_count, excess_ms, statuses, is_retired) = run_to_result(|world| {
+        let snapshot_ms = restore_during_outage_of_sealed_stores(world)?;
+        world.end_faults();
+        world.run_for(15_000)?;
+        // The leader has copied the seal, so the next restore does not need the old stores.
+        isolate(world, (0..3).map(NodeId::Store).collect(), 120_000);
+        let (_, excess_ms) = skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        world.end_faults();
+        world.run_for(15_000)?;
+        sign(world, UNUSED_KEY)?;
+        let statuses = list_key_statuses(world)?;
+        Ok((count_suspect_seals(world), excess_ms, statuses, world.is_record_retired(0)))
+    });
+    assert_eq!((seal_count, is_retired), (2, true));
+    assert_eq!(list_suspect_names(&statuses)[..2], [MAIN_KEY, IDLE_KEY]);
+    assert!(excess_ms >= 0, "the skip starts {} ms after the snapshot", -excess_ms);
+}
+
+/// The lost history skips by time before the rollback. Restores its backup after the seal.
+fn restore_earlier_time_skip(world: &mut World) -> Outcome<KeyStatus> {
+    world.inject_fault(Fault::TakeSnapshot);
+    world.run_for(LOST_HISTORY_MS)?;
+    take_backup(world)?;
+    kill(world, vec![WITNESS], 90_000);
+    let return_ms = world.now_ms + 90_000;
+    let restore_with_time_skip = |world: &mut World, backup| {
+        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup });
+        wait_for_seal(world)?;
+        world.recover_restored(create_time_skip_request(world))?.expect("the skip is allowed");
+        world.run_for(UNSEAL_NOTICE_MS)
+    };
+    world.run_for(8000)?;
+    restore_with_time_skip(world, 1)?;
+    take_backup(world)?;
+    drop_frames_in_flight(world)?;
+    let nodes = [list_replicas(world), world.list_stores(), vec![NodeId::Signer(0)]].concat();
+    world.inject_fault(Fault::RestoreDisks { nodes, snapshot: 0 });
+    wait_for_seal(world)?;
+    recover_nothing_lost(world)?;
+    sign(world, MAIN_KEY)?;
+    world.run_for(return_ms + 5000 - world.now_ms)?;
+    assert_eq!(count_suspect_seals(world), 1);
+    world.inject_fault(Fault::EraseDisks(world.list_nodes()));
+    restore_with_time_skip(world, LOST_BACKUP)?;
+    get_key_status(world, MAIN_KEY)
+}
+
+#[test]
+fn freezes_the_keys_of_a_seal_although_the_backup_has_an_earlier_time_skip() {
+    assert!(run_to_result(restore_earlier_time_skip).reuse_suspected);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a skip by time of cluster version 3 hides a seal")]
+fn known_issue_freezes_the_keys_of_a_seal_after_a_time_skip_of_version_3() {
+    let status = run_at_version(3, restore_earlier_time_skip);
+    assert!(
+        status.reuse_suspected,
+        "known issue: a skip by time of cluster version 3 hides a seal"
+    );
+}
+
 #[test]
 fn next_leader_logs_a_seal_that_only_the_records_hold() {
     let seal_counts = run_to_result(|world| {

@@ -10,7 +10,7 @@ use super::Context;
 use super::entry::EntryBuilder;
 use crate::replica::messages::AnsweredMark;
 use crate::replica::seal_cause::{Loss, create_seal_decision, list_suspect_keys};
-use crate::reservations::{RecordedSeal, SealWrite};
+use crate::reservations::{Branch, RecordedSeal, RecordedSeals, SealWrite};
 use crate::state::{Decision, LedgerState, Seal};
 
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +24,8 @@ pub struct Suspicion {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sealing {
     suspicion: Option<Suspicion>,
+    /// The seals of each record that has a pending one.
+    recorded_seals: RecordedSeals,
     /// The entry that checks the quorum, and the reads of the stores that began with it.
     checks: Option<(u64, u64)>,
     /// The seal, and the deadline at which it is logged even if no majority of the records holds it.
@@ -50,18 +52,25 @@ impl Sealing {
         self.suspicion = self.suspicion.and(Some(suspicion));
     }
 
-    /// Takes over a seal that an earlier leader has written to a record, but has not logged.
-    pub fn resume_recorded_seal(&mut self, state: &LedgerState, context: &Context<'_>) {
-        for (_, record) in context.stores.list_valid_records() {
-            for recorded in state.list_pending_seals(&record.lineage.seals) {
-                if let seal @ Seal::MissingMark(mark) = recorded.seal {
-                    let answer = AnsweredMark { mark, wall_time_ms: recorded.answer_time_ms };
-                    self.suspect_rollback(
-                        state,
-                        Suspicion { seal, uncovered_answer: Some(answer) },
-                    );
+    /// Takes over the pending seals of every record that was read: one that an earlier leader has not
+    /// logged, or one in a store that a restore could not reach. The caller then retires no store.
+    pub fn resume_recorded_seal(&mut self, state: &LedgerState, context: &mut Context<'_>) {
+        let records = context.stores.get_objects().list_records();
+        for record in records.filter(|record| Some(record.origin) == state.header.origin) {
+            let seals = &record.lineage.seals;
+            let Some(RecordedSeal { seal, answer_time_ms, .. }) =
+                state.list_pending_seals(seals).next()
+            else {
+                continue;
+            };
+            let uncovered_answer = match seal {
+                Seal::MissingMark(mark) => {
+                    Some(AnsweredMark { mark, wall_time_ms: answer_time_ms })
                 }
-            }
+                Seal::HigherOwner(_) | Seal::HigherBallot(_) => None,
+            };
+            self.recorded_seals.merge(seals);
+            self.suspect_rollback(state, Suspicion { seal, uncovered_answer });
         }
     }
 
@@ -96,27 +105,35 @@ impl Sealing {
             return false;
         }
         let (state, margin_ms) = (entry.get_state(), context.config.timing.get_answer_margin_ms());
-        let mut suspect_keys = Vec::new();
+        let list_keys_since = |branch: Branch, answer_time_ms| {
+            let since_ms = branch.limit_to_answer(answer_time_ms).time_ms.saturating_sub(margin_ms);
+            list_suspect_keys(state, since_ms)
+        };
+        let mut seals = std::mem::take(&mut self.recorded_seals);
+        let mut suspect_keys = Vec::from_iter(state.list_pending_suspect_keys(&seals));
+        let mut proofs = Vec::from_iter(state.list_pending_seals(&seals));
         if let Some(AnsweredMark { mark, wall_time_ms }) = suspicion.uncovered_answer {
             // Only the applied state has the gaps before this leader's own entries.
             let timeline = &context.summary.timeline;
             let branch =
                 timeline.find_branch(&state.header, mark.position, wall_time_ms, margin_ms);
-            let since_ms = branch.limit_to_answer(wall_time_ms).time_ms.saturating_sub(margin_ms);
-            suspect_keys = list_suspect_keys(state, since_ms);
-            if state.header.has_heads() {
-                let recorded = RecordedSeal {
-                    seal: suspicion.seal,
-                    branch,
-                    answer_time_ms: wall_time_ms,
-                    last_entry_time_ms: state.header.clock.wall_time_ms,
-                };
-                context.stores.start_seal_write(SealWrite {
-                    seals: state.create_recorded_seals(recorded, &suspect_keys),
-                    origin: state.header.origin,
-                    epoch: state.header.epoch,
-                });
-            }
+            proofs.push(RecordedSeal {
+                seal: suspicion.seal,
+                branch,
+                answer_time_ms: wall_time_ms,
+                last_entry_time_ms: state.header.clock.wall_time_ms,
+            });
+        }
+        suspect_keys
+            .extend(proofs.iter().flat_map(|it| list_keys_since(it.branch, it.answer_time_ms)));
+        suspect_keys.sort_unstable();
+        suspect_keys.dedup();
+        if let Some(proof) = proofs.into_iter().min_by_key(|proof| proof.branch.time_ms)
+            && state.header.has_heads()
+        {
+            seals.merge(&state.create_recorded_seals(proof, &suspect_keys));
+            let (origin, epoch) = (state.header.origin, state.header.epoch);
+            context.stores.start_seal_write(SealWrite { seals, origin, epoch });
         }
         tracing::error!(
             suspect_key_count = suspect_keys.len(),

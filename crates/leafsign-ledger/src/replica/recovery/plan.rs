@@ -347,6 +347,9 @@ pub fn plan_recovery(
     }
     if version >= EXTENSION_4_VERSION {
         decisions.push(Decision::SetStoreCommands(Box::new(store_commands)));
+        if is_time_skip {
+            decisions.push(Decision::CoverSeals(Box::new(lineage.seals.clone())));
+        }
         let coverage = restore.map(|request| {
             compute_coverage(
                 report,

@@ -192,6 +192,7 @@ fn create_log() -> Vec<Entry> {
                 ancestor: Some(Default::default()),
             }),
         })),
+        Decision::CoverSeals(Default::default()),
         Decision::RecordSkippedRanges(vec![crate::reservations::SkippedRange {
             ballot: fixture.get_mark().position.ballot(),
             previous: Default::default(),
