@@ -134,6 +134,16 @@ A model-made test of these fixes let a replica misread a certificate once, while
 A record without an anchor now never replaces a valid anchored one, and a copy for a repair compares its spans' checksums without the cache
 (`repair_replaces_no_intact_record_that_was_misread_once`).
 
+A later model-made test flipped a bit on the leader, and misplaced the next 40 bindings on its only running peer. The peer's `Chunk` overwrote all of them, since they followed damage.
+Unless the span then has its checksum, unanchored records of a `Chunk` now replace only a placeholder, or bytes in which no valid record starts.
+The combinations now include damaged records, and copies that start inside a span (`unverified_copy_overwrites_no_intact_record_after_a_damaged_one`).
+
+## A filtered search omitted bindings
+
+A model-made test of these fixes misplaced bindings of release 0.3.0, and searches by key or team omitted them. Only the first record of each 4 KiB window was compared with the index.
+A search now verifies the span of each window that has a record without an anchor, and trusts no earlier search's result (`filtered_search_omits_no_overwritten_binding`).
+That costs a read of about 1 MiB per such span and page, and a second read of each window. Such a search also fails while its span has a damaged record without a placeholder.
+
 ## Tests
 
 `storage/tests/archive/misplacement.rs`, and `scrub_repairs_a_record_that_another_has_overwritten` on real processes.

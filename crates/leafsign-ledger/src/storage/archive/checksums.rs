@@ -29,7 +29,7 @@ pub const FILE_NAME: &str = "archive-checksums";
 pub const DAMAGED_SPAN_DETAIL: &str = "starts a span that has a damaged record";
 const FORMAT_VERSION: u32 = 1;
 /// A span's records start within one window, so a peer's reply holds it with any last record.
-const MAX_WINDOW_LEN: u64 = 1 << 20;
+pub const MAX_WINDOW_LEN: u64 = 1 << 20;
 /// Reached if the longest blob, with its kind byte, starts at the last byte of a window.
 const MAX_SPAN_LEN: u64 = MAX_WINDOW_LEN + (ANCHORED_OVERHEAD_LEN + MAX_BLOB_LEN) as u64;
 const _: () = assert!(MAX_SPAN_LEN <= MAX_COPY_LEN as u64, "a repair needs a span in one reply");
@@ -290,10 +290,12 @@ impl Checksums {
     pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<Vec<Range<u64>>> {
         let mut repaired_ranges = Vec::new();
         for span in self.list_spans(offset..offset + records.len() as u64) {
-            let Some(index) = span.start.checked_sub(offset) else { continue };
+            let prefix_len = offset.saturating_sub(span.start) as usize;
+            let received = &records[span.start.saturating_sub(offset) as usize..];
             if let Some(local) = self.read_span(&span)?
                 && crc32fast::hash(&local) != span.checksum
-                && let Some(merged) = find_combination(&span, &local, &records[index as usize..])
+                && let received = [&local[..prefix_len], received].concat()
+                && let Some(merged) = find_combination(&span, &local, &received)
             {
                 self.segments.repair_at(span.start, &merged)?;
                 self.segments.remove_suspects(span.start..span.get_end());
@@ -387,7 +389,9 @@ fn find_combination(span: &Span, local: &[u8], received: &[u8]) -> Option<Vec<u8
             parse_records_at(bytes, span.start).flatten().map(|(range, _)| range.end),
         )
     });
-    let ends = local_ends.intersection(&received_ends);
+    // After a damaged record of `local`, only `received` has record boundaries.
+    let ends = (received_ends.range(..=local.len()))
+        .filter(|end| local_ends.contains(end) || local_ends.last() < Some(end));
     let ranges = ends.scan(0, |start, &end| Some(std::mem::replace(start, end)..end));
     let ranges = Vec::from_iter(ranges.filter(|it| local[it.clone()] != received[it.clone()]));
     let is_intact = |merged: &[u8]| {

@@ -168,7 +168,7 @@ impl ArchiveReader {
     }
 
     /// Returns the unverified bytes of `range`, with zeros around each unreadable sector.
-    fn read_zero_filled(&self, range: Range<u64>) -> Result<Vec<u8>> {
+    pub(super) fn read_zero_filled(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let len = range.end.saturating_sub(range.start) as usize;
         match self.catalog.segments.read_unverified(range.start, len) {
             Err(error) if error.is_corruption() && len <= SECTOR_LEN => Ok(vec![0; len]),

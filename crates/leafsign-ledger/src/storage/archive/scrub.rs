@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::ArchiveReader;
-use super::frame::is_anchored_frame;
+use super::frame::{ANCHORED_OVERHEAD_LEN, get_whole_records_len, is_anchored_frame};
 use super::index::terms::ZONE_LEN;
 use super::record::{
-    Record, find_missing_anchor, is_placeholder_frame, parse_records_at, verify_received_records,
+    MAX_BLOB_LEN, Record, find_missing_anchor, is_placeholder_frame, parse_records_at,
+    verify_received_records,
 };
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
@@ -194,24 +195,51 @@ impl ArchiveReader {
         Ok(())
     }
 
-    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`]. If the local record at
-    /// `offset` is valid and the peer's has no anchor, it writes only spans that then have their
-    /// checksums, and returns `InvalidArgument` if there is none.
+    /// Like [`Self::repair`], for a peer's [`Self::read_unverified_copy`]. A record without an anchor
+    /// overwrites a valid one only if their span then has its checksum. Returns `InvalidArgument` if
+    /// none of `records` is usable.
     pub fn merge_copy(&self, offset: u64, records: &[u8]) -> Result<()> {
         let ranges = self.catalog.checksums.merge_copy(offset, records)?;
-        let local_record = self.read_intact(offset, self.get_flushed_len(), 0);
-        let is_damaged = local_record.ok().is_none_or(|record| is_placeholder_frame(&record));
-        if ranges.is_empty() && (is_damaged || is_anchored_frame(records)) {
-            return self.repair(offset, records);
+        if ranges.is_empty() {
+            let usable_len = match is_anchored_frame(records) && !is_placeholder_frame(records) {
+                true => records.len(),
+                false => self.measure_replaceable_len(offset, records)?,
+            };
+            ensure_argument!(
+                usable_len > 0,
+                "no combination with the records at offset {offset} has the checksum of a span"
+            );
+            return self.repair(offset, &records[..usable_len]);
         }
-        ensure_argument!(
-            !ranges.is_empty(),
-            "no combination with the records at offset {offset} has the checksum of a span"
-        );
         ranges.into_iter().for_each(|range| self.catalog.conflicts.remove_range(range));
         self.catalog.segments.sync()?;
         self.catalog.record_repair();
         Ok(())
+    }
+
+    /// Returns the length of the first whole `records` that, written at `offset`, would overwrite
+    /// only one placeholder, or no valid record.
+    fn measure_replaceable_len(&self, offset: u64, records: &[u8]) -> Result<usize> {
+        let segments = &self.catalog.segments;
+        if let Ok(Some(end)) = segments.find_placeholder_end(offset) {
+            return Ok(get_whole_records_len(
+                &records[..records.len().min((end - offset) as usize)],
+            ));
+        }
+        let is_record = |bytes: &[u8], index: usize| {
+            matches!(parse_records_at(bytes, offset + index as u64).next(), Some(Ok(_)))
+        };
+        let scan_end = offset + (records.len() + ANCHORED_OVERHEAD_LEN + MAX_BLOB_LEN) as u64;
+        let local = self.read_zero_filled(offset..scan_end.min(self.get_flushed_len()))?;
+        let ranges = parse_records_at(records, offset).flatten().map(|(range, _)| range);
+        let ranges = ranges.take_while(|range| {
+            // `local` can have zeros in place of a record beside an unreadable sector.
+            let result = segments.read_unverified(offset + range.start as u64, range.len());
+            range.end <= local.len()
+                && !result.is_ok_and(|bytes| is_record(&bytes, range.start))
+                && !range.clone().any(|index| is_record(&local[index..], index))
+        });
+        Ok(ranges.last().map_or(0, |range| range.end))
     }
 
     /// Reports the first of the valid records that fill `range` that lacks its anchor, and returns its offset.

@@ -5,13 +5,14 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use leafsign_protocol::request_id::unquote_request_id;
 
 use super::ArchiveReader;
-use super::checksums::DAMAGED_SPAN_DETAIL;
+use super::checksums::{DAMAGED_SPAN_DETAIL, MAX_WINDOW_LEN};
+use super::frame::is_anchored_frame;
 use super::index::Catalog;
 use super::index::terms::{
     END_TERM, Entry, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term, compute_leaf_terms,
 };
 use super::index::{Placeholder, Run};
-use super::record::{BindingRecord, Record, describe_damage};
+use super::record::{BindingRecord, Record, describe_damage, parse_records_at};
 use super::segments::{PLACEHOLDER_DETAIL, Segments};
 use crate::storage::Result;
 use crate::storage::error::ensure_argument;
@@ -79,6 +80,8 @@ impl ArchiveReader {
             range.start <= range.end && range.end <= flushed_len,
             "range {range:?} is outside the archive of length {flushed_len}"
         );
+        // A span may have been overwritten since an earlier search verified it.
+        self.catalog.checksums.clear_cache();
         let hasher = self.catalog.get_hasher();
         let mut search = Search {
             segments: &self.catalog.segments,
@@ -294,15 +297,14 @@ impl Search<'_> {
         let (position, filter) = (self.position, self.filter);
         let needs_binding = self.needs_binding();
         let starts = window.start..window.end.min(self.range.end);
-        if first_term.is_none()
-            && let Some(start) = self.catalog.find_misplaced_offset(starts.clone())?
-        {
-            return Err(self.segments.report_misplaced(start));
-        }
-        if first_term.is_none()
-            && let Some(start) = self.catalog.checksums.find_damaged_span(starts.clone())?
-        {
-            return Err(describe_damage(start, DAMAGED_SPAN_DETAIL));
+        let needs_checksum = first_term.is_none() || self.has_unanchored_record(starts.clone())?;
+        if needs_checksum {
+            if let Some(start) = self.catalog.find_misplaced_offset(starts.clone())? {
+                return Err(self.segments.report_misplaced(start));
+            }
+            if let Some(start) = self.catalog.checksums.find_damaged_span(starts.clone())? {
+                return Err(describe_damage(start, DAMAGED_SPAN_DETAIL));
+            }
         }
         let mut error = None;
         let flow = self.segments.scan_records(starts, |range, record| {
@@ -334,8 +336,27 @@ impl Search<'_> {
         self.is_stopped = flow.is_break();
         // A read close to the previous one needs no seek.
         let distance = end.saturating_sub(position);
-        self.add_cost((end - window.start).max(distance.min(MIN_READ_COST)));
+        let read_cost =
+            if needs_checksum && self.plan.is_some() { MAX_WINDOW_LEN } else { MIN_READ_COST };
+        self.add_cost((end - window.start).max(distance.min(read_cost)));
         Ok(end)
+    }
+
+    /// Returns whether a record that starts in `starts` is valid at any offset.
+    fn has_unanchored_record(&self, starts: Range<u64>) -> Result<bool> {
+        let (mut offset, flushed_len) = (starts.start, self.segments.get_flushed_len());
+        while offset < starts.end {
+            let max_len = (starts.end - offset) as usize;
+            let bytes = self.segments.read_records(offset, flushed_len, max_len)?;
+            if parse_records_at(&bytes, offset)
+                .flatten()
+                .any(|(range, _)| !is_anchored_frame(&bytes[range]))
+            {
+                return Ok(true);
+            }
+            offset += bytes.len() as u64;
+        }
+        Ok(false)
     }
 
     fn skip_to(&mut self, offset: u64) {

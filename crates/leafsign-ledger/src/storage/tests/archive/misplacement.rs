@@ -114,6 +114,33 @@ fn search_through_an_index_reports_a_misplaced_block() {
 }
 
 #[test]
+fn filtered_search_omits_no_overwritten_binding() {
+    // `request_id` gives the unanchored record the length of the one that it overwrites.
+    for (history_hash, request_id) in [(None, "request-999"), (Some([1; 4]), "request-9999999")] {
+        let (_, mut source) = create_single_span(None, []);
+        let binding = BindingRecord { request_id: request_id.into(), ..create_binding(403, 403) };
+        source.append_binding(&binding).unwrap();
+        fill_archive(&mut source, 0..0);
+        for filter in [
+            SearchFilter { key_id: Some(0), ..SearchFilter::default() },
+            SearchFilter { team_id: Some(0), ..SearchFilter::default() },
+        ] {
+            let fixture = Fixture::create_intact(history_hash);
+            let archive = open_archive(&fixture.disk, fixture.len).unwrap();
+            // This search caches the spans as intact.
+            let expected_count = count_matches(&archive, &filter).unwrap();
+            let (offset, record) =
+                (get_record_offset(&archive, 7), read_stream(&source.create_reader()));
+            assert_eq!(offset + source.len(), get_record_offset(&archive, 8));
+            write_stream(&fixture.disk, archive.get_segment_len(), offset, &record);
+            assert!(is_corrupt(count_matches(&archive, &filter)), "{history_hash:?} {filter:?}");
+            fixture.assert_repairable(&archive);
+            assert_eq!(count_matches(&archive, &filter).unwrap(), expected_count);
+        }
+    }
+}
+
+#[test]
 fn scans_and_copies_report_a_misplaced_block() {
     let fixture = Fixture::new(Some([1; 4]), 0);
     let archive = open_archive(&fixture.disk, fixture.len).unwrap();
@@ -650,6 +677,36 @@ fn repair_replaces_no_intact_record_that_was_misread_once() {
         }
         assert!(read_stream(&reader) == expected);
     }
+}
+
+#[test]
+fn unverified_copy_overwrites_no_intact_record_after_a_damaged_one() {
+    let [(disk, archive), (peer_disk, peer)] = [(); 2].map(|()| create_single_span(None, NUMBERS));
+    let (reader, expected) = (archive.create_reader(), read_stream(&archive.create_reader()));
+    let [offset, next_offset, later_offset] =
+        [20, 21, 80].map(|index| get_record_offset(&archive, index));
+    write_stream(&peer_disk, peer.get_segment_len(), next_offset, &expected[..offset as usize]);
+    // No combination with a copy that ends at `later_offset` has the span's checksum.
+    for start in [offset, later_offset] {
+        disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + start + 20));
+    }
+    let (_, mut blob_source) = create_single_span(None, []);
+    blob_source.append_blob(1, &[0; 200]).unwrap();
+    fill_archive(&mut blob_source, 0..0);
+    let longer_record = read_stream(&blob_source.create_reader());
+    for range in [offset..later_offset, later_offset..peer.len()] {
+        let records = peer.create_reader().read_unverified_copy(range.clone()).unwrap();
+        reader.merge_copy(range.start, &records).unwrap();
+        let actual = reader.read_raw(0, range.end, usize::MAX).unwrap();
+        assert!(actual == expected[..range.end as usize]);
+        assert!(is_invalid_argument(reader.merge_copy(later_offset, &longer_record)));
+    }
+}
+
+#[test]
+fn repairs_a_span_in_which_each_replica_has_another_unaligned_block() {
+    let block = read_stream(&create_single_span(None, 401..405).1.create_reader());
+    assert!(repairs_three_replicas(None, &block[10..]));
 }
 
 #[test]
