@@ -13,3 +13,8 @@ Found by model-made tests of the restore tools and of storage, on release 0.3.0.
 The manual's repair of a segment was refused if `LEAFSIGN_OPERATOR_CONFIG` was set. The manual and the error now say to unset it.
 
 **Cost.** If a restore or a bootstrap never serves, the command reports that after `--timeout`, not after 20 s.
+
+## A move of heads reported success early
+
+`move_continues_after_a_crash_of_every_replica_in_each_step` failed once on a loaded machine: its first `move-stores`, which changed only `head_stores`, had returned before any head moved.
+The command accepted a head in any store of the spec. By reading, statuses from before the move's first entry satisfied that. It now requires each head in its own store (`status_from_before_a_move_of_heads_does_not_end_the_wait`).

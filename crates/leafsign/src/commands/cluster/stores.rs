@@ -123,22 +123,15 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
     }
     let Spec { reservation_stores, head_stores, .. } = spec;
     let urls: Vec<_> = reservation_stores.iter().map(ToString::to_string).collect();
-    let move_options = Appended(MoveOptions { head_stores, are_stores_lost: args.stores_lost });
+    let move_options = Appended(MoveOptions {
+        head_stores: head_stores.clone(),
+        are_stores_lost: args.stores_lost,
+    });
     let operator = args.operator.connect().await?;
     let create_request =
         || OperatorRequest::MoveStores { urls: urls.clone(), options: move_options.clone() };
     operator.call_cluster(create_request).await?;
-    let is_destination = |url: &str| {
-        StoreUrl::parse(url)
-            .is_ok_and(|url| reservation_stores.iter().any(|store| store.is_same_store(&url)))
-    };
-    let has_moved = |status: &ReplicaStatus| {
-        let head = status.head.0.as_ref().filter(|head| head.destination_urls.is_none());
-        head.is_some_and(|head| is_destination(&head.url))
-            && status.stores.len() == urls.len()
-            && status.stores.iter().all(|store| is_destination(&store.url))
-            && status.is_voter
-    };
+    let has_moved = |status: &ReplicaStatus| uses_stores(status, &reservation_stores, &head_stores);
     let is_finished = |status: &ClusterStatus| {
         status.replicas.iter().all(|row| row.status.as_ref().is_some_and(has_moved))
     };
@@ -159,6 +152,21 @@ pub async fn run_move(args: MoveArgs, options: &GlobalOptions) -> anyhow::Result
          restart one after another."
     );
     print_stores(&operator, &advice, options).await
+}
+
+/// Returns whether a replica votes with its own head in its store of `head_stores`, and reads the records in
+/// `stores`. Its status can precede the move's first entry, so the absence of a move proves nothing.
+fn uses_stores(status: &ReplicaStatus, stores: &[StoreUrl], head_stores: &[usize]) -> bool {
+    let find_index = |url: &str| {
+        let url = StoreUrl::parse(url).ok()?;
+        stores.iter().position(|store| store.is_same_store(&url))
+    };
+    let head = status.head.0.as_ref().filter(|head| head.destination_urls.is_none());
+    let expected_index = head_stores.get(usize::from(status.id.slot.0));
+    head.and_then(|head| find_index(&head.url)).is_some_and(|index| Some(&index) == expected_index)
+        && status.stores.len() == stores.len()
+        && status.stores.iter().all(|store| find_index(&store.url).is_some())
+        && status.is_voter
 }
 
 /// Waits until every store holds the record and every running replica is a confirmed voter, and lists the stores.
@@ -199,4 +207,31 @@ async fn print_stores(
         format!("The record is in every store:\n  {}{advice}", urls.join("\n  "))
     })?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use leafsign_protocol::operator::{HeadStatus, StoreStatus};
+
+    use super::super::status::tests::create_row;
+    use super::*;
+
+    #[test]
+    fn status_from_before_a_move_of_heads_does_not_end_the_wait() {
+        let urls = ["file:///stores/a", "file:///stores/b"];
+        let row = create_row(1, |status| {
+            let create_store = |url: &str| StoreStatus {
+                url: url.into(),
+                state: StoreState::Current,
+                error: None,
+                written_at_ms: None,
+                latency_us: None,
+            };
+            (status.stores, status.is_voter) = (urls.map(create_store).into(), true);
+            status.head.0 = Some(HeadStatus { url: urls[1].into(), ..HeadStatus::default() });
+        });
+        let (status, stores) = (row.status.unwrap(), urls.map(|url| StoreUrl::parse(url).unwrap()));
+        assert!(uses_stores(&status, &stores, &[0, 1, 0]));
+        assert!(!uses_stores(&status, &stores, &[0, 0, 0]));
+    }
 }

@@ -215,14 +215,14 @@ fn merge_signers(statuses: &[&ReplicaStatus]) -> Vec<SignerStatus> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use leafsign_protocol::ReplicaId;
     use leafsign_protocol::operator::{NodeVersion, Role, StalledStage};
     use leafsign_protocol::signer::Readiness;
 
     use super::*;
 
-    fn create_row(slot: u8, edit: impl FnOnce(&mut ReplicaStatus)) -> ReplicaRow {
+    pub fn create_row(slot: u8, edit: impl FnOnce(&mut ReplicaStatus)) -> ReplicaRow {
         let mut status = ReplicaStatus {
             id: ReplicaId { slot: Slot(slot), nonce: 0 },
             role: Role::Follower,
