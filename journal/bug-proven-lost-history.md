@@ -151,6 +151,11 @@ Until a sealed store returns, the restored ledger has the same inputs as after t
 A log of cluster version 3 cannot hold the decision, so its skips still compare epochs; otherwise its leader would seal after every recovery.
 A stricter rule for restores alone was not attempted (`known_issue_freezes_the_keys_of_a_seal_after_a_time_skip_of_version_3`).
 
+## A false seal after a refill and two restores
+
+The same test lost every head, refilled the stores, and restored an older backup twice. A signer with a mark from before the refill then sealed the ledger, although no store had gone back.
+No leaf is reused. That is open (`known_issue_second_restore_covers_a_mark_from_before_a_restore_and_a_refill`).
+
 ## Cost
 
 A seal for a missing mark always needs the skip by time. If the lost history had an election, every key used in the epoch becomes suspect, and without `--diverged-at` the skip covers the epoch.

@@ -879,3 +879,35 @@ fn seals_after_a_restore_that_followed_a_refill() {
         refill_emptied_stores(world)
     });
 }
+
+/// `WITNESS` has a mark of a restored history. Returns the seal that it causes after a second restore,
+/// a refill of every store, and `restore_count` more restores.
+fn find_seal_after_restores_around_a_refill(restore_count: usize) -> Option<String> {
+    find_seal_after_absence(CLUSTER_VERSION, 120_000, |world| {
+        world.end_faults();
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        kill(world, vec![WITNESS], 100);
+        world.run_for(UNSEAL_NOTICE_MS + 2000)?;
+        kill(world, vec![WITNESS], 90_000);
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        world.run_for(3000)?;
+        refill_emptied_stores(world)?;
+        for _ in 1..restore_count {
+            restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+            world.run_for(3000)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn restore_covers_a_restored_mark_from_before_a_restore_and_a_refill() {
+    assert_eq!(find_seal_after_restores_around_a_refill(1), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: restores around a refill seal the ledger")]
+fn known_issue_second_restore_covers_a_mark_from_before_a_restore_and_a_refill() {
+    let seal = find_seal_after_restores_around_a_refill(2);
+    assert!(seal.is_none(), "known issue: restores around a refill seal the ledger");
+}
