@@ -608,7 +608,7 @@ fn known_issue_restore_retires_the_stores_of_data_of_release_0_2() {
 #[test]
 fn restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
     let settings = Settings { first_version: 3, ..create_snapshot_settings() };
-    let report = run_scenario(0, settings, |world| {
+    assert_passes(&settings, |world| {
         move_stores(world, 1)?;
         world.run_for(3000)?;
         restart_after_snapshot(world, 0, 1)?;
@@ -627,5 +627,4 @@ fn restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
         world.run_for(12_000)?;
         assert_snapshot_cannot_sign(world)
     });
-    assert_eq!(report.violation, None);
 }
