@@ -128,7 +128,7 @@ Another model reviewed these, 7d489d4 and 7ca0470 by reading, and wrote none of 
 
 ## The changes after dad1a90
 
-Another model reviewed these up to be0e1ee, and wrote none of them. The verdicts rest on reading unless they name a run.
+Another model reviewed these up to 4865170, and wrote none of them. The verdicts rest on reading unless they name a run.
 
 | loosened check | what it could hide | now |
 |---|---|---|
@@ -142,6 +142,8 @@ Another model reviewed these up to be0e1ee, and wrote none of them. The verdicts
 | Simulator: `refuses_record_writes`, and seals in records | Stricter: a degradation that had no effect is now a fault, with the same random draws. A recorded seal needs a cause. |
 | `find_seal_after_absence` | It reads the seal before its added skip by time, and now requires that the witness is absent during the restore. |
 | The proxies of `intermediaries.py` | One more user is valid. A wrong password is still refused. |
+| `restore_beside_release_0_3_claims_the_heads_of_a_lost_move` | It requires a refusal beside 0.3.0, and its old result after the upgrade. It now runs on every scripted seed, and permits no stated limit. |
+| `create_node_report` in `plan_tests.rs` | Its nodes support cluster version 4, which a skip by time now needs. No assertion changed. |
 | The former `known_issue_` tests | Each requires at least its old result, with two exceptions that remain known issues: an unrecorded restart without heads, and a later operator of 0.3.0 before version 4. |
 | `known_issue_keeps_a_seal_that_the_records_refused` | It would also have failed as expected without any seal. It now requires one. |
 
