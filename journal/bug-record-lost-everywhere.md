@@ -75,6 +75,12 @@ Each lost older record delays a catch-up by one round trip per peer: 700 took 57
 A signer that has a lost tree in memory also waits for its skip, about 5 s.
 Each backup reads its placeholders' ranges again. A lost top summary costs one build of that tree per process.
 
+## A placeholder whose records a peer has in part
+
+Found by simulator seed 101006953, at ef4e1d3: two replicas logged a repair of one offset without end.
+One placeholder stood for several records, and no replica had the last. A repair replaced only whole placeholders, so it never wrote the others.
+It now writes the records before the peer's placeholder, and shortens its own (`repairs_the_first_records_of_a_placeholder_whose_last_record_the_peer_lacks`).
+
 ## What is left
 
 - Requests that are bound in a lost tree get no signature, including those bound before every replica reports it (`known_issue_answers_a_retry_whose_certificate_no_replica_has`).

@@ -8,8 +8,8 @@ use super::ArchiveReader;
 use super::frame::{ANCHORED_OVERHEAD_LEN, get_whole_records_len, is_anchored_frame};
 use super::index::terms::ZONE_LEN;
 use super::record::{
-    MAX_BLOB_LEN, Record, find_missing_anchor, is_placeholder_frame, parse_records_at,
-    verify_received_records,
+    MAX_BLOB_LEN, Record, encode_placeholder, find_missing_anchor, is_placeholder_frame,
+    parse_records_at, verify_received_records,
 };
 use crate::storage::error::ensure_argument;
 use crate::storage::{Result, StorageError};
@@ -113,20 +113,23 @@ impl ArchiveReader {
         let received = parse_records_at(records, offset).flatten();
         let received = received.filter(|(_, record)| !matches!(record, Record::Placeholder(_)));
         let received_ranges = Vec::from_iter(received.map(|(range, _)| range));
-        // The end of the latest local placeholder, and whether the received records fill it.
-        let mut placeholder = (0, false);
-        for (index, range) in received_ranges.iter().cloned().enumerate() {
+        // The end of the latest local placeholder, and the end of the received records that replace it.
+        let mut placeholder = (0, 0);
+        let mut placeholder_suffixes = Vec::new();
+        for range in received_ranges.iter().cloned() {
             let start = offset + range.start as u64;
             let result = segments.read_unverified(start, range.len());
             if start >= placeholder.0
                 && result.as_ref().is_ok_and(|local| *local != records[range.clone()])
                 && let Ok(Some(end)) = segments.find_placeholder_end(start)
             {
-                placeholder =
-                    (end, fills_range(&received_ranges[index..], (end - offset) as usize));
+                let (filled_end, suffix) = split_placeholder(start..end, &records[range.start..]);
+                let is_overlay = segments.has_overlay(start..end);
+                placeholder_suffixes.extend(suffix.map(|suffix| (filled_end, suffix, is_overlay)));
+                placeholder = (end, filled_end);
             }
             match result {
-                _ if start < placeholder.0 && !placeholder.1 => continue,
+                _ if (placeholder.1..placeholder.0).contains(&start) => continue,
                 _ if start < placeholder.0 => {}
                 Ok(local) if local == records[range.clone()] => {
                     conflict_offset = None;
@@ -185,6 +188,12 @@ impl ArchiveReader {
             .resolve_conflicts(offset..offset + compared_len as u64, &replaced_ranges)?;
         for range in damaged_ranges {
             segments.repair_at(offset + range.start as u64, &records[range])?;
+        }
+        for (start, suffix, is_overlay) in placeholder_suffixes {
+            match is_overlay {
+                true => segments.insert_overlay(start, suffix),
+                false => segments.repair_at(start, &suffix)?,
+            }
         }
         drop(guard);
         segments.sync()?;
@@ -338,9 +347,22 @@ impl ArchiveReader {
     }
 }
 
-/// Returns whether the first of `ranges` follow each other without a gap, exactly up to `end`.
-fn fills_range(ranges: &[std::ops::Range<usize>], end: usize) -> bool {
-    let ranges = &ranges[..ranges.partition_point(|range| range.start < end)];
-    ranges.last().is_some_and(|last| last.end == end)
-        && ranges.windows(2).all(|pair| pair[0].end == pair[1].start)
+/// Returns the end of the first `records` that replace the local placeholder at `range`, and a
+/// placeholder for the rest of `range` if `records` continue with one. Both start at `range.start`,
+/// which it returns if `records` do not fit. Only a placeholder's first record can be a binding.
+fn split_placeholder(range: std::ops::Range<u64>, records: &[u8]) -> (u64, Option<Vec<u8>>) {
+    let mut end = range.start;
+    for (bytes, record) in parse_records_at(records, range.start).flatten() {
+        match record {
+            _ if end >= range.end => break,
+            Record::Placeholder(None)
+                if let Some(suffix) = encode_placeholder(end..range.end, None) =>
+            {
+                return (end, Some(suffix));
+            }
+            Record::Placeholder(_) => break,
+            _ => end += bytes.len() as u64,
+        }
+    }
+    (if end == range.end { end } else { range.start }, None)
 }

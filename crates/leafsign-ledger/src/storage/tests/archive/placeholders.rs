@@ -226,3 +226,25 @@ fn repairs_placeholders_from_renamed_segments_only_of_the_same_history() {
         assert_eq!(list_refused_numbers(&copy), expected);
     }
 }
+
+#[test]
+fn repairs_the_first_records_of_a_placeholder_whose_last_record_the_peer_lacks() {
+    let (peer_disk, len) = create_filled_disk(BINDING_COUNT);
+    // The first binding has 77 bytes, and a blob follows it.
+    peer_disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 100));
+    let disk = peer_disk.deep_copy();
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + 20));
+    let [peer, source] = [&peer_disk, &disk].map(|disk| open_archive(disk, len).unwrap());
+    insert_placeholders(&peer);
+    insert_placeholders(&source);
+    let (_, copy) = copy_archive(&source);
+    let records = peer.create_reader().read_copy(0..len).unwrap();
+    for archive in [source, copy] {
+        assert_eq!(list_refused_numbers(&archive), [0]);
+        archive.create_reader().repair(0, &records).unwrap();
+        check_bindings(&archive, BINDING_COUNT, 1);
+        assert!(read_stream(&archive.create_reader()) == records);
+    }
+    let is_equal = read_file(&disk, FIRST_SEGMENT) == read_file(&peer_disk, FIRST_SEGMENT);
+    assert!(is_equal, "a placeholder overwrote the damaged blob");
+}
