@@ -168,6 +168,7 @@ A model-made review found these by reading. In the simulator, each of the first 
 | A refill of reordered stores at cluster version 3 | Only a left store raised the version | With `--stores-lost`, a head that changes its store does too | `resumed_snapshot_commits_nothing_after_a_refill_of_reordered_stores_of_version_3` |
 | A false `--no-earlier-restore` passed | A placeholder proved a skip only if that epoch owned it | `committed_time_skip`, appended to the record | `refuses_a_denial_of_a_restore_whose_old_stores_a_later_epoch_retired` |
 | A zeroed file in an old directory store refused `--stores-lost` | Its error counted as a denial | It counts as a loss, since no client can read that file | `distinguishes_a_denial_from_a_zeroed_file` |
+| A model-made test of that fix zeroed `probe`, and the store stayed unretired without a warning | That error counted as a loss too | It is a denial, and names the file, which can be deleted | `zeroed_probe_does_not_make_an_intact_record_count_as_lost` |
 
 A claim inside the release was rejected, since a snapshot may have read that already.
 Each retry now reads every head address of an unretired store, not only its record. A store stays listed while it has a damaged file, or a reservation whose source fails.

@@ -58,10 +58,14 @@ impl StoreError {
         let problem = problem.to_lowercase();
         let shows_absence = |part: &str| {
             let contains_any = |messages: &[&str]| messages.iter().any(|it| part.contains(it));
+            // A damaged probe fails every request, although the record and the heads are intact.
+            let is_probe = part.contains(&format!("/{} ", crate::object::PROBE_NAME));
             contains_any(&ABSENCE_MESSAGES)
                 || (part.contains("fatal: database \"") && part.contains("\" does not exist"))
                 || (store.starts_with("file:") && contains_any(&DIRECTORY_ABSENCE_MESSAGES))
-                || (store.starts_with("file:") && contains_any(&DIRECTORY_DAMAGE_MESSAGES))
+                || (store.starts_with("file:")
+                    && contains_any(&DIRECTORY_DAMAGE_MESSAGES)
+                    && !is_probe)
         };
         // A host with several addresses has one part for each distinct error.
         !problem.split("; ").all(shows_absence) || problem.contains("cannot obtain credentials")

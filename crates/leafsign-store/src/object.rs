@@ -9,6 +9,7 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
 pub(crate) const ID_BYTES: usize = 16;
+pub(crate) const PROBE_NAME: &str = "probe";
 
 /// An object of a store.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]

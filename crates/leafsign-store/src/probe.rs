@@ -8,7 +8,6 @@ use object_store::RetryError;
 use crate::error::find_response;
 use crate::object::{BackendResult, Object, WriteOutcome, generate_id};
 
-pub(crate) const PROBE_NAME: &str = "probe";
 /// Bounds each request with its connection attempt. The sequence has no timeout of its own, or a
 /// store that is slow but usable would never pass.
 const PROBE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);

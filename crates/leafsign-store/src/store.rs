@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use crate::bucket::BucketClient;
 use crate::directory::{LogFile, SwapFile};
 use crate::error::{StoreError, describe_error};
-use crate::object::{BackendResult, Object, ObjectName, Versioned, WriteOutcome};
+use crate::object::{BackendResult, Object, ObjectName, PROBE_NAME, Versioned, WriteOutcome};
 use crate::postgres::DatabaseClient;
-use crate::probe::{self, PROBE_NAME};
+use crate::probe;
 use crate::store_url::{Location, StoreUrl};
 
 /// Damage to the record keeps its version, so its cached copy expires after this time, or later if

@@ -19,8 +19,7 @@ use tokio::sync::OnceCell;
 
 pub use self::client::open_bucket;
 use crate::error::find_response;
-use crate::object::{BackendResult, Object, Versioned, WriteOutcome, generate_id};
-use crate::probe::PROBE_NAME;
+use crate::object::{BackendResult, Object, PROBE_NAME, Versioned, WriteOutcome, generate_id};
 use crate::store_url::{Bucket, Provider};
 
 /// An object that exists only where a server has created it despite `If-Match`.

@@ -61,6 +61,17 @@ async fn distinguishes_a_denial_from_a_missing_directory() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn zeroed_probe_does_not_make_an_intact_record_count_as_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", directory.path().display());
+    let open_store = || ReservationStore::open(&url).unwrap();
+    open_store().write(ObjectName::Record, "content".into(), None).await.unwrap();
+    std::fs::write(directory.path().join("probe"), [0; 64]).unwrap();
+    let error = open_store().check_conditions().await.unwrap_err();
+    assert!(error.is_denial() && error.to_string().contains("/probe "), "{error}");
+}
+
+#[tokio::test]
 async fn distinguishes_a_denial_from_a_zeroed_file() {
     for name in [ObjectName::Record, ObjectName::Head(0)] {
         for keeps_header in [false, true] {
