@@ -24,6 +24,8 @@ pub enum Mutant {
     RepeatsTerm,
     /// R3: a cold start adds no range to the lineage, as in release 0.3.0.
     OmitsColdStartRange,
+    /// Each write removes the record's lineage or the head's jumps, as release 0.3.0 does.
+    RemovesLineageAndJumps,
     /// R4: a receipt drops the keys that the restored backup lacks.
     DropsAbsentKeysFromReceipt,
     /// P3: a wrong stored leaf takes its whole subtree with it.

@@ -257,7 +257,10 @@ pub(super) fn apply_update(
     let is_recorded = |term| {
         objects.list_records().any(|it| it.origin == known.origin && it.lineage.has_reached(term))
     };
-    let term_jumps = known.term_jumps.apply_move(previous, next.term, is_recorded);
+    let term_jumps = match is_mutant!(RemovesLineageAndJumps) {
+        true => Default::default(),
+        false => known.term_jumps.apply_move(previous, next.term, is_recorded),
+    };
     let counter = known.counter + 1;
     Head { vote, mark, marked_at_ms, counter, excludes_release_0_3, term_jumps, ..known }
 }

@@ -182,6 +182,9 @@ impl RecordWrite {
         };
         record.merge_urls(stored, &self.retired_ids);
         record.lineage.merge(&value.lineage);
+        if is_mutant!(RemovesLineageAndJumps) {
+            record.lineage = Default::default();
+        }
         let has_new_header = record != **stored;
         match record.merge_keys(value.keys.iter().cloned()) || has_new_header {
             true => Comparison::Behind(Box::new(record)),

@@ -911,3 +911,26 @@ fn known_issue_second_restore_covers_a_mark_from_before_a_restore_and_a_refill()
     let seal = find_seal_after_restores_around_a_refill(2);
     assert!(seal.is_none(), "known issue: restores around a refill seal the ledger");
 }
+
+/// Each head is new, so its only jump has no previous position. The records have the refill's range.
+#[test]
+fn second_restore_covers_a_mark_from_before_a_refill() {
+    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+        refill_emptied_stores(world)?;
+        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
+        world.run_for(5000)
+    });
+    assert_eq!(seal, None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: release 0.3.0 removes the range of a restart")]
+fn known_issue_restore_covers_a_mark_from_before_a_restart_that_release_0_3_removed() {
+    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+        restart_replicas(world, 1)?;
+        ACTIVE_MUTANT.set(Some(Mutant::RemovesLineageAndJumps));
+        kill(world, rank_replicas(world)[..1].to_vec(), 3000);
+        world.run_for(8000).map(|()| ACTIVE_MUTANT.set(None))
+    });
+    assert!(seal.is_none(), "known issue: release 0.3.0 removes the range of a restart");
+}

@@ -429,7 +429,9 @@ impl ColdStart {
         let covered_position = stores.find_covered_position().filter(|_| trusts_heads);
         let highest = covered_position.or(stores.find_highest_mark());
         let previous = highest.max(kept.get_last_mark().map(|mark| mark.position))?;
-        let mut lineage = stores.complete_lineage();
+        // No record is claimed yet, so `stores` has only heads.
+        let mut lineage = claim.record.lineage.clone();
+        lineage.add_head_ranges(stores.list_heads());
         lineage.add_range(SkippedRange {
             ballot: claim.vote,
             previous,
