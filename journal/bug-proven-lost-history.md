@@ -154,7 +154,12 @@ A stricter rule for restores alone was not attempted (`known_issue_freezes_the_k
 ## A false seal after a refill and two restores
 
 The same test lost every head, refilled the stores, and restored an older backup twice. A signer with a mark from before the refill then sealed the ledger, although no store had gone back.
-No leaf is reused. That is open (`known_issue_second_restore_covers_a_mark_from_before_a_restore_and_a_refill`).
+No leaf was reused. A cold start extended the lineage from a report of the claimed records, before it had claimed any, so every jump counted as unrecorded.
+A new head's jump has no previous position, so its range hid every earlier position from later restores.
+The cold start now extends the lineage that it has read, from which a restore also computes its own coverage (`second_restore_covers_a_mark_from_before_a_refill`, which fails without the fix).
+
+A model-made test with mixed releases met another false seal: a leader of 0.3.0 had removed the lineage, and no head had the jump of an earlier restart.
+The stores then have the same positions as after a rollback, so that stays open (`known_issue_restore_covers_a_mark_from_before_a_restart_that_release_0_3_removed`).
 
 ## Cost
 

@@ -906,10 +906,8 @@ fn restore_covers_a_restored_mark_from_before_a_restore_and_a_refill() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: restores around a refill seal the ledger")]
-fn known_issue_second_restore_covers_a_mark_from_before_a_restore_and_a_refill() {
-    let seal = find_seal_after_restores_around_a_refill(2);
-    assert!(seal.is_none(), "known issue: restores around a refill seal the ledger");
+fn second_restore_covers_a_mark_from_before_a_restore_and_a_refill() {
+    assert_eq!(find_seal_after_restores_around_a_refill(2), None);
 }
 
 /// Each head is new, so its only jump has no previous position. The records have the refill's range.
