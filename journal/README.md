@@ -153,6 +153,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One request put every replica in a crash loop](bug-size-limit-after-proposal.md).
 - [The documents contradicted each other](bug-documents-contradict.md).
 - [Slow stores stopped signing](bug-slow-stores.md).
+- [A replica briefly reports intact stores as lost](bug-transient-seal.md).
 - [Very lossy or slow links stopped signing](bug-impaired-links.md).
 - [Transfers timed out while they advanced](bug-timeouts-ignored-progress.md).
 - [Two tokens with one ID could not both be revoked](bug-token-id-collision.md).

@@ -101,3 +101,4 @@ It now keeps the start times modulo 32 of each removed minute, and refuses only 
 (`accepts_new_calls_and_no_copies_when_a_corrected_clock_reaches_removed_minutes`).
 
 The list still has 1,024 minutes, and refuses every earlier one (`known_issue_accepts_new_calls_after_clocks_were_a_day_ahead_for_a_day`). Without that bound, the state would grow for ever.
+Calls that do not take their time from `/v1/time` can use all 32 residues of a minute (`known_issue_accepts_new_calls_in_a_repeated_minute_with_arbitrary_start_times`).

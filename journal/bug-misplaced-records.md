@@ -164,3 +164,12 @@ The read now requires the kind, the last tree's index and, without an anchor, th
 
 A review of the other blob reads found that a certificate without an anchor was not verified if its roots had one
 (`reports_an_unanchored_blob_in_place_of_the_certificate_of_anchored_roots`).
+
+## Open cases of repairs
+
+A review of the code found these.
+
+- Copies of a span that differ in over 8 blocks are not merged (`known_issue_repairs_a_span_whose_copies_differ_in_over_8_blocks`).
+- `Scrub::handle_reply` discards a copy that starts with a placeholder, even if the local placeholder is longer (`known_issue_repairs_the_later_records_of_a_placeholder`).
+- `merge_copy` replaces a placeholder with unverified records of the same length (`known_issue_misplaced_record_of_a_peer_replaces_no_placeholder`).
+  In that test, the lookup of the lost binding still fails. After a restart, so did those of an intact binding and of a new request.

@@ -168,4 +168,14 @@ mod tests {
         let accepted_count = pass_minutes(&mut operations, 1440).len();
         assert_eq!(accepted_count, 1440, "known issue: a new call is refused");
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a new call is refused")]
+    fn known_issue_accepts_new_calls_in_a_repeated_minute_with_arbitrary_start_times() {
+        // These start times are not from `choose_start_time_ms`, and use every residue of minute 0.
+        let mut operations = record_calls((0..RESIDUE_COUNT).chain([10 * MINUTE_MS]));
+        assert_eq!(operations.find_outcome(create_key(0), 0), EXPIRED);
+        let accepted_count = pass_minutes(&mut operations, 1).len();
+        assert_eq!(accepted_count, 1, "known issue: a new call is refused");
+    }
 }

@@ -234,6 +234,24 @@ fn known_issue_keeps_a_seal_that_the_records_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the seal is lost with the records")]
+fn known_issue_freezes_the_keys_of_a_seal_whose_records_were_lost() {
+    let status = run_to_result(|world| {
+        let snapshot_ms = diverge_after_backup(world)?;
+        wait_for_seal(world)?;
+        assert!(
+            world.run_until(5000, |world| world.get_counters().contains_key("recorded_seals"))?
+        );
+        assert_eq!(count_suspect_seals(world), 1);
+        world.inject_fault(Fault::EraseDisks(world.list_stores()));
+        replace_all_disks(world, UNSEALED_BACKUP)?;
+        skip_by_time(world, create_time_skip_request(world), snapshot_ms)?;
+        get_key_status(world, MAIN_KEY)
+    });
+    assert!(status.reuse_suspected, "known issue: the seal is lost with the records");
+}
+
+#[test]
 fn seals_while_the_records_refuse_writes_and_records_the_seal_afterwards() {
     assert_stores_keep_the_seal(|world| {
         seal_without_record_writes(world)?;

@@ -2,7 +2,9 @@
 
 use leafsign_protocol::operator::{RestoreRequest, StoresAssertion};
 use leafsign_protocol::signer::Readiness;
-use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Noise, Settings, World, run_scenario};
+use leafsign_testkit::simulator::{
+    Fault, MAIN_KEY, NodeId, Noise, Settings, World, run_scenario, run_seed,
+};
 
 use crate::script::*;
 
@@ -214,4 +216,15 @@ fn writes_no_head_while_the_ledger_is_sealed() {
         assert_eq!(world.get_counters()["head_writes"], write_count);
         Ok(())
     });
+}
+
+/// No scripted scenario has this seed's order of frames. See journal/bug-transient-seal.md.
+#[test]
+#[should_panic(expected = "known issue: a replica reports intact stores as lost")]
+fn known_issue_reports_no_lost_heads_after_a_store_outage() {
+    let Some(violation) = run_seed(101_017_231).violation else { return };
+    for expected in ["although a majority kept its votes", "stores have lost their heads"] {
+        assert!(violation.description.contains(expected), "{violation}");
+    }
+    panic!("known issue: a replica reports intact stores as lost: {violation}");
 }

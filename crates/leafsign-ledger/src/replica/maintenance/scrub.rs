@@ -254,9 +254,12 @@ impl Scrub {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use leafsign_protocol::operator::OperatorError;
 
     use super::*;
+    use crate::storage::{Archive, MemoryFileSystem, StorageOptions};
 
     const START: Duration = Duration::ZERO;
     const SOURCES: &[Slot] = &[Slot(2), Slot(1)];
@@ -327,5 +330,44 @@ mod tests {
         while report_damage(&mut scrub, [64]).is_some() {}
         let event = report_damage(&mut scrub, [64, 128]);
         assert!(matches!(event, Some(ScrubEvent::Request { offset: 128, .. })));
+    }
+
+    /// Returns an archive of three blobs, with a placeholder for the first `damaged_count`, and the
+    /// offset of the second.
+    fn create_damaged_archive(damaged_count: usize) -> (Archive, u64) {
+        const SEGMENT_HEADER_LEN: u64 = 32;
+        let (disk, options) = (MemoryFileSystem::new(), StorageOptions::default());
+        let mut archive = Archive::open(Arc::new(disk.clone()), &options, 0).unwrap();
+        let offsets = [1, 2, 3].map(|byte| archive.append_blob(1, &[byte; 200]).unwrap());
+        archive.create_sync_job().unwrap().run().unwrap();
+        for offset in &offsets[..damaged_count] {
+            assert!(disk.flip_bit("archive-00000000", 8 * (SEGMENT_HEADER_LEN + offset + 20)));
+        }
+        assert!(archive.create_reader().insert_placeholders(0).unwrap());
+        (archive, offsets[1])
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the peer's intact blob is not copied")]
+    fn known_issue_repairs_the_later_records_of_a_placeholder() {
+        let [(archive, blob_offset), (peer, _)] = [2, 1].map(create_damaged_archive);
+        let (reader, expected) = (archive.create_reader(), peer.read_blob(blob_offset).unwrap());
+        reader.scrub(&mut ScrubCursor::default(), usize::MAX).unwrap();
+        assert!(reader.read_blob(blob_offset).is_err());
+        let mut scrub = Scrub::new(START, 0, 0);
+        let mut event = report_damage(&mut scrub, reader.list_damage().unwrap());
+        assert!(matches!(event, Some(ScrubEvent::Request { .. })));
+        while let Some(ScrubEvent::Request { sequence, offset, .. }) = event {
+            let records = peer.create_reader().read_copy(offset..peer.len()).unwrap();
+            assert_eq!(offset + records.len() as u64, peer.len());
+            let result = Ok(OperatorReply::Archive(records.into()));
+            event = scrub.handle_reply(START, OperatorReplyFrame { sequence, result }, SOURCES);
+            if let Some(ScrubEvent::Repair { offset, records, .. }) = &event {
+                reader.repair(*offset, records).unwrap();
+                event = report_damage(&mut scrub, reader.list_damage().unwrap());
+            }
+        }
+        let is_repaired = reader.read_blob(blob_offset).is_ok_and(|blob| blob == expected);
+        assert!(is_repaired, "known issue: the peer's intact blob is not copied");
     }
 }

@@ -644,6 +644,20 @@ fn known_issue_repairs_a_span_in_which_each_pair_of_replicas_lacks_a_record() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: copies that differ in over 8 blocks are not merged")]
+fn known_issue_repairs_a_span_whose_copies_differ_in_over_8_blocks() {
+    let block = read_stream(&create_single_span(None, [401]).1.create_reader());
+    // Two copies differ in `2 * block_count` blocks.
+    let repairs_blocks = |block_count: usize| {
+        let indexes =
+            [10, 13, 16].map(|start| Vec::from_iter((start..).step_by(9).take(block_count)));
+        repairs_overwritten_bindings(None, &block, indexes.each_ref().map(Vec::as_slice))
+    };
+    assert!(repairs_blocks(4));
+    assert!(repairs_blocks(9), "known issue: copies that differ in over 8 blocks are not merged");
+}
+
+#[test]
 fn copies_and_scans_pass_no_misplaced_record_beside_a_damaged_one() {
     let block = read_stream(&create_single_span(None, 401..405).1.create_reader());
     let torn_block = &block[..block.len() - 50];
@@ -701,6 +715,29 @@ fn unverified_copy_overwrites_no_intact_record_after_a_damaged_one() {
         assert!(actual == expected[..range.end as usize]);
         assert!(is_invalid_argument(reader.merge_copy(later_offset, &longer_record)));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a misplaced record replaces a placeholder")]
+fn known_issue_misplaced_record_of_a_peer_replaces_no_placeholder() {
+    let record = read_stream(&create_single_span(None, [401]).1.create_reader());
+    let [(disk, archive), (peer_disk, peer)] = [(); 2].map(|()| create_single_span(None, NUMBERS));
+    let (reader, peer_reader) = (archive.create_reader(), peer.create_reader());
+    let offset = get_record_offset(&archive, 20);
+    write_stream(&peer_disk, peer.get_segment_len(), offset, &record);
+    disk.flip_bit(FIRST_SEGMENT, 8 * (SEGMENT_HEADER_LEN + offset + 20));
+    assert!(reader.insert_placeholders(offset).unwrap() && reader.is_placeholder(offset));
+    assert!(peer_reader.read_copy(offset..peer.len()).unwrap().is_empty());
+    _ = reader.merge_copy(offset, &peer_reader.read_unverified_copy(offset..peer.len()).unwrap());
+    // The retry of the lost binding still fails, also after a restart.
+    let restarted = open_large_archive(&disk.deep_copy(), archive.len());
+    for archive in [&archive, &restarted] {
+        assert!(is_corrupt(find_number(archive, NUMBERS.start + 20)));
+    }
+    assert!(
+        reader.is_placeholder(offset),
+        "known issue: a misplaced record replaces a placeholder"
+    );
 }
 
 #[test]
