@@ -97,6 +97,9 @@ It now writes the records before the peer's placeholder, and shortens its own (`
   The simulator does not exempt it: seed 100014050, at 55a9fe2, loses a certificate at cluster version 2 and fails. It passes if the replicas are then upgraded.
 - Only one record has the offsets of up to 1,024 archived trees, so their retries fail after its loss (`known_issue_answers_a_retry_whose_tree_offsets_no_replica_has`).
   A certificate's record names no key, so finding it needs a scan of the archive with a verification per candidate. That is not built.
+- A restore of data without heads scans the archive from `accepted.archive_len` for the leaves to void (S6), while it applies the entry. In simulator seed 110006794, at 7a34260, that offset is inside a placeholder, and all three replicas exit.
+  A damaged record fails the scan too (`known_issue_restore_without_heads_passes_a_damaged_record`). A whole placeholder is skipped, so its leaf is void only on a replica with the record (`known_issue_restore_without_heads_voids_the_binding_of_a_placeholder`).
+  No fix was attempted. A placeholder names no leaf, and waiting for a repair never ends if no replica has the record. Voiding a superset needs a new decision, since existing logs must replay to the same state.
 - A search that could match a lost record gets 503, since an answer without it could be wrong.
 - Renamed segments repair no placeholder that is the last record of the shared history, and the promotion then removes them.
 - If the record's index is lost too, no placeholder is made, as any request could be in it. Even keys that are newer than the record wait for the restore

@@ -1,4 +1,5 @@
 mod checks;
+mod damaged_restore;
 pub mod fixture;
 mod golden_log;
 mod history;
