@@ -173,3 +173,9 @@ A review of the code found these.
 - `Scrub::handle_reply` discards a copy that starts with a placeholder, even if the local placeholder is longer (`known_issue_repairs_the_later_records_of_a_placeholder`).
 - `merge_copy` replaces a placeholder with unverified records of the same length (`known_issue_misplaced_record_of_a_peer_replaces_no_placeholder`).
   In that test, the lookup of the lost binding still fails. After a restart, so did those of an intact binding and of a new request.
+
+## A probe that read up to 16 MiB
+
+A model-made benchmark against 0.3.0 restarted every replica at 6,000 requests/s. Requests then took up to 20 s, and up to 1,230 failed. A profile showed the threads that serve leaf hashes saturated with reads.
+The check of leaf hashes without anchors read the offset that such a record would have. In an archive with anchors no record starts there, so random bytes gave the length, and the offset displaced a real suspect.
+It now reads only the expected length, and reports nothing (`search_for_unanchored_blobs_fails_no_read_in_an_anchored_run`).

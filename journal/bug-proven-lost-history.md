@@ -170,3 +170,8 @@ An election costs up to one more write of the record, which grows by about 90 by
 ## Tests
 
 `tests/simulator/divergence.rs`. They check their results outside the run, where the simulator's exemption for a denied rollback cannot hide them.
+
+## Two seals of one epoch
+
+A model-made test of the recorded seals reverted one snapshot twice, and both lost histories had a restore. A backup from between the two seals then restored its key as suspect, but not frozen.
+The records keep one seal per epoch, and both have that epoch's start as their branch. The skip by time is still required. No fix was attempted (`known_issue_distinguishes_two_seals_of_one_epoch_with_one_branch_time`).

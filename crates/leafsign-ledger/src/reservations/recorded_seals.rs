@@ -99,3 +99,27 @@ impl RecordedSeals {
         self.suspect_keys.get(&id) >= Some(&min_epoch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: the second seal counts as read")]
+    fn known_issue_distinguishes_two_seals_of_one_epoch_with_one_branch_time() {
+        let epoch = Epoch::default();
+        let create_seal = |time_ms| RecordedSeal {
+            seal: Seal::HigherOwner(Epoch { number: time_ms, ..epoch }),
+            branch: Branch { time_ms: 0, is_located: false },
+            answer_time_ms: time_ms,
+            last_entry_time_ms: time_ms + 1000,
+        };
+        let mut seals = RecordedSeals::default();
+        seals.add_seal(epoch, create_seal(10_000), std::iter::empty());
+        let covered_seals = seals.clone();
+        assert!(covered_seals.contains_seal(&seals, epoch));
+        seals.add_seal(epoch, create_seal(20_000), std::iter::empty());
+        let is_covered = covered_seals.contains_seal(&seals, epoch);
+        assert!(!is_covered, "known issue: the second seal counts as read");
+    }
+}

@@ -198,7 +198,10 @@ impl ArchiveReader {
     ) -> Option<u64> {
         let [_, overhead_len] = BLOB_OVERHEAD_LENS;
         let distance = first_len + overhead_len + index as usize * (blob_len + overhead_len);
-        Some(offset + distance as u64).filter(|offset| self.is_unanchored(*offset))
+        // With anchors, no record starts at `start`, so its bytes must not choose the length of the read.
+        let start = offset + distance as u64;
+        let record = self.catalog.segments.read_unverified(start, blob_len + overhead_len).ok()?;
+        Frame::decode(&record, start).is_ok_and(|frame| !frame.is_anchored).then_some(start)
     }
 
     /// Returns `len` flushed bytes from `offset`, which need not be the start of a record.

@@ -845,3 +845,21 @@ fn repairs_a_binding_at_the_offset_of_a_blob() {
     assert_repairs_overwritten_blob(append_binding, 0, ArchiveReader::read_blob);
     assert_repairs_overwritten_blob(append_binding, 1, read_last_blobs);
 }
+
+/// A read at an offset where no record starts takes up to 16 MiB, and displaces a real suspect.
+#[test]
+fn search_for_unanchored_blobs_fails_no_read_in_an_anchored_run() {
+    const BLOB_COUNT: u32 = 2000;
+    let mut archive = open_archive(&MemoryFileSystem::new(), 0).unwrap();
+    archive.set_history_hash(Some([1; 4]));
+    let offsets = (0..=BLOB_COUNT).map(|_| archive.append_blob(1, &[7; RUN_BLOB_LEN]).unwrap());
+    let first_offset = Vec::from_iter(offsets)[0];
+    fill_archive(&mut archive, NUMBERS);
+    let reader = archive.create_reader();
+    reader.report_misplaced(first_offset);
+    for index in 0..BLOB_COUNT {
+        let offset = reader.find_unanchored_blob((first_offset, RUN_BLOB_LEN), RUN_BLOB_LEN, index);
+        assert_eq!(offset, None);
+    }
+    assert_eq!(Vec::from_iter(reader.list_damage().unwrap()), [first_offset]);
+}
