@@ -43,6 +43,18 @@ A third set, against 67dd573, also has the fixes of elections, links and the arc
 
 The slower requests during two of the rolling restarts were not traced.
 
+The last set is against e3ba46e, the code of the release. No request failed, and no leaf was skipped. The gap of 2,423 ms was not traced.
+
+| in ms | 0.3.0 | e3ba46e |
+|---|---|---|
+| p50 before the first fault | 87.3, 83.3, 82.5 | 84.6, 84.3, 85.2 |
+| p99 before the first fault | 111.5, 106.0, 104.0 | 109.6, 106.0, 107.1 |
+| Longest gap between signatures: the leader loses power | 336, 334, 331 | 344, 342, 426 |
+| A rolling restart | 93, 149, 149 | 89, 93, 104 |
+| Every replica restarts | 883, 841, 848 | 2,423, 1,002, 1,021 |
+| Its slowest request | 1,332, 1,256, 1,289 | 3,260, 1,492, 1,457 |
+| CPU seconds of the whole run | 896, 820, 791 | 959, 1,023, 963 |
+
 ## Where signing now waits
 
 These waits come from H10, and have no duration of their own: each lasts until the named event, or until `recover --nothing-lost`. They were observed once each on loopback, not timed against 0.3.0.

@@ -15,6 +15,7 @@ mod liveness;
 mod lost_keys;
 mod moves;
 mod mutants;
+mod open_seeds;
 mod refills_during_moves;
 mod regressions;
 mod returning_replica;
