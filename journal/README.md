@@ -95,7 +95,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [Figures of release 0.3.0](release-0.3.0.md), against 0.2.0 with each store.
 - [Release 0.4.0](release-0.4.0.md): the last checks, and their failures.
 - [Figures of release 0.2.0](release-0.2.0.md). **Replaced** by those of [0.3.0](release-0.3.0.md).
-- [Release 0.4.0](release-0.4.0.md): the last checks, and their failures.
 - [Figures of release 0.1.0](release-0.1.0.md). **Replaced** by those of [0.2.0](release-0.2.0.md).
 - [The baseline](baseline.md), and what changed until 0.1.0.
 

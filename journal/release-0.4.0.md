@@ -10,7 +10,7 @@ Of the seeds from 110000000 to 110099999, ten failed.
 |---|---|---|
 | 110014434, 110049618, 110055857, 110058367 | A seal after a restore | Not diagnosed. Three earlier seeds with these symptoms had [three unrecorded restarts](bug-proven-lost-history.md). |
 | 110006794 | Every replica exits in a restore of 0.2.0's data with a placeholder | A known issue |
-| 110041277 | A head went back from index 337 to 314, after two stores were emptied between forced moves | Not diagnosed; in `open_seeds.rs` |
+| 110041277 | A head went back from index 337 to 314, after two stores were emptied between forced moves | Not diagnosed. It replays on babcd4d, but not on the release. |
 | 110079924 | A replica exits for a record that fails its checksum | Not diagnosed; in `open_seeds.rs` |
 | 110091650 | Without a fault, no recent checkpoint for the first backup | Not diagnosed; in `open_seeds.rs` |
 | 110034165 | A restarted replica waits for an absent one, which the checker did not expect | Not diagnosed |

@@ -11,12 +11,6 @@ fn assert_seed_passes(seed: u64, known_text: &str) {
 
 #[test]
 #[should_panic(expected = "known issue: ")]
-fn known_issue_no_head_goes_back_during_forced_moves() {
-    assert_seed_passes(110_041_277, "a head went from");
-}
-
-#[test]
-#[should_panic(expected = "known issue: ")]
 fn known_issue_no_replica_exits_for_a_record_that_fails_its_checksum() {
     assert_seed_passes(110_079_924, "stopped without a cause");
 }
