@@ -20,5 +20,5 @@ Of the seeds from 110000000 to 110099999, ten failed.
 
 33 of 35 scenarios passed with seed 4004, on a machine with a load of up to 87. Neither failure reported a reused leaf, but both ended their run.
 
-- `criu`: after a revert with delayed store writes, `recover --restored` was refused for an undecided fork of two running replicas. The check does not repeat that command. No fix was attempted; the command should wait for the heads.
+- `criu`: after a revert with delayed store writes, `recover --restored` was refused for an undecided fork of two running replicas. It failed again on the release's code, on a quiet machine. The refusal dates from 6f82ce6, and is open. By reading, a status has no hash of its log's end, so the coordinator cannot tell whether a disk still has the marked fork.
 - `qemu`: after its seven trials, `audit export` timed out for 25 s. The cause was not traced.
