@@ -10,7 +10,7 @@ use leafsign_bench::check::{CheckOptions, Checker, Fault};
 use leafsign_client::Client;
 
 use crate::GlobalOptions;
-use crate::user::load_client_config;
+use leafsign_cli::connection::load_client_config;
 
 #[derive(clap::Args)]
 #[group(id = "check")]

@@ -12,7 +12,7 @@ use leafsign_client::ClientConfig;
 
 use crate::GlobalOptions;
 use crate::output::print_outcome;
-use crate::user::load_client_config;
+use leafsign_cli::connection::load_client_config;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]

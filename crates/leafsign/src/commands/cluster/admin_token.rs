@@ -1,17 +1,16 @@
 //! `leafsign cluster admin-token`: the operator issues and revokes tokens of the team `admin`.
 
 use anyhow::Context;
+use leafsign_cli::tokens::{AdminRole, resolve_token_id};
 use leafsign_protocol::TokenHash;
 use leafsign_protocol::operator::{AdminTokenChange, OperatorRequest};
 use serde_json::json;
 
 use crate::GlobalOptions;
-use crate::commands::token::AdminRole;
 use crate::operator::OperatorOptions;
 use crate::output::print_result;
 use crate::secrets::generate_token;
 use crate::time::parse_duration_seconds;
-use crate::user::tokens::resolve_token_id;
 
 #[derive(clap::Subcommand)]
 pub enum Action {

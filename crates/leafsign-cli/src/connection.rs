@@ -1,13 +1,4 @@
-//! What the commands for build teams and admins share.
-
-pub mod audit_log;
-pub mod audit_search;
-pub mod formats;
-pub mod login;
-pub mod profiles;
-pub mod sign_jobs;
-pub mod tokens;
-mod upload_window;
+//! The client that a command calls the cluster with.
 
 use std::process::ExitCode;
 
@@ -27,7 +18,12 @@ pub fn run_with_client(
     let config = load_client_config(options)?;
     run_on_runtime(async {
         let has_token = !config.token.trim().is_empty();
-        command(if has_token { Client::new(config)? } else { login::log_in(config).await?.0 }).await
+        command(if has_token {
+            Client::new(config)?
+        } else {
+            crate::login::log_in(config).await?.0
+        })
+        .await
     })
 }
 
@@ -58,10 +54,4 @@ pub fn find_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
         leafsign_client::Error::Unavailable { problem: None, .. } => Some(ErrorCode::Unavailable),
         error => error.get_code(),
     })
-}
-
-/// Parses an argument of the form `NAME=VALUE`.
-pub fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
-    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
-    Ok((name.into(), value.into()))
 }

@@ -8,9 +8,10 @@ use leafsign_protocol::http::LoginRuleList;
 use leafsign_protocol::login::{DEFAULT_AUDIENCE, LoginRule};
 use serde_json::json;
 
+use crate::connection::{load_client_config, run_on_runtime};
+use crate::input::parse_pair;
+use crate::login::log_in;
 use crate::output::{format_table_with_header, print_result};
-use crate::user::login::log_in;
-use crate::user::{load_client_config, parse_pair, run_on_runtime};
 use crate::{GlobalOptions, UsageError};
 
 #[derive(clap::Subcommand)]

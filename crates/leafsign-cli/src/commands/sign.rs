@@ -16,16 +16,15 @@ use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
 use serde_json::json;
 
+use crate::connection::run_with_client;
+use crate::formats::{Prehash, SignatureFormat, is_stream, list_signed_files, read_public_key};
 use crate::input::is_standard_input;
+use crate::input::parse_pair;
 use crate::output::{
     check_outputs, is_mount_point, is_standard_output, print_result, reserve_standard_output,
 };
-use crate::user::formats::{
-    Prehash, SignatureFormat, is_stream, list_signed_files, read_public_key,
-};
-use crate::user::profiles::{can_have_sign_defaults, get_sign_defaults};
-use crate::user::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
-use crate::user::{parse_pair, run_with_client};
+use crate::profiles::{can_have_sign_defaults, get_sign_defaults};
+use crate::sign_jobs::{FileJob, FileResult, MAX_GROUP_BYTE_COUNT, SignOptions, sign_files};
 use crate::{GlobalOptions, UsageError};
 
 /// The variables in which GitHub Actions and GitLab CI name the commit.

@@ -49,3 +49,9 @@ pub fn read_small_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     );
     Ok(bytes)
 }
+
+/// Parses an argument of the form `NAME=VALUE`.
+pub fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.into(), value.into()))
+}

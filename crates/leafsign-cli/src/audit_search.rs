@@ -13,7 +13,7 @@ use leafsign_protocol::{KeyLeafIndex, MessageDigest};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::formats::{Prehash, convert_signature_to_hss, open_message_file, read_signature};
+use crate::formats::{Prehash, convert_signature_to_hss, open_message_file, read_signature};
 
 const QUEUED_PAGE_COUNT: usize = 3;
 

@@ -3,14 +3,13 @@
 use std::process::ExitCode;
 
 use leafsign_client::Client;
-use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::http::TokenList;
 use serde_json::json;
 
 use crate::GlobalOptions;
 use crate::output::{format_table_with_header, print_result};
 use crate::time::{format_time, parse_duration_seconds};
-use crate::user::tokens::{find_token_team, resolve_token_id};
+use crate::tokens::{AdminRole, find_token_team, resolve_token_id};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -35,26 +34,6 @@ pub enum Action {
         #[arg(value_name = "ID_OR_TOKEN")]
         id: String,
     },
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum AdminRole {
-    /// Reads and changes everything, and signs with every key
-    Admin,
-    /// Reads and changes everything, but cannot sign
-    Manager,
-    /// Reads everything, and changes nothing
-    Auditor,
-}
-
-impl From<AdminRole> for TokenRole {
-    fn from(role: AdminRole) -> Self {
-        match role {
-            AdminRole::Admin => Self::Admin,
-            AdminRole::Manager => Self::Manager,
-            AdminRole::Auditor => Self::Auditor,
-        }
-    }
 }
 
 pub async fn run(

@@ -14,15 +14,15 @@ use rayon::prelude::*;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
+use crate::audit_log::{ExportWriter, FormattedRecords, TrustedHashes, verify_export};
+use crate::audit_search::{
+    MergedRecords, PagePipeline, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
+};
+use crate::connection::run_with_client;
 use crate::input::open_input;
 use crate::output::{OutputFile, print_bytes, print_result, start_array_document};
 use crate::time::{format_time, parse_time_ms};
-use crate::user::audit_log::{ExportWriter, FormattedRecords, TrustedHashes, verify_export};
-use crate::user::audit_search::{
-    MergedRecords, PagePipeline, SearchedFile, SignedLeaf, find_signed_leaf, list_record_digests,
-};
-use crate::user::run_with_client;
-use crate::user::tokens::resolve_token_id;
+use crate::tokens::resolve_token_id;
 use crate::{GlobalOptions, UsageError};
 
 /// Fewer records are formatted without starting the thread pool.

@@ -15,13 +15,13 @@ use leafsign_protocol::formats::{FormatError, PublicKeyFormat, encode_public_key
 use leafsign_protocol::http::CreateKeyBody;
 use serde_json::json;
 
+use crate::formats::format_c_array;
 use crate::output::{
     format_table, format_table_with_header, is_standard_output, print_bytes, print_result,
     reserve_standard_output, write_file,
 };
+use crate::profiles::{ProfileName, format_next_steps};
 use crate::time::format_time;
-use crate::user::formats::format_c_array;
-use crate::user::profiles::{ProfileName, format_next_steps};
 use crate::{GlobalOptions, UsageError};
 
 const SUSPECT_ADVICE: &str =

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt};
 use leafsign_client::Client;
+use leafsign_protocol::admin::TokenRole;
 use leafsign_protocol::audit::CredentialId;
 use leafsign_protocol::{ADMIN_TEAM, TOKEN_PREFIX, TokenHash};
 
@@ -44,4 +45,24 @@ pub async fn find_token_team(client: &Client, id: &str) -> anyhow::Result<String
         .try_filter_map(|team| std::future::ready(Ok(team)));
     let team = results.try_next().await?;
     team.with_context(|| format!("no team has token {id}: it is unknown, expired or revoked"))
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum AdminRole {
+    /// Reads and changes everything, and signs with every key
+    Admin,
+    /// Reads and changes everything, but cannot sign
+    Manager,
+    /// Reads everything, and changes nothing
+    Auditor,
+}
+
+impl From<AdminRole> for TokenRole {
+    fn from(role: AdminRole) -> Self {
+        match role {
+            AdminRole::Admin => Self::Admin,
+            AdminRole::Manager => Self::Manager,
+            AdminRole::Auditor => Self::Auditor,
+        }
+    }
 }

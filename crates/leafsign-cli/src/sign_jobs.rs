@@ -16,10 +16,10 @@ use leafsign_protocol::formats::convert_signature_to_lms;
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
 use tokio::task::spawn_blocking;
 
-use super::formats::{Prehash, SignatureFormat, open_message_file};
-use super::upload_window::UploadWindow;
 use crate::UsageError;
+use crate::formats::{Prehash, SignatureFormat, open_message_file};
 use crate::output::{is_standard_output, write_file};
+use crate::upload_window::UploadWindow;
 
 /// A longer file is streamed by itself.
 const MAX_BATCHED_FILE_LEN: u64 = 256 * 1024;
@@ -95,7 +95,11 @@ impl From<anyhow::Error> for FileError {
     fn from(error: anyhow::Error) -> Self {
         let is_unanswered =
             matches!(error.downcast_ref(), Some(Error::Unavailable { problem: None, .. }));
-        Self { text: format!("{error:#}"), code: super::find_error_code(&error), is_unanswered }
+        Self {
+            text: format!("{error:#}"),
+            code: crate::connection::find_error_code(&error),
+            is_unanswered,
+        }
     }
 }
 

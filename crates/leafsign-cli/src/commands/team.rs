@@ -8,8 +8,8 @@ use leafsign_protocol::admin::{TeamSpec, TeamStatus, TeamUpdate};
 use leafsign_protocol::http::TeamList;
 
 use crate::GlobalOptions;
+use crate::input::parse_pair;
 use crate::output::{format_table_with_header, print_result};
-use crate::user::parse_pair;
 
 #[derive(clap::Subcommand)]
 pub enum Action {

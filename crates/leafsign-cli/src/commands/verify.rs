@@ -13,12 +13,12 @@ use leafsign_protocol::KeyLeafIndex;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::input::is_standard_input;
-use crate::output::print_result;
-use crate::user::formats::{
+use crate::formats::{
     MESSAGE_FORMS, Prehash, SignatureFormat, convert_signature_to_hss, derive_message,
     finish_digest, is_stream, list_signed_files, read_public_key, read_signature, read_stream,
 };
+use crate::input::is_standard_input;
+use crate::output::print_result;
 use crate::{GlobalOptions, UsageError};
 
 /// Signatures of one batch share the hash kernel's lanes and the check of their upper levels.
@@ -207,8 +207,8 @@ fn report_results(
 ) -> anyhow::Result<ExitCode> {
     for FileReport { file, verdict } in &mut results {
         if let Some(error) = verdict.error.take() {
-            verdict.error = Some(crate::redact_token_arguments(error));
-            *file = crate::redact_token_arguments(std::mem::take(file));
+            verdict.error = Some(crate::redaction::redact_token_arguments(error));
+            *file = crate::redaction::redact_token_arguments(std::mem::take(file));
         }
     }
     let (mut text, mut failure_count) = (String::new(), 0);

@@ -3,7 +3,7 @@
 use leafsign_lms::{HssPublicKey, KeyParams};
 use leafsign_protocol::DeviceProfile;
 
-use super::formats::{Prehash, SignatureFormat};
+use crate::formats::{Prehash, SignatureFormat};
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum ProfileName {

@@ -1,0 +1,55 @@
+//! The commands of `leafsign` that need only the HTTP API, and the input and output that all commands
+//! share. It depends on no server crate, so it builds for Linux, macOS and Windows.
+
+#![forbid(unsafe_code)]
+// These macros of the standard library panic on a write error; use `output` or `eprintln!` below.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
+/// Shadows [`std::eprintln`] in every module, and ignores write errors. A full disk or a closed
+/// pipe on standard error must neither interrupt a command nor change its exit status.
+#[macro_export]
+macro_rules! eprintln {
+    ($($arguments:tt)*) => {
+        $crate::output::print_diagnostic(format_args!("{}\n", format_args!($($arguments)*)))
+    };
+}
+
+mod audit_log;
+mod audit_search;
+mod commands;
+pub mod connection;
+pub mod exit;
+pub mod files;
+pub mod formats;
+pub mod input;
+pub mod login;
+pub mod output;
+mod profiles;
+mod program;
+mod redaction;
+mod sign_jobs;
+pub mod time;
+pub mod tokens;
+mod upload_window;
+
+use std::path::PathBuf;
+
+pub use commands::ClientCommand;
+pub use program::{Commands, run_client_program, run_program};
+
+/// Options that every command accepts.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// The client file; for `ledger` and `signer`, the node's configuration file
+    #[arg(long, global = true, env = "LEAFSIGN_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Print one JSON document instead of text
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+/// An invalid command line that clap cannot detect; the exit status is 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
