@@ -1,0 +1,174 @@
+//! An index run: the immutable indexes of consecutive chunks, in one file.
+
+use std::ops::{Range, RangeInclusive};
+
+use leafsign_protocol::Appended;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Placeholder;
+use super::filter::{Filter, FilterBuffer};
+use super::run_file::RunFile;
+use super::table::{TableCursor, TableLayout};
+use super::terms::{Entry, TABLE_COUNT, Table};
+use crate::archive::segments::Segments;
+use crate::{FileSystem, Result, StorageError, get_final_name};
+
+const FILE_PREFIX: &str = "archive-index-";
+
+pub struct Run {
+    pub file: RunFile,
+    pub footer: Footer,
+    /// The loaded filter of each of `footer.keys`.
+    pub filters: Vec<Mutex<Option<Filter>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Footer {
+    pub hash_key: [u8; 16],
+    pub coverage: Coverage,
+    pub tables: [TableLayout; TABLE_COUNT],
+    /// In ascending order of `key_id`.
+    pub keys: Vec<KeySummary>,
+    /// In archive order.
+    pub placeholders: Appended<Vec<Placeholder>>,
+}
+
+/// The records that a run indexes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Coverage {
+    pub chunks: Range<u64>,
+    pub range: Range<u64>,
+    /// The minimum exceeds the maximum if no record has a time.
+    pub min_time_ms: u64,
+    pub max_time_ms: u64,
+    /// The last record's offset and checksum, which reveal a run of another archive.
+    pub last_record: (u64, [u8; 4]),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct KeySummary {
+    pub key_id: u64,
+    pub binding_count: u64,
+    pub filter_position: u64,
+}
+
+impl Run {
+    pub fn new(file: RunFile, footer: Footer) -> Self {
+        let filters = footer.keys.iter().map(|_| Mutex::default()).collect();
+        Self { file, footer, filters }
+    }
+
+    /// Returns the longest runs that index a prefix of `segments`, and durably removes all other
+    /// index files: they must be gone before other records take their offsets.
+    pub fn open_all(segments: &Segments) -> Result<Vec<Self>> {
+        let file_system = &*segments.file_system;
+        let mut runs = Vec::<Self>::new();
+        let mut candidates = Vec::from_iter(
+            file_system.list_files()?.iter().filter_map(|name| parse_file_name(name)),
+        );
+        candidates.sort_by_key(|chunks| (chunks.start, std::cmp::Reverse(chunks.end)));
+        for chunks in candidates {
+            let previous = runs.last().map(|run| &run.footer);
+            if chunks.start != previous.map_or(0, |footer| footer.coverage.chunks.end) {
+                continue;
+            }
+            match Self::open(segments, &chunks, previous) {
+                Ok(run) => runs.extend(run),
+                Err(error @ StorageError::Io { .. }) => return Err(error),
+                Err(error) => tracing::warn!(%error, "rebuilding an archive index"),
+            }
+        }
+        remove_other_files(file_system, &runs)?;
+        Ok(runs)
+    }
+
+    pub fn get_coverage(&self) -> &Coverage {
+        &self.footer.coverage
+    }
+
+    /// Returns the index of `key_id` in `footer.keys`, if the run has a binding of that key.
+    pub fn find_key(&self, key_id: u64) -> Option<usize> {
+        self.footer.keys.binary_search_by_key(&key_id, |key| key.key_id).ok()
+    }
+
+    pub fn read_filter(&self, key_index: usize) -> Result<Filter> {
+        let key = self.footer.keys[key_index];
+        let mut buffer = FilterBuffer::new(key.binding_count);
+        self.file.read_bytes(key.filter_position, buffer.as_bytes_mut())?;
+        Ok(buffer.into_filter())
+    }
+
+    /// Returns a cursor at the first entry of `table` that is at least `(term, offset)`.
+    pub fn seek(&self, table: Table, term: u64, offset: u64) -> Result<TableCursor<'_>> {
+        TableCursor::seek(&self.file, &self.footer.tables[table as usize], (term, offset))
+    }
+
+    /// Starts the first disk read of a seek to `term`.
+    pub fn prefetch_fences(&self, table: Table, term: u64) {
+        if let Some(position) = self.footer.tables[table as usize].find_fence_page((term, 0)) {
+            self.file.prefetch_frame(position);
+        }
+    }
+
+    /// Completes the first disk read of a seek to `term`, and starts the second.
+    pub fn prefetch_entries(&self, table: Table, term: u64) -> Result<()> {
+        let position = self.footer.tables[table as usize].find_entry_page(&self.file, (term, 0))?;
+        self.file.prefetch_frame(position);
+        Ok(())
+    }
+
+    pub fn find_entries(&self, table: Table, terms: RangeInclusive<u64>) -> Result<Vec<Entry>> {
+        let (mut cursor, mut entries) = (self.seek(table, *terms.start(), 0)?, Vec::new());
+        while terms.contains(&cursor.get_entry().term) {
+            entries.push(cursor.get_entry());
+            cursor.advance()?;
+        }
+        Ok(entries)
+    }
+
+    /// Returns `None` unless the run continues `previous`, and matches the records or they are damaged.
+    fn open(
+        segments: &Segments,
+        chunks: &Range<u64>,
+        previous: Option<&Footer>,
+    ) -> Result<Option<Self>> {
+        let name = format_file_name(chunks);
+        let (file, footer) = RunFile::open(&*segments.file_system, &name)?;
+        let footer: Footer = leafsign_protocol::decode(&footer)
+            .map_err(|error| StorageError::from_corruption(&name, error))?;
+        let Coverage { range, last_record: (offset, checksum), .. } = &footer.coverage;
+        let is_current = footer.coverage.chunks == *chunks
+            && range.start == previous.map_or(0, |previous| previous.coverage.range.end)
+            && previous.is_none_or(|previous| previous.hash_key == footer.hash_key)
+            && range.end <= segments.get_flushed_len()
+            && (segments.read_unverified(*offset, checksum.len()).is_ok_and(|bytes| bytes == checksum)
+                // No rebuild would pass a damaged record, whose request only this run knows.
+                || match segments.verify_records(range.start..offset + 1) {
+                    Err(StorageError::DamagedRecord { .. }) => true,
+                    result => result.map(|_| false)?,
+                });
+        Ok(is_current.then(|| Self::new(file, footer)))
+    }
+}
+
+/// Durably removes every index file but those of `runs`.
+pub fn remove_other_files(file_system: &dyn FileSystem, runs: &[Run]) -> Result<()> {
+    for name in file_system.list_files()? {
+        if parse_file_name(get_final_name(&name)).is_some()
+            && runs.iter().all(|run| run.file.name != name)
+        {
+            file_system.remove_file(&name)?;
+        }
+    }
+    file_system.sync_directory()
+}
+
+pub fn format_file_name(chunks: &Range<u64>) -> String {
+    format!("{FILE_PREFIX}{:08}-{:08}", chunks.start, chunks.end)
+}
+
+pub fn parse_file_name(name: &str) -> Option<Range<u64>> {
+    let (start, end) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
+    Some(start.parse().ok()?..end.parse().ok()?).filter(|chunks| name == format_file_name(chunks))
+}

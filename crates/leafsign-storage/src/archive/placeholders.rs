@@ -1,0 +1,257 @@
+//! Placeholders for the records that no peer supplies, so that indexing and catch-ups can pass them.
+//!
+//! A placeholder holds the hash of its binding's request, which the index knows, so a retry is still
+//! refused. The damaged replica only overlays its files in memory; one that copies from it stores the
+//! placeholder. Both keep asking their peers for the records.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use super::ArchiveReader;
+use super::frame::Frame;
+use super::index::terms::{Table, TermHasher, ZONE_LEN, mix_bits};
+use super::index::{Placeholder, Run, TailIndex, compute_binding_hash};
+use super::record::{
+    MAX_BINDING_RECORD_LEN, Record, RequestHash, encode_placeholder, parse_records_at, skip_records,
+};
+use crate::{Result, StorageError};
+
+const SECTOR_LEN: usize = 512;
+
+/// The offsets of every binding of a range, with its request, and of some other records. Every chunk
+/// starts at one, so placeholders move no chunk's end. The last offset is the range's end.
+type RecordStarts = BTreeMap<u64, Option<RequestHash>>;
+
+impl ArchiveReader {
+    /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
+    /// that no intact index covers, since any request could be among them.
+    ///
+    /// If `offset` stops the indexing, it also overlays all later damaged records, since each would too.
+    /// [`Self::report_unrequested_records`] then lists those, so that a peer can supply them.
+    ///
+    /// Returns whether it inserted one. [`Self::list_damage`] then has the next damaged record within
+    /// a chunk's length, which no scan could reach before.
+    pub fn insert_placeholders(&self, offset: u64) -> Result<bool> {
+        let (segments, mut is_inserted) = (&self.catalog.segments, false);
+        let (mut start, mut record_starts) = (self.find_record_start(offset)?, RecordStarts::new());
+        let runs_end =
+            self.catalog.list_runs().last().map_or(0, |run| run.get_coverage().range.end);
+        // The indexing verifies whole spans.
+        let stops_indexing = offset >= self.catalog.checksums.find_span_start(runs_end);
+        loop {
+            let consecutive_end = offset.max(start) + 1;
+            let end = if is_inserted && stops_indexing { u64::MAX } else { consecutive_end };
+            let end = end.min(segments.get_flushed_len());
+            start = match segments.verify_records(start..end) {
+                Err(StorageError::DamagedRecord { offset, .. }) => offset,
+                Err(error) => return Err(error),
+                Ok(_) => break,
+            };
+            if record_starts.range(start + 1..).next().is_none() {
+                record_starts = self.list_record_starts(start)?;
+            }
+            let Some((&next_start, _)) = record_starts.range(start + 1..).next() else { break };
+            let end = self.find_intact_record(start + 1..next_start).unwrap_or(next_start);
+            let request = record_starts.get(&start).copied().flatten();
+            let Some(placeholder) = encode_placeholder(start..end, request) else { break };
+            segments.insert_overlay(start, placeholder);
+            if start >= consecutive_end {
+                segments.add_unrequested(start);
+            }
+            self.catalog.record_repair();
+            (start, is_inserted) = (end, true);
+        }
+        if !is_inserted {
+            return Ok(false);
+        }
+        let end = segments.get_flushed_len().min(start + segments.get_chunk_len());
+        match segments.verify_records(start..end) {
+            Ok(_) | Err(StorageError::DamagedRecord { .. }) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Adds a few of the records that got a placeholder without a request to [`Self::list_damage`].
+    pub fn report_unrequested_records(&self) {
+        self.catalog.segments.suspect_unrequested();
+    }
+
+    /// Returns whether a placeholder starts at `offset`.
+    pub fn is_placeholder(&self, offset: u64) -> bool {
+        matches!(self.catalog.segments.find_placeholder_end(offset), Ok(Some(_)))
+    }
+
+    /// Returns a placeholder for the rest of the one that has `offset` inside it. Another replica's
+    /// copy, or a backup, can end between the records that one placeholder replaces.
+    pub fn read_placeholder_suffix(&self, offset: u64) -> Option<Vec<u8>> {
+        let zone_starts =
+            (0..=offset / ZONE_LEN).rev().map(|zone| self.find_record_start(zone * ZONE_LEN));
+        let scan_start = zone_starts.map_while(Result::ok).find(|start| *start <= offset)?;
+        let flow =
+            self.catalog.segments.scan_records(scan_start..offset, |range, record| match record {
+                Record::Placeholder(_) if range.end > offset => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            });
+        let start = flow.ok()?.break_value()?;
+        let placeholder = self.read_intact(start, self.get_flushed_len(), 0).ok()?;
+        // A repair may have replaced it since the scan.
+        (start + placeholder.len() as u64 > offset)
+            .then(|| skip_records(&placeholder, start, offset).into_owned())
+    }
+
+    /// Returns a placeholder for `range` if one covers it and ends after it. A checkpoint can end between
+    /// the records that one placeholder replaces.
+    pub fn read_placeholder_prefix(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let record = (self.read_placeholder_suffix(range.start))
+            .or_else(|| self.read_intact(range.start, self.get_flushed_len(), 0).ok())?;
+        match parse_records_at(&record, range.start).next()?.ok()? {
+            (bytes, Record::Placeholder(request)) if range.start + bytes.end as u64 > range.end => {
+                encode_placeholder(range, request)
+            }
+            _ => None,
+        }
+    }
+
+    /// Replaces the placeholders of `range` with the records of this directory's segments that were
+    /// renamed with `prefix`, if a later record shows that those are of the same history.
+    pub(super) fn repair_from_renamed(&self, prefix: &str, range: Range<u64>) -> Result<()> {
+        let mut end = range.end;
+        let mut following = Vec::new();
+        loop {
+            let record = self.read_raw(end, self.get_flushed_len(), 0)?;
+            let Ok(frame) = Frame::decode(&record, end) else { return Ok(()) };
+            // Two histories can have the same blob at one offset, unless it has an anchor.
+            let is_proof = frame.is_anchored
+                || matches!(
+                    parse_records_at(&record, end).next(),
+                    Some(Ok((_, Record::Binding(_))))
+                );
+            end += record.len() as u64;
+            following.extend(record);
+            if is_proof {
+                break;
+            }
+        }
+        let copy =
+            self.catalog.segments.read_renamed(prefix, range.start, (end - range.start) as usize);
+        match copy.filter(|copy| copy.ends_with(&following)) {
+            Some(copy) => self.repair(range.start, &copy),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns none if no index covers `offset`, or if an intact record contradicts the tail index.
+    fn list_record_starts(&self, offset: u64) -> Result<RecordStarts> {
+        let runs = self.catalog.list_runs();
+        if let Some(run) = runs.iter().find(|run| run.get_coverage().range.contains(&offset)) {
+            return list_run_starts(run, offset..offset + self.catalog.segments.segment_len);
+        }
+        let tail = TailIndex::read(&*self.catalog.segments.file_system)?;
+        let Some(tail) = tail.filter(|tail| tail.range.contains(&offset)) else {
+            return Ok(RecordStarts::new());
+        };
+        let TailIndex { hash_key, range, zone_starts, bindings, placeholders } = tail;
+        let mut starts = RecordStarts::from_iter(
+            zone_starts.into_iter().chain([range.end]).map(|start| (start, None)),
+        );
+        starts.extend(
+            bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
+        );
+        add_placeholders(&mut starts, &placeholders);
+        // An overlay disables its span's checksum, which reveals misplaced or foreign records.
+        let bytes = self.read_zero_filled(range.start..range.end.min(self.get_flushed_len()))?;
+        if let Some(offset) = find_contradiction(&starts, &bytes, range.start) {
+            tracing::warn!(offset, "ignoring the tail index: an intact record contradicts it");
+            starts.clear();
+        }
+        Ok(starts)
+    }
+
+    /// Returns the unverified bytes of `range`, with zeros around each unreadable sector.
+    pub(super) fn read_zero_filled(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let len = range.end.saturating_sub(range.start) as usize;
+        match self.catalog.segments.read_unverified(range.start, len) {
+            Err(error) if error.is_corruption() && len <= SECTOR_LEN => Ok(vec![0; len]),
+            Err(error) if error.is_corruption() => {
+                let middle = range.start.midpoint(range.end);
+                let mut bytes = self.read_zero_filled(range.start..middle)?;
+                bytes.extend(self.read_zero_filled(middle..range.end)?);
+                Ok(bytes)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the offset of the first valid record within `range`, after any unreadable sector.
+    fn find_intact_record(&self, range: Range<u64>) -> Option<u64> {
+        let read_from = |start: u64| {
+            let bytes = self.catalog.segments.read_unverified(start, (range.end - start) as usize);
+            Some((start, bytes.ok()?))
+        };
+        let (start, bytes) = range.clone().step_by(SECTOR_LEN).find_map(read_from)?;
+        (start..range.end).find(|&offset| {
+            let mut records = parse_records_at(&bytes[(offset - start) as usize..], offset);
+            records.next().is_some_and(|record| record.is_ok())
+        })
+    }
+}
+
+/// Returns the offset of the first valid record in `bytes`, read at `base_offset`, that has one of
+/// `starts` inside it, or another request than `starts` lists. Placeholders contradict nothing.
+fn find_contradiction(starts: &RecordStarts, bytes: &[u8], base_offset: u64) -> Option<u64> {
+    let (mut offset, mut max_len) = (base_offset, usize::MAX);
+    while let rest @ [_, ..] = &bytes[(offset - base_offset) as usize..] {
+        let rest = &rest[..rest.len().min(max_len)];
+        let Some(Ok((range, record))) = parse_records_at(rest, offset).next() else {
+            // The limit bounds the bytes that are checksummed for each damaged byte.
+            (offset, max_len) = (offset + 1, MAX_BINDING_RECORD_LEN);
+            continue;
+        };
+        let end = offset + range.end as u64;
+        let has_inner_start = starts.range(offset + 1..end).next().is_some();
+        let is_consistent = match (record, starts.get(&offset).copied().flatten()) {
+            (Record::Placeholder(_), _) => true,
+            _ if has_inner_start => false,
+            (Record::Blob { .. }, request) => request.is_none(),
+            (Record::Binding(binding), request) => request.is_some_and(|request| {
+                compute_binding_hash(&TermHasher::new(&request.hash_key), &binding) == request.hash
+            }),
+        };
+        if !is_consistent {
+            return Some(offset);
+        }
+        (offset, max_len) = (end, usize::MAX);
+    }
+    None
+}
+
+/// Covers at least the part of `range` that is in `run`. It reads the run's whole table of requests.
+fn list_run_starts(run: &Run, range: Range<u64>) -> Result<RecordStarts> {
+    let (mut starts, run_end) = (RecordStarts::new(), run.get_coverage().range.end);
+    let mut zones = run.seek(Table::Zone, range.start / ZONE_LEN * ZONE_LEN, 0)?;
+    let end = loop {
+        let start = zones.get_entry().term.min(run_end);
+        starts.insert(start, None);
+        if start >= range.end.min(run_end) {
+            break start;
+        }
+        zones.advance()?;
+    };
+    let (mut requests, hash_key) = (run.seek(Table::Request, 0, 0)?, run.footer.hash_key);
+    for _ in run.footer.keys.iter().flat_map(|key| 0..key.binding_count) {
+        let entry = requests.get_entry();
+        if (range.start..end).contains(&entry.offset) {
+            let hash = mix_bits(entry.term, run.footer.keys[entry.qualifier as usize].key_id);
+            starts.insert(entry.offset, Some(RequestHash { hash_key, hash }));
+        }
+        requests.advance()?;
+    }
+    add_placeholders(&mut starts, &run.footer.placeholders.0);
+    starts.retain(|start, _| *start <= end);
+    Ok(starts)
+}
+
+fn add_placeholders(starts: &mut RecordStarts, placeholders: &[Placeholder]) {
+    starts
+        .extend(placeholders.iter().map(|Placeholder { range, request }| (range.start, *request)));
+}

@@ -1,0 +1,224 @@
+//! The records of the archive.
+
+use std::borrow::Cow;
+
+use bytes::{Buf, BufMut, Bytes};
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use super::frame::{
+    ANCHORED_OVERHEAD_LEN, Anchor, Frame, FrameError, HEADER_LEN, append_frame, get_frame_tag,
+    is_anchored_frame,
+};
+use crate::{Result, StorageError};
+
+pub const MAX_BLOB_LEN: usize = 2 << 20;
+/// The maximum length of the records in one reply to a peer.
+pub const MAX_COPY_LEN: usize = 4 << 20;
+/// A limit of the format; the API's limit is lower.
+pub const MAX_REQUEST_ID_LEN: usize = 4096;
+pub const MAX_ATTRIBUTION_LEN: usize = 4096;
+/// The kind of the blobs that searches return. Their postcard bytes start with a variant index
+/// and the Unix time in milliseconds.
+pub const EVENT_BLOB_KIND: u8 = 3;
+/// Payload bytes of a binding before its request ID.
+pub const BINDING_FIELDS_LEN: usize = 60;
+/// With an attribution, whose credential ID and length take 10 bytes.
+pub const MAX_BINDING_RECORD_LEN: usize =
+    ANCHORED_OVERHEAD_LEN + BINDING_FIELDS_LEN + 10 + MAX_ATTRIBUTION_LEN + MAX_REQUEST_ID_LEN;
+/// The bytes of a record before its blob: the frame's header and the blob's kind.
+pub const BLOB_PREFIX_LEN: usize = HEADER_LEN + 1;
+/// The bytes that a record adds to its blob, with and without an anchor.
+pub const BLOB_OVERHEAD_LENS: [usize; 2] = [ANCHORED_OVERHEAD_LEN + 1, BLOB_PREFIX_LEN];
+
+const BINDING_TAG: u8 = 1;
+const BLOB_TAG: u8 = 2;
+const ATTRIBUTED_BINDING_TAG: u8 = 3;
+const PLACEHOLDER_TAG: u8 = 4;
+
+/// A leaf that was bound to a message, under a request ID.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct BindingRecord {
+    pub team_id: u32,
+    pub key_id: u64,
+    pub leaf_index: u64,
+    pub wall_time_ms: u64,
+    pub message_digest: [u8; 32],
+    pub request_id: CompactString,
+    pub attribution: Option<Attribution>,
+}
+
+/// The credential that requested a binding.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Attribution {
+    pub credential_id: u64,
+    /// Opaque to storage; at most [`MAX_ATTRIBUTION_LEN`] bytes.
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Record<'a> {
+    Binding(BindingRecord),
+    Blob {
+        kind: u8,
+        bytes: &'a [u8],
+    },
+    /// Takes the place of damaged records: of a binding with this request, if any, and of blobs.
+    Placeholder(Option<RequestHash>),
+}
+
+/// What an index knows of a binding's request.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct RequestHash {
+    pub hash_key: [u8; 16],
+    pub hash: u64,
+}
+
+impl Record<'_> {
+    /// Returns the Unix time in milliseconds of a binding or an event, and `None` for other blobs.
+    pub(super) fn get_time_ms(&self) -> Option<u64> {
+        match self {
+            Self::Binding(binding) => Some(binding.wall_time_ms),
+            Self::Blob { kind: EVENT_BLOB_KIND, bytes } => {
+                Some(leafsign_protocol::decode::<(u32, u64)>(bytes).map_or(0, |prefix| prefix.1))
+            }
+            Self::Blob { .. } | Self::Placeholder(_) => None,
+        }
+    }
+}
+
+/// Verifies the records in `bytes`, which start at `base_offset` of their archive, and yields each
+/// with its range in `bytes`. Ends after the first error.
+pub fn parse_records_at(
+    bytes: &[u8],
+    base_offset: u64,
+) -> impl Iterator<Item = Result<(std::ops::Range<usize>, Record<'_>)>> {
+    let mut position = 0;
+    std::iter::from_fn(move || {
+        let start = std::mem::replace(&mut position, bytes.len());
+        (start < bytes.len()).then(|| {
+            let offset = base_offset + start as u64;
+            let describe = |error| describe_damage(offset, error);
+            let frame = Frame::decode(&bytes[start..], offset).map_err(describe)?;
+            let record = decode_record(&frame).ok_or(FrameError::Payload).map_err(describe)?;
+            position = start + frame.get_encoded_len();
+            Ok((start..position, record))
+        })
+    })
+}
+
+/// Fails with `InvalidArgument` unless `records` from another archive are valid at `offset`.
+pub fn verify_received_records(records: &[u8], offset: u64) -> Result<()> {
+    parse_records_at(records, offset).find_map(Result::err).map_or(Ok(()), |error| {
+        Err(StorageError::InvalidArgument(format!("in the received bytes, {error}")))
+    })
+}
+
+/// Returns whether the valid start of `records`, which were read at `offset`, has a placeholder.
+pub fn has_placeholder(records: &[u8], offset: u64) -> bool {
+    parse_records_at(records, offset).any(|item| matches!(item, Ok((_, Record::Placeholder(_)))))
+}
+
+/// Returns the index in `records`, read at `offset`, of the first valid record without an anchor that
+/// follows an appended one with an anchor. It is misplaced, since the cluster version never decreases.
+pub fn find_missing_anchor(records: &[u8], offset: u64) -> Option<usize> {
+    let starts = parse_records_at(records, offset).flatten().map(|(range, _)| range.start);
+    let is_unanchored = |start: &usize| !is_anchored_frame(&records[*start..]);
+    let appended_starts = starts.filter(|start| !is_placeholder_frame(&records[*start..]));
+    appended_starts.skip_while(is_unanchored).find(is_unanchored)
+}
+
+/// Returns whether the valid record at the start of `records` is a placeholder.
+pub fn is_placeholder_frame(records: &[u8]) -> bool {
+    get_frame_tag(records) == Some(PLACEHOLDER_TAG)
+}
+
+pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {
+    StorageError::DamagedRecord { offset, detail: detail.to_string() }
+}
+
+pub fn encode_binding(output: &mut Vec<u8>, anchor: Option<Anchor>, binding: &BindingRecord) {
+    let tag = if binding.attribution.is_some() { ATTRIBUTED_BINDING_TAG } else { BINDING_TAG };
+    append_frame(output, tag, anchor, |output| {
+        output.extend_from_slice(&binding.team_id.to_le_bytes());
+        for field in [binding.key_id, binding.leaf_index, binding.wall_time_ms] {
+            output.extend_from_slice(&field.to_le_bytes());
+        }
+        output.extend_from_slice(&binding.message_digest);
+        if let Some(attribution) = &binding.attribution {
+            output.put_u64_le(attribution.credential_id);
+            output.put_u16_le(attribution.data.len() as u16);
+            output.put_slice(&attribution.data);
+        }
+        output.extend_from_slice(binding.request_id.as_bytes());
+    });
+}
+
+pub fn encode_blob(output: &mut Vec<u8>, anchor: Option<Anchor>, kind: u8, bytes: &[u8]) {
+    append_frame(output, BLOB_TAG, anchor, |output| {
+        output.put_u8(kind);
+        output.put_slice(bytes);
+    });
+}
+
+/// Returns a placeholder that fills `range` of the archive, unless that is too short.
+pub fn encode_placeholder(
+    range: std::ops::Range<u64>,
+    request: Option<RequestHash>,
+) -> Option<Vec<u8>> {
+    let (mut output, mut payload) = (Vec::new(), leafsign_protocol::encode(&request).to_vec());
+    let anchor = Anchor { offset: range.start, history_hash: Default::default() };
+    let payload_len = range.count().checked_sub(ANCHORED_OVERHEAD_LEN);
+    payload.resize(payload_len.filter(|len| *len >= payload.len())?, 0);
+    append_frame(&mut output, PLACEHOLDER_TAG, Some(anchor), |output| output.put_slice(&payload));
+    Some(output)
+}
+
+/// Returns the valid `records` at `offset` from `start` on, where a record of the archive starts.
+/// A placeholder around `start` is shortened, and loses its request: only its first record can be a binding.
+pub fn skip_records(records: &[u8], offset: u64, start: u64) -> Cow<'_, [u8]> {
+    let index = (start - offset) as usize;
+    let first = parse_records_at(records, offset).flatten().find(|(range, _)| range.end > index);
+    if let Some((range, Record::Placeholder(_))) = first
+        && range.start < index
+        && let Some(placeholder) = encode_placeholder(start..offset + range.end as u64, None)
+    {
+        return [&placeholder, &records[range.end..]].concat().into();
+    }
+    records[index..].into()
+}
+
+fn decode_record<'a>(frame: &Frame<'a>) -> Option<Record<'a>> {
+    match frame.tag {
+        BINDING_TAG | ATTRIBUTED_BINDING_TAG => {
+            let (mut fields, mut request_id) =
+                frame.payload.split_at_checked(BINDING_FIELDS_LEN)?;
+            let attribution = match frame.tag {
+                BINDING_TAG => None,
+                _ => Some(take_attribution(&mut request_id)?),
+            };
+            if request_id.len() > MAX_REQUEST_ID_LEN {
+                return None;
+            }
+            Some(Record::Binding(BindingRecord {
+                team_id: fields.get_u32_le(),
+                key_id: fields.get_u64_le(),
+                leaf_index: fields.get_u64_le(),
+                wall_time_ms: fields.get_u64_le(),
+                message_digest: fields.try_into().ok()?,
+                request_id: CompactString::from_utf8(request_id).ok()?,
+                attribution,
+            }))
+        }
+        BLOB_TAG => frame.payload.split_first().map(|(&kind, bytes)| Record::Blob { kind, bytes }),
+        PLACEHOLDER_TAG => leafsign_protocol::decode(frame.payload).ok().map(Record::Placeholder),
+        _ => None,
+    }
+}
+
+fn take_attribution(bytes: &mut &[u8]) -> Option<Attribution> {
+    let credential_id = bytes.try_get_u64_le().ok()?;
+    let len = bytes.try_get_u16_le().ok()?;
+    let data = Bytes::copy_from_slice(bytes.split_off(..usize::from(len))?);
+    Some(Attribution { credential_id, data })
+}

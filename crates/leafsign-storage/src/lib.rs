@@ -1,0 +1,56 @@
+//! The files of a replica: the Raft log, the archive with its indexes, and small documents.
+//!
+//! Every call blocks and uses only [`FileSystem`], so a simulator can run it inline.
+//! docs/storage.md describes the formats.
+
+#![forbid(unsafe_code)]
+
+mod archive;
+mod document;
+mod error;
+mod file_system;
+mod raft_log;
+mod sync_job;
+#[cfg(test)]
+mod tests;
+
+pub use archive::{
+    Archive, ArchiveReader, Attribution, BindingRecord, EVENT_BLOB_KIND, HistoryHash,
+    MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, get_whole_records_len,
+    has_placeholder, is_placeholder_frame, parse_records_at, skip_records, verify_received_records,
+};
+pub use document::{
+    decode_document, encode_document, get_final_name, is_document_damaged, read_document,
+    replace_file, write_document,
+};
+pub use error::{Result, StorageError};
+#[cfg(any(test, feature = "simulation"))]
+pub use file_system::MemoryFileSystem;
+pub use file_system::{File, FileSystem, OsFileSystem};
+pub use raft_log::{MAX_LOG_RECORD_LEN, RaftLog};
+pub use sync_job::SyncJob;
+
+/// Settings of [`RaftLog`] and [`Archive`]. All but `archive_segment_len` may change between runs.
+#[derive(Clone, Debug)]
+pub struct StorageOptions {
+    /// Length in bytes from which the Raft log starts a new segment file.
+    pub log_segment_len: u64,
+    /// Length in bytes of an archive segment. It is part of the format; only tests lower it.
+    pub archive_segment_len: u64,
+    /// Above 1, the archive writes back and builds its indexes on background threads. Otherwise
+    /// no thread is started, and `Archive::flush` does that work.
+    pub thread_count: usize,
+    /// Fresh randomness. It keys a new archive index and salts a new Raft log.
+    pub hash_seed: [u8; 16],
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self {
+            log_segment_len: 32 << 20,
+            archive_segment_len: 32 << 20,
+            thread_count: 1,
+            hash_seed: [0; 16],
+        }
+    }
+}

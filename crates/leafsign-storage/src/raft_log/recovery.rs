@@ -1,0 +1,115 @@
+//! Reads the Raft log at startup, and distinguishes a torn tail from corruption.
+
+use std::sync::Arc;
+
+use siphasher::sip::SipHasher13;
+
+use super::durability::{MANIFEST_NAME, Manifest, read_watermark};
+use super::segment::{Segment, extract_records, format_name, parse_name};
+use crate::{File, FileSystem, Result, StorageError, StorageOptions};
+
+/// Returns the longest run of intact records, after removing all others. The caller syncs the
+/// returned segments. If the result is `Corrupt`, no file was changed.
+///
+/// If a record before `needed_index` is damaged, the log starts at `needed_index` afterwards.
+pub fn recover_log(
+    file_system: &dyn FileSystem,
+    options: &StorageOptions,
+    needed_index: u64,
+) -> Result<(Manifest, Vec<Segment>)> {
+    let names = file_system.list_files()?;
+    let segment_files: Vec<_> =
+        names.iter().filter_map(|name| Some((name, parse_name(name)?))).collect();
+    let manifest = match Manifest::read(file_system)? {
+        Some(manifest) => manifest,
+        None if segment_files.is_empty() => create_manifest(file_system, options)?,
+        None => return Err(StorageError::from_corruption(MANIFEST_NAME, "the file is missing")),
+    };
+
+    let mut synced_index = read_watermark(file_system, manifest.salt)?;
+    let mut next_index = manifest.first_index;
+    let mut segments = Vec::new();
+    let (mut files, mut obsolete_names) = (Vec::new(), Vec::new());
+    for (name, (salt, first_index)) in segment_files {
+        if salt != manifest.salt || first_index < manifest.first_index {
+            obsolete_names.push(name);
+            continue;
+        }
+        let Some(file) = file_system.open_file(name)? else { continue };
+        files.push(file.clone());
+        let (segment, claimed_synced_index) = Segment::scan(file, salt, first_index)?;
+        synced_index = synced_index.max(claimed_synced_index);
+        if first_index == next_index && segment.get_next_index() > next_index {
+            next_index = segment.get_next_index();
+            segments.push(segment);
+        } else {
+            obsolete_names.push(name);
+        }
+    }
+    if next_index < synced_index.min(needed_index) {
+        let payloads = read_records(&files, manifest.salt, needed_index)?;
+        check_end(manifest.salt, needed_index + payloads.len() as u64, synced_index)?;
+        tracing::warn!(
+            index = next_index,
+            "dropping a damaged log record that a checkpoint covers"
+        );
+        let manifest = Manifest { salt: manifest.salt.wrapping_add(1), first_index: needed_index };
+        write_log(file_system, manifest, &payloads)?;
+        return recover_log(file_system, options, needed_index);
+    }
+    check_end(manifest.salt, next_index, synced_index)?;
+
+    // The dropped records must be durably gone before other records take their indexes.
+    obsolete_names.into_iter().try_for_each(|name| file_system.remove_file(name))?;
+    file_system.sync_directory()?;
+    if let Some(segment) = segments.last_mut() {
+        segment.truncate_from(next_index)?;
+    }
+    // After a failed fsync, these records can be in the page cache, marked clean, and not on disk.
+    for segment in segments.iter().filter(|segment| segment.get_next_index() > synced_index) {
+        segment.rewrite_from(synced_index)?;
+    }
+    Ok((manifest, segments))
+}
+
+/// Fails unless the intact records, which end before `next_index`, include all synced ones.
+fn check_end(salt: u64, next_index: u64, synced_index: u64) -> Result<()> {
+    if next_index >= synced_index {
+        return Ok(());
+    }
+    let name = format_name(salt, next_index);
+    let detail = format!(
+        "record {next_index} is damaged or missing (in {name} or the segment before it), \
+         but all records before {synced_index} were synced"
+    );
+    Err(StorageError::from_corruption("the Raft log", detail))
+}
+
+/// Returns the payloads of the consecutive intact records from `first_index` on.
+fn read_records(files: &[Arc<dyn File>], salt: u64, first_index: u64) -> Result<Vec<Vec<u8>>> {
+    let mut payloads = Vec::new();
+    for file in files {
+        let (bytes, next_index) = (file.read_all()?, first_index + payloads.len() as u64);
+        payloads.extend(extract_records(&bytes, salt, next_index).into_iter().map(Vec::from));
+    }
+    Ok(payloads)
+}
+
+/// Atomically replaces the log. `manifest` has a new salt, so its segment counts only once it is saved.
+fn write_log(file_system: &dyn FileSystem, manifest: Manifest, payloads: &[Vec<u8>]) -> Result<()> {
+    let mut segment = Segment::create(file_system, manifest.salt, manifest.first_index)?;
+    for payload in payloads {
+        segment.append_record(segment.get_next_index(), payload)?;
+    }
+    segment.get_file().sync()?;
+    file_system.sync_directory()?;
+    manifest.write(file_system)
+}
+
+fn create_manifest(file_system: &dyn FileSystem, options: &StorageOptions) -> Result<Manifest> {
+    // The salt appears in file names, so it must not reveal the key of the request ID index.
+    let hasher = SipHasher13::new_with_key(&options.hash_seed);
+    let manifest = Manifest { salt: hasher.hash(MANIFEST_NAME.as_bytes()), first_index: 0 };
+    manifest.write(file_system)?;
+    Ok(manifest)
+}

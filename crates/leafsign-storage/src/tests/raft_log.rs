@@ -1,0 +1,256 @@
+use fastrand::Rng;
+use proptest::prelude::*;
+
+use super::*;
+use crate::{MAX_LOG_RECORD_LEN, RaftLog, SyncJob};
+
+fn open_log(disk: &MemoryFileSystem) -> Result<RaftLog> {
+    RaftLog::open(share_disk(disk), &create_options())
+}
+
+/// Returns a disk whose log has 12 records of 100 bytes, 3 per segment, each synced by itself.
+fn create_synced_disk() -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new();
+    let mut log = open_log(&disk).unwrap();
+    for index in 0..12 {
+        log.append(index, &[index as u8; 72]).unwrap();
+        log.create_sync_job().run().unwrap();
+    }
+    disk
+}
+
+fn list_segments(disk: &MemoryFileSystem) -> Vec<String> {
+    disk.list_files().unwrap().into_iter().filter(|name| name.matches('-').count() == 2).collect()
+}
+
+fn read_records(log: &RaftLog) -> Vec<Vec<u8>> {
+    (log.get_first_index()..log.get_next_index())
+        .map(|index| log.read(index).unwrap().to_vec())
+        .collect()
+}
+
+#[test]
+fn rejects_invalid_arguments() {
+    let mut log = open_log(&MemoryFileSystem::new()).unwrap();
+    assert_eq!((log.get_first_index(), log.get_next_index()), (0, 0));
+    log.reset(5).unwrap();
+    assert!(is_invalid_argument(log.append(6, b"")));
+    assert!(is_invalid_argument(log.append(5, &vec![0; MAX_LOG_RECORD_LEN + 1])));
+    assert!(is_invalid_argument(log.read(5)));
+    assert!(is_invalid_argument(log.truncate_from(4)));
+    log.append(5, &vec![7; MAX_LOG_RECORD_LEN]).unwrap();
+    assert_eq!(log.read(5).unwrap().len(), MAX_LOG_RECORD_LEN);
+}
+
+#[test]
+fn appends_across_segments_without_syncing() {
+    let disk = MemoryFileSystem::new();
+    let mut log = open_log(&disk).unwrap();
+    disk.set_sync_failure(true);
+    (0..12).for_each(|index| log.append(index, &[0; 72]).unwrap());
+    assert_eq!(list_segments(&disk).len(), 4);
+}
+
+#[test]
+fn purges_whole_segments_and_counts_bytes() {
+    let disk = create_synced_disk();
+    let mut log = open_log(&disk).unwrap();
+    let job = log.purge_before(7);
+    assert_eq!((log.get_first_index(), list_segments(&disk).len()), (6, 4));
+    job.run().unwrap();
+    assert_eq!([0, 7, 12, 99].map(|index| log.get_len_from(index)), [600, 500, 0, 0]);
+    disk.lose_power(0);
+    assert_eq!(open_log(&disk).unwrap().get_first_index(), 6);
+    assert_eq!(list_segments(&disk).len(), 2);
+}
+
+#[test]
+fn reuses_the_files_of_the_latest_purge_only() {
+    let disk = create_synced_disk();
+    let mut log = open_log(&disk).unwrap();
+    log.purge_before(6).run().unwrap();
+    let used_len = disk.get_used_len();
+    log.append(12, &[12; 72]).unwrap();
+    assert_eq!((disk.get_used_len(), list_segments(&disk).len()), (used_len, 4));
+    log.purge_before(9).run().unwrap();
+    assert_eq!(list_segments(&disk).len(), 3);
+    disk.lose_power(0);
+    assert_eq!(read_records(&open_log(&disk).unwrap()), [9, 10, 11, 12].map(|byte| [byte; 72]));
+}
+
+#[test]
+fn detects_damage_in_a_reused_file_without_watermark() {
+    let disk = create_synced_disk();
+    let mut log = open_log(&disk).unwrap();
+    log.purge_before(9).run().unwrap();
+    for index in 12..14 {
+        log.append(index, &[0; 30]).unwrap();
+        log.create_sync_job().run().unwrap();
+    }
+    disk.remove_file("log-watermark").unwrap();
+    assert_eq!(open_log(&disk.deep_copy()).unwrap().get_next_index(), 14);
+    disk.flip_bit(&list_segments(&disk).pop().unwrap(), 0);
+    assert!(is_corrupt(open_log(&disk)));
+}
+
+#[test]
+fn keeps_failing_after_failed_sync() {
+    let disk = MemoryFileSystem::new();
+    let mut log = open_log(&disk).unwrap();
+    log.append(0, b"record").unwrap();
+    disk.set_sync_failure(true);
+    assert!(log.create_sync_job().run().is_err());
+    disk.set_sync_failure(false);
+    assert!(log.create_sync_job().run().is_err());
+}
+
+#[test]
+fn detects_damage_to_any_synced_byte() {
+    let disk = create_synced_disk();
+    for name in list_segments(&disk).into_iter().chain(["log-manifest".to_owned()]) {
+        let bytes = read_file(&disk, &name);
+        for offset in 0..bytes.len() {
+            let copy = disk.deep_copy();
+            copy.flip_bit(&name, (offset * 8 + offset % 8) as u64);
+            assert!(is_corrupt(open_log(&copy)), "flip in {name} at {offset}");
+            replace_file(&copy, &name, &bytes[..offset]);
+            assert!(is_corrupt(open_log(&copy)), "truncation of {name} at {offset}");
+        }
+        let copy = disk.deep_copy();
+        copy.remove_file(&name).unwrap();
+        assert!(is_corrupt(open_log(&copy)), "removal of {name}");
+    }
+}
+
+#[test]
+fn detects_damage_from_later_headers_without_watermark() {
+    let disk = create_synced_disk();
+    disk.remove_file("log-watermark").unwrap();
+    let last_segment = list_segments(&disk).pop().unwrap();
+    for offset in 0..300 {
+        let copy = disk.deep_copy();
+        copy.flip_bit(&last_segment, offset * 8);
+        match open_log(&copy) {
+            Ok(log) => assert!(offset >= 200 && log.get_next_index() == 11, "offset {offset}"),
+            Err(error) => assert!(offset < 200 && error.is_corruption(), "offset {offset}"),
+        }
+    }
+}
+
+#[test]
+fn detects_damage_after_opening() {
+    let disk = create_synced_disk();
+    let log = open_log(&disk).unwrap();
+    disk.flip_bit(&list_segments(&disk)[0], 400);
+    assert!(is_corrupt(log.read(0)));
+}
+
+/// A log, and what it may contain after a crash.
+struct LogModel {
+    log: RaftLog,
+    /// Indexed by log index; purged records stay.
+    records: Vec<Vec<u8>>,
+    max_first_index: u64,
+    durable_index: u64,
+    /// The argument of a `reset` that has not returned successfully.
+    pending_reset: Option<u64>,
+    /// Each with the index before which it makes records durable.
+    jobs: Vec<(SyncJob, u64)>,
+}
+
+impl LogModel {
+    fn new(log: RaftLog) -> Self {
+        let mut records = vec![Vec::new(); log.get_first_index() as usize];
+        records.extend(read_records(&log));
+        let (max_first_index, durable_index) = (log.get_first_index(), log.get_next_index());
+        Self { log, records, max_first_index, durable_index, pending_reset: None, jobs: Vec::new() }
+    }
+
+    fn run_random_operation(&mut self, rng: &mut Rng) -> Result<()> {
+        let next_index = self.log.get_next_index();
+        let index = rng.u64(self.log.get_first_index()..=next_index);
+        match rng.u8(..40) {
+            0 => {
+                let index = *self.pending_reset.insert(rng.u64(..next_index + 5));
+                self.log.reset(index)?;
+                self.records = vec![Vec::new(); index as usize];
+                (self.max_first_index, self.durable_index) = (index, index);
+                self.pending_reset = None;
+                self.jobs.iter_mut().for_each(|job| job.1 = 0);
+            }
+            1..=3 => {
+                self.durable_index = self.durable_index.min(index);
+                self.log.truncate_from(index)?;
+                self.records.truncate(index as usize);
+                self.jobs.iter_mut().for_each(|job| job.1 = job.1.min(index));
+            }
+            4..=5 => {
+                self.max_first_index = self.max_first_index.max(index);
+                self.jobs.push((self.log.purge_before(index), next_index));
+            }
+            6..=11 => self.jobs.push((self.log.create_sync_job(), next_index)),
+            12..=18 if !self.jobs.is_empty() => {
+                let (job, durable_index) = self.jobs.swap_remove(rng.usize(..self.jobs.len()));
+                job.run()?;
+                self.durable_index = self.durable_index.max(durable_index);
+            }
+            _ => {
+                self.records.push(generate_bytes(rng, 150));
+                self.log.append(next_index, &self.records[next_index as usize])?;
+            }
+        }
+        assert_eq!(self.log.get_next_index(), self.records.len() as u64);
+        Ok(())
+    }
+
+    fn check_recovered_log(&self, log: &RaftLog) {
+        let (first_index, next_index) = (log.get_first_index(), log.get_next_index());
+        if self.pending_reset == Some(first_index) && first_index == next_index {
+            return;
+        }
+        assert!(first_index <= self.max_first_index, "unpurged records were lost");
+        assert!(next_index >= self.durable_index, "synced records were lost");
+        assert_eq!(read_records(log), self.records[first_index as usize..next_index as usize]);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, ..ProptestConfig::default() })]
+
+    #[test]
+    fn keeps_synced_records_through_crashes(seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let disk = MemoryFileSystem::new();
+        let mut model = LogModel::new(open_log(&disk).unwrap());
+        for _ in 0..6 {
+            (0..rng.u8(..40)).for_each(|_| model.run_random_operation(rng).unwrap());
+            inject_fault(&disk, rng);
+            _ = (0..20).try_for_each(|_| model.run_random_operation(rng));
+            restart_machine(&disk, rng);
+            if rng.bool() {
+                inject_fault(&disk, rng);
+                prop_assert!(!is_corrupt(open_log(&disk)));
+                restart_machine(&disk, rng);
+            }
+            let log = open_log(&disk).unwrap();
+            model.check_recovered_log(&log);
+            model = LogModel::new(log);
+        }
+    }
+
+    #[test]
+    fn never_returns_wrong_records_from_overwritten_file(
+        file_index in 0..6usize,
+        offset in 0..320u64,
+        bytes: Vec<u8>,
+    ) {
+        let disk = create_synced_disk();
+        let expected = read_records(&open_log(&disk).unwrap());
+        let name = &disk.list_files().unwrap()[file_index];
+        disk.open_file(name).unwrap().unwrap().write_at(offset, &bytes).unwrap();
+        match open_log(&disk) {
+            Ok(log) => prop_assert_eq!(read_records(&log), expected),
+            Err(error) => prop_assert!(error.is_corruption()),
+        }
+    }
+}
