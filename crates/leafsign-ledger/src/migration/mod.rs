@@ -4,6 +4,7 @@
 //! that finishes the upgrade chooses the highest of these, and the other replicas copy it (S10).
 
 mod convert;
+pub mod layouts;
 #[cfg(test)]
 mod tests;
 mod version_1;

@@ -39,7 +39,7 @@ impl Replica {
 
     pub(super) fn is_revoked(&self, id: &CertificateId) -> bool {
         let logged = match &self.phase {
-            Phase::Leading(leader) => &leader.get_state().extension_4.revocations,
+            Phase::Leading(leader) => &leader.get_state().revocations,
             _ => &self.summary.revocations,
         };
         logged.is_revoked(&self.revocations.revoked, id)

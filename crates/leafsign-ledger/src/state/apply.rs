@@ -69,7 +69,7 @@ impl LedgerState {
         let Some(batch) = batch else { return Ok(()) };
         if self.header.has_version_4() {
             let start_ms = self.header.clock.wall_time_ms;
-            self.extension_4.timeline.record_batch(position, start_ms, batch.wall_time_ms);
+            self.recovery.timeline.record_batch(position, start_ms, batch.wall_time_ms);
         }
         self.advance_clock(batch.wall_time_ms, batch.elapsed_us);
         self.prefetch_bindings(&batch.decisions, records);
@@ -80,7 +80,7 @@ impl LedgerState {
             self.apply_decision(decision, records, effects)?;
         }
         if !is_anchored && self.header.has_version_4() {
-            self.extension_4.unanchored_archive_len = records.get_archive_len();
+            self.unanchored_archive_len = records.get_archive_len();
         }
         Ok(())
     }
@@ -88,15 +88,15 @@ impl LedgerState {
     pub fn advance_clock(&mut self, wall_time_ms: u64, elapsed_us: u64) {
         self.header.clock.wall_time_ms = wall_time_ms;
         self.header.clock.elapsed_us += elapsed_us;
-        let step_back_ms = self.extension_4.expiry_time_ms.saturating_sub(wall_time_ms);
+        let step_back_ms = self.expiry_time_ms.saturating_sub(wall_time_ms);
         if self.header.has_version_4() && !(1..=MAX_CLOCK_STEP_MS).contains(&step_back_ms) {
-            self.extension_4.expiry_time_ms = wall_time_ms;
+            self.expiry_time_ms = wall_time_ms;
         }
     }
 
     /// Returns the wall time by which tokens and calls expire.
     pub fn get_expiry_time_ms(&self) -> u64 {
-        self.header.clock.wall_time_ms.max(self.extension_4.expiry_time_ms)
+        self.header.clock.wall_time_ms.max(self.expiry_time_ms)
     }
 
     /// Returns a checksum of what bounds each key's unspent leaves. It leaves out how the others
@@ -165,7 +165,7 @@ impl LedgerState {
 
     pub(super) fn record_refusal_index(&mut self) {
         if self.header.has_version_4() {
-            self.extension_4.last_refusal_index = self.header.clock.index;
+            self.last_refusal_index = self.header.clock.index;
         }
     }
 
@@ -181,6 +181,10 @@ impl LedgerState {
         }
     }
 
+    fn check_version(&self, min_version: u32) -> Result<(), CheckFailure> {
+        ensure(self.header.cluster_version >= min_version, CheckFailure::UnknownSubject)
+    }
+
     fn check_and_record(
         &mut self,
         decision: Decision,
@@ -188,6 +192,7 @@ impl LedgerState {
         effects: &mut Effects,
     ) -> Result<(), ApplyError> {
         let (clock, accepted_index) = (self.header.clock, self.header.get_accepted_index());
+        self.check_version(decision.get_min_version())?;
         match decision {
             Decision::StartEpoch(start) => self.start_epoch(*start, records)?,
             Decision::OpenSession { origin, session_id, name, min_lease_len } => {
@@ -226,7 +231,6 @@ impl LedgerState {
                 effects.add_reply(clock.index, origin, Reply::Answer(answer))
             }
             Decision::RecordOutcome { key, result } => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
                 // A change that failed its check has no outcome yet. Every other outcome must be kept,
                 // since the leader answers further copies with it.
                 let is_final = result.is_err()
@@ -234,7 +238,7 @@ impl LedgerState {
                     || self.recent_operations.front()
                         == Some(&(key.operation_id, key.credential_id));
                 if is_final {
-                    self.extension_4.operations.record_outcome(key, result, clock.wall_time_ms)?;
+                    self.operations.record_outcome(key, result, clock.wall_time_ms)?;
                 }
             }
             Decision::Change(change) => self
@@ -269,7 +273,6 @@ impl LedgerState {
                 self.record_action("ledger".into(), description, records)?;
             }
             Decision::SkipTree { key_index, tree_index, description } => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
                 let key = self.get_key_mut(key_index)?;
                 ensure(key.can_skip_tree(tree_index), CheckFailure::LeavesOverLimit)?;
                 key.skip_tree(tree_index, clock.elapsed_us);
@@ -282,7 +285,7 @@ impl LedgerState {
                     self.get_key_mut(key_index)?.leaves.raise_ceiling(ceiling)?;
                 }
             }
-            Decision::SetDestinationStores { store_ids } => self.destination_store_ids = store_ids,
+            Decision::SetDestinationStores { store_ids } => self.stores.destination_ids = store_ids,
             Decision::RecordBackup { index, wall_time_ms } => {
                 self.header.last_backup = self.header.last_backup.max(Some((index, wall_time_ms)));
             }
@@ -300,7 +303,7 @@ impl LedgerState {
             Decision::RaiseVersion { cluster_version } => {
                 if !self.header.has_version_4() {
                     // No checkpoint has held them, so they differ between the replicas.
-                    self.extension_4.team_rates = Default::default();
+                    self.team_rates = Default::default();
                 }
                 self.header.cluster_version = self.header.cluster_version.max(cluster_version);
             }
@@ -310,32 +313,26 @@ impl LedgerState {
                 ensure(checksum == self.compute_counter_checksum(), CheckFailure::CountersDiffer)?
             }
             Decision::PlaceStores(placement) => {
-                ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
-                self.extension.placement = Some(placement.into());
+                self.stores.placement = Some(placement.into());
             }
             Decision::SetStoreCommands(store_commands) => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                self.extension_4.store_commands = store_commands.into();
+                self.stores.commands = store_commands.into();
             }
             Decision::ArchiveTrees { key_index, tree_count } => {
                 self.archive_trees(key_index, tree_count as usize, records)?
             }
             Decision::RecordSkippedRanges(ranges) => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                let lineage = Arc::make_mut(&mut self.extension_4.lineage);
+                let lineage = Arc::make_mut(&mut self.recovery.lineage);
                 ranges.into_iter().for_each(|range| lineage.add_range(range));
             }
             Decision::CoverSeals(seals) => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                Arc::make_mut(self.extension_4.covered_seals.get_or_insert_default()).merge(&seals);
+                Arc::make_mut(self.recovery.covered_seals.get_or_insert_default()).merge(&seals);
             }
             Decision::RecordEpoch(record) => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                self.extension_4.timeline.record_epoch(*record);
+                self.recovery.timeline.record_epoch(*record);
             }
             Decision::SetCoveredPosition(position) => {
-                ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
-                self.extension.covered_position = position;
+                self.recovery.covered_position = position;
             }
         }
         Ok(())
@@ -347,6 +344,7 @@ impl LedgerState {
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
         let created_at_ms = self.header.clock.wall_time_ms;
+        self.check_version(change.event.get_min_version())?;
         match change.event {
             AdminEvent::CreateKey(new_key) => {
                 self.create_key(new_key, change.operation_id, records)?;
@@ -392,8 +390,7 @@ impl LedgerState {
                 self.tokens.remove_logins(team_id, &name);
             }
             AdminEvent::RevokeCertificates(revoked) => {
-                ensure(self.header.has_version_4(), CheckFailure::UnknownSubject)?;
-                self.extension_4.revocations.add_revocations(revoked);
+                self.revocations.add_revocations(revoked);
             }
             AdminEvent::RevokeTokens { token_hashes } => {
                 token_hashes.iter().for_each(|token_hash| self.tokens.revoke(token_hash))

@@ -68,6 +68,14 @@ impl<T: Clone> ChunkedVec<T> {
     }
 }
 
+impl<T: Clone> FromIterator<T> for ChunkedVec<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        let mut values = Self::default();
+        items.into_iter().for_each(|value| values.push(value));
+        values
+    }
+}
+
 impl<'a, T> IntoIterator for &'a ChunkedVec<T> {
     type Item = &'a T;
     type IntoIter = Box<dyn Iterator<Item = &'a T> + 'a>;
@@ -101,9 +109,7 @@ impl<T: Serialize> Serialize for ChunkedVec<T> {
 
 impl<'de, T: Clone + Deserialize<'de>> Deserialize<'de> for ChunkedVec<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut values = Self::default();
-        Vec::deserialize(deserializer)?.into_iter().for_each(|value| values.push(value));
-        Ok(values)
+        Ok(Vec::deserialize(deserializer)?.into_iter().collect())
     }
 }
 

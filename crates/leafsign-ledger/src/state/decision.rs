@@ -159,9 +159,9 @@ pub enum Decision {
         tree_index: u32,
         description: String,
     },
-    /// Adds to [`super::Extension4::lineage`]. Since cluster version 4.
+    /// Adds to [`super::RecoveryState::lineage`]. Since cluster version 4.
     RecordSkippedRanges(Vec<crate::reservations::SkippedRange>),
-    /// Adds to [`super::Extension4::covered_seals`]. Since cluster version 4.
+    /// Adds to [`super::RecoveryState::covered_seals`]. Since cluster version 4.
     CoverSeals(Box<crate::reservations::RecordedSeals>),
 }
 
@@ -400,7 +400,60 @@ impl Batch {
     }
 }
 
+impl AdminEvent {
+    /// Returns the cluster version below which the state refuses this event.
+    pub fn get_min_version(&self) -> u32 {
+        match self {
+            Self::CreateKey(_)
+            | Self::SetKeyFrozen { .. }
+            | Self::CreateTeam { .. }
+            | Self::UpdateTeam { .. }
+            | Self::SetSuspension { .. }
+            | Self::CreateToken { .. }
+            | Self::RevokeTokens { .. }
+            | Self::SetKeyPolicy { .. }
+            | Self::SetLoginRule(_)
+            | Self::DeleteLoginRule { .. } => 0,
+            Self::RevokeCertificates(_) => 4,
+        }
+    }
+}
+
 impl Decision {
+    /// Returns the cluster version below which the state refuses this decision.
+    pub fn get_min_version(&self) -> u32 {
+        match self {
+            Self::StartEpoch(_)
+            | Self::OpenSession { .. }
+            | Self::CloseSession { .. }
+            | Self::Lease { .. }
+            | Self::ShrinkLease { .. }
+            | Self::Sign(_)
+            | Self::Answer { .. }
+            | Self::Change(_)
+            | Self::Upload { .. }
+            | Self::StoreSlice { .. }
+            | Self::StoreCertificate { .. }
+            | Self::SkipLeaves { .. }
+            | Self::Accept { .. }
+            | Self::SetDestinationStores { .. }
+            | Self::RecordBackup { .. }
+            | Self::RemoveTokens { .. }
+            | Self::Seal { .. }
+            | Self::RaiseVersion { .. }
+            | Self::Checkpoint
+            | Self::CheckDigest(_)
+            | Self::CheckCounters(_) => 0,
+            Self::PlaceStores(_) | Self::SetCoveredPosition(_) | Self::ArchiveTrees { .. } => 3,
+            Self::RecordEpoch(_)
+            | Self::RecordOutcome { .. }
+            | Self::SetStoreCommands(_)
+            | Self::SkipTree { .. }
+            | Self::RecordSkippedRanges(_)
+            | Self::CoverSeals(_) => 4,
+        }
+    }
+
     pub fn get_origin(&self) -> Option<Origin> {
         match self {
             Self::OpenSession { origin, .. }

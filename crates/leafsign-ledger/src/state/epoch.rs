@@ -58,7 +58,7 @@ impl LedgerState {
                 self.header.accepted.wall_time_ms = clock.wall_time_ms;
                 if are_stores_lost {
                     self.header.stores_lost_epoch = Some(epoch);
-                    self.destination_store_ids.clear();
+                    self.stores.destination_ids.clear();
                 }
             }
         }

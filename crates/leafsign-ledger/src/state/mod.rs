@@ -71,14 +71,15 @@ pub use self::tokens::{Token, Tokens};
 pub use self::tree_blocks::{TreeBlocks, TreeLocation};
 use crate::ReplicaError;
 use crate::consensus::{Log, Members};
+use crate::migration::layouts::{self, LAST_LAYOUT_VERSION};
 pub use crate::reservations::CeilingId;
-use crate::reservations::{RecordedKey, StorePlacement};
+use crate::reservations::{Lineage, RecordedKey, RecordedSeals, StoreCommandState, StorePlacement};
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
-pub const CLUSTER_VERSION: u32 = 4;
-/// The first version with an [`Extension4`].
+pub const CLUSTER_VERSION: u32 = 5;
+/// The cluster version of release 0.4.0.
 pub const EXTENSION_4_VERSION: u32 = 4;
-/// The first version with heads, and with an [`Extension`].
+/// The first version with heads.
 pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.
 pub const PROVISIONAL_VERSION: u32 = 1;
@@ -86,70 +87,79 @@ pub const PROVISIONAL_VERSION: u32 = 1;
 /// By name.
 pub type LoginRules = RedBlackTreeMapSync<String, LoginRule>;
 
+/// Its derived encoding is that of [`CLUSTER_VERSION`]. `migration/layouts.rs` has the earlier ones, so
+/// a field that they lack must keep its initial value until [`Header::has_version_5`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LedgerState {
+    // The log.
     pub header: Header,
     pub history: History,
     pub members: Arc<Members>,
+
+    // Keys, their trees, and the sessions that lease their leaves.
     /// Indexed by [`KeyIndex`]; a key is never removed.
     pub keys: ChunkedVec<Arc<Key>>,
     pub key_names: Arc<HashedMap<CompactString, KeyIndex>>,
     pub key_ids: Arc<HashedMap<KeyId, KeyIndex>>,
+    pub tree_blocks: TreeBlocks,
+    /// The fragments of the [`TreeUpload`] that the next slice or key takes.
+    pub upload: Vec<Bytes>,
     pub sessions: Arc<Sessions>,
+
+    // Access.
     pub teams: Teams,
+    pub team_rates: TeamRates,
     pub tokens: Tokens,
     pub login_rules: LoginRules,
+    pub revocations: LoggedRevocations,
+    /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.
+    pub expiry_time_ms: u64,
+
+    // The outcomes of requests, for their copies.
+    pub operations: Operations,
+    /// The [`OperationKey`] of the latest changes, also of those whose ID has no start time.
+    pub recent_operations: Arc<VecDeque<(u128, u64)>>,
+    /// The latest entry that refused a caller's request, or may have given a team a right. A new leader
+    /// has only this index, not each refusal.
+    pub last_refusal_index: u64,
+
+    // The archive.
     pub audit_head: AuditHead,
+    /// The end of the archive's records from before cluster version 4, which have no anchors.
+    pub unanchored_archive_len: u64,
+
+    // The stores, and what restores have left.
+    pub stores: StoreState,
+    pub recovery: RecoveryState,
     /// The receipt of the latest restore in this history.
     pub receipt: Option<Arc<Receipt>>,
     /// The ceilings of the keys that only other histories have.
     pub absent_ceilings: Arc<BTreeMap<CeilingId, u64>>,
-    /// The stores of a move that release 0.2.0 has not finished.
-    pub destination_store_ids: BTreeSet<u64>,
-    /// The [`OperationKey`] of the latest changes. Only these are recognized before cluster version 4,
-    /// or if a signer of release 0.3.0 submits them.
-    pub recent_operations: Arc<VecDeque<(u128, u64)>>,
-    /// The fragments of the [`TreeUpload`] that the next slice or key takes.
-    pub upload: Vec<Bytes>,
     /// Bindings of a provisional state that no signer is known to have seen committed. A restore
     /// voids them, until the first accepted mark.
     pub unconfirmed_leaves: Arc<Vec<(KeyIndex, std::ops::Range<u64>)>>,
-    #[serde(skip)]
-    pub extension: Extension,
-    #[serde(skip)]
-    pub extension_4: Extension4,
 }
 
-/// The fields that the state has from [`HEADS_VERSION`] on. Until then they keep their defaults.
+/// Where the record and the heads are, and the commands that change that.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Extension {
+pub struct StoreState {
     pub placement: Option<Arc<StorePlacement>>,
+    pub commands: Arc<StoreCommandState>,
+    /// The stores of a move that release 0.2.0 has not finished.
+    pub destination_ids: BTreeSet<u64>,
+}
+
+/// Which lost histories the recoveries have covered.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveryState {
     /// The highest mark in the heads that the latest restore claimed. A commit above it in an earlier
     /// epoch shows that the stores had been rolled back.
     pub covered_position: Option<LogPosition>,
-    pub tree_blocks: TreeBlocks,
-}
-
-/// The fields that the state has from [`EXTENSION_4_VERSION`] on. Until then they keep their defaults.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Extension4 {
     pub timeline: Timeline,
     /// The ranges that the records have held, so that a refill writes them again (R3).
-    pub lineage: Arc<crate::reservations::Lineage>,
+    pub lineage: Arc<Lineage>,
     /// The recorded seals that the skips by time have read (R1). `None` before the first such skip.
-    pub covered_seals: Option<Arc<crate::reservations::RecordedSeals>>,
-    pub operations: Operations,
-    /// The latest entry that refused a caller's request, or may have given a team a right. A new leader
-    /// knows no more of those.
-    pub last_refusal_index: u64,
-    pub store_commands: Arc<crate::reservations::StoreCommandState>,
-    /// The highest recent wall time, so that a leader whose clock is behind revives no expired token.
-    pub expiry_time_ms: u64,
-    pub revocations: LoggedRevocations,
-    /// The one field that changes before this version too, for the leader. The raise clears it.
-    pub team_rates: TeamRates,
-    /// The end of the archive's records that earlier releases can parse.
-    pub unanchored_archive_len: u64,
+    pub covered_seals: Option<Arc<RecordedSeals>>,
 }
 
 /// The part of the state that is small enough to copy after every entry.
@@ -211,11 +221,8 @@ impl LedgerState {
     /// the state. Replicas at the same entry return the same bytes.
     pub fn encode(&self) -> Bytes {
         match self.header.cluster_version {
-            version @ ..HEADS_VERSION => encode(&(0u8, version, self)),
-            version @ HEADS_VERSION..EXTENSION_4_VERSION => {
-                encode(&(0u8, version, self, &self.extension))
-            }
-            version => encode(&(0u8, version, self, &self.extension, &self.extension_4)),
+            ..=LAST_LAYOUT_VERSION => layouts::encode_state(self),
+            version => encode(&(0u8, version, self)),
         }
     }
 
@@ -229,15 +236,10 @@ impl LedgerState {
     pub fn decode(bytes: &[u8], max_version: u32) -> Result<Self, ReplicaError> {
         let (_, version): (u8, u32) = decode(bytes)?;
         ReplicaError::check_version(version, max_version)?;
-        if version < HEADS_VERSION {
-            return Ok(decode::<(u8, u32, Self)>(bytes)?.2);
-        }
-        if version < EXTENSION_4_VERSION {
-            let (_, _, state, extension): (u8, u32, Self, _) = decode(bytes)?;
-            return Ok(Self { extension, ..state });
-        }
-        let (_, _, state, extension, extension_4): (u8, u32, Self, _, _) = decode(bytes)?;
-        Ok(Self { extension, extension_4, ..state })
+        Ok(match version {
+            ..=LAST_LAYOUT_VERSION => layouts::decode_state(bytes, version)?,
+            _ => decode::<(u8, u32, Self)>(bytes)?.2,
+        })
     }
 
     pub fn get_key(&self, key_index: KeyIndex) -> &Key {
@@ -262,7 +264,7 @@ impl LedgerState {
     /// See [`Timeline::is_covered`].
     pub fn is_covered(&self, position: LogPosition, answer_time_ms: u64) -> bool {
         let (timeline, covered_position) =
-            (&self.extension_4.timeline, self.extension.covered_position);
+            (&self.recovery.timeline, self.recovery.covered_position);
         timeline.is_covered(&self.header, covered_position, position, answer_time_ms)
     }
 
@@ -323,6 +325,15 @@ impl Header {
 
     pub fn has_version_4(&self) -> bool {
         self.cluster_version >= EXTENSION_4_VERSION
+    }
+
+    /// Returns whether the log has raised the cluster version to 5. Until then a replica may run release
+    /// 0.4.0, so no replica may write or send a format of version 5.
+    ///
+    /// In an applied state the raise is committed. The leader's state includes its uncommitted entries,
+    /// so it shows only that a decision of version 5 may follow.
+    pub fn has_version_5(&self) -> bool {
+        self.cluster_version >= 5
     }
 
     /// Returns the highest index of an entry that no other history can contradict: with heads any

@@ -42,7 +42,7 @@ impl LedgerState {
         seals: &RecordedSeals,
     ) -> impl Iterator<Item = (Epoch, RecordedSeal)> {
         let own_seals = seals.list_seals_since(self.header.origin.unwrap_or_default());
-        own_seals.filter(|(epoch, _)| match &self.extension_4.covered_seals {
+        own_seals.filter(|(epoch, _)| match &self.recovery.covered_seals {
             Some(covered_seals) => !covered_seals.contains_seal(seals, *epoch),
             // A skip by time before cluster version 4 cannot log the seals that it has read.
             None => Some(*epoch) >= self.header.stores_lost_epoch,

@@ -94,7 +94,7 @@ impl LedgerState {
         }
         if let Some(rate_limit) = self.teams.get(item.team_id).rate_limit {
             let now_us = self.header.clock.elapsed_us;
-            self.extension_4.team_rates.withdraw_leaf(item.team_id, rate_limit, now_us);
+            self.team_rates.withdraw_leaf(item.team_id, rate_limit, now_us);
         }
         Ok(())
     }

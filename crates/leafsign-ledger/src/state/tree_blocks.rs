@@ -1,7 +1,6 @@
 //! Moves a key's old trees from the state to the archive, so that the state does not grow with the
 //! count of signatures. Only retries and leaves that a lease has returned still need such a tree.
 
-use leafsign_protocol::{decode, encode};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +9,7 @@ use super::check::{ApplyError, CheckFailure, ensure};
 use super::decision::KeyIndex;
 use super::key::{Key, Tree};
 use super::records::{BlobKind, Records};
+use crate::migration::layouts::{decode_tree_block, encode_tree_block};
 use crate::storage::{ArchiveReader, MAX_BLOB_LEN, StorageError};
 
 /// The most encoded bytes of a tree with one slice, and so per slice.
@@ -38,7 +38,7 @@ impl TreeLocation {
         // Before the read, so that a concurrent repair cannot pass outdated bytes.
         archive.verify_placement(offset)?;
         let bytes = archive.read_blob_of_kind(offset, BlobKind::Trees as u8)?;
-        let trees = decode::<Vec<(u32, Tree)>>(&bytes).unwrap_or_default();
+        let trees = decode_tree_block(&bytes).unwrap_or_default();
         if trees.last().is_none_or(|(index, _)| *index != last_tree_index) {
             return Err(archive.report_misplaced(offset));
         }
@@ -73,8 +73,7 @@ impl LedgerState {
         key_index: KeyIndex,
         tree_index: u32,
     ) -> Option<TreeLocation> {
-        let mut blocks =
-            self.extension.tree_blocks.0.range((key_index, tree_index)..=(key_index, u32::MAX));
+        let mut blocks = self.tree_blocks.0.range((key_index, tree_index)..=(key_index, u32::MAX));
         match blocks.next() {
             Some((&(_, last_tree_index), &offset)) => {
                 Some(TreeLocation::Block { offset, tree_index, last_tree_index })
@@ -93,16 +92,15 @@ impl LedgerState {
         tree_count: usize,
         records: &mut Records<'_>,
     ) -> Result<(), ApplyError> {
-        ensure(self.header.has_heads(), CheckFailure::UnknownSubject)?;
         let key = self.get_key_mut(key_index)?;
         let trees = key.list_finished_trees().take(tree_count);
         let trees = Vec::from_iter(trees.map(|(index, tree)| (*index, tree.clone())));
         let slice_count = trees.len() * key.get_layout().get_slice_count() as usize;
         let &(last_index, _) = trees.last().ok_or(CheckFailure::UnknownSubject)?;
         ensure(slice_count < MAX_BLOB_LEN / MAX_SLICE_BYTES, CheckFailure::LeavesOverLimit)?;
-        let offset = records.append_blob(BlobKind::Trees, &encode(&trees))?;
+        let offset = records.append_blob(BlobKind::Trees, &encode_tree_block(&trees))?;
         trees.iter().for_each(|(index, _)| _ = key.trees.remove_mut(index));
-        self.extension.tree_blocks.0.insert_mut((key_index, last_index), offset);
+        self.tree_blocks.0.insert_mut((key_index, last_index), offset);
         Ok(())
     }
 }

@@ -166,7 +166,7 @@ impl Applier {
     }
 
     pub fn get_summary(&self) -> AppliedSummary {
-        let operations = &self.state.extension_4.operations;
+        let operations = &self.state.operations;
         AppliedSummary {
             generation: self.generation,
             mark: self.state.history.get_mark(),
@@ -177,11 +177,11 @@ impl Applier {
             key_count: self.state.keys.len(),
             members: self.state.members.clone(),
             sessions: self.state.sessions.clone(),
-            placement: self.state.extension.placement.clone(),
-            store_commands: self.state.extension_4.store_commands.clone(),
-            unanchored_archive_len: self.state.extension_4.unanchored_archive_len,
-            timeline: self.state.extension_4.timeline.clone(),
-            revocations: self.state.extension_4.revocations.clone(),
+            placement: self.state.stores.placement.clone(),
+            store_commands: self.state.stores.commands.clone(),
+            unanchored_archive_len: self.state.unanchored_archive_len,
+            timeline: self.state.recovery.timeline.clone(),
+            revocations: self.state.revocations.clone(),
             rates: self.rates.clone(),
         }
     }

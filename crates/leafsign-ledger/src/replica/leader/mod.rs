@@ -170,7 +170,7 @@ impl Leader {
             bound_ids: unapplied.iter().flat_map(|entry| &entry.bound_ids).copied().collect(),
             unapplied,
             batch_ids: Vec::new(),
-            refusals: RecentRefusals::new(id_hasher.clone(), state.extension_4.last_refusal_index),
+            refusals: RecentRefusals::new(id_hasher.clone(), state.last_refusal_index),
             id_hasher,
             inherited_origins,
             last_refused_index,

@@ -22,7 +22,7 @@ pub fn prepare_destination(
     let (objects, header) = (context.stores.get_objects(), &state.header);
     // An uncommitted placement must not replace a record.
     let placement = context.summary.placement.as_ref();
-    let placement = placement.filter(|_| placement == state.extension.placement.as_ref())?;
+    let placement = placement.filter(|_| placement == state.stores.placement.as_ref())?;
     let current_ids = compute_store_ids(&placement.layout.record_urls);
     let head_ids = compute_store_ids(&placement.layout.head_urls);
     let used_ids = &(&current_ids | &head_ids) | records.get_store_ids();

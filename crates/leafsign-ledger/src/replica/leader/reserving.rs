@@ -174,7 +174,7 @@ impl Reserving {
 
     fn log_skipped_ranges(&self, entry: &mut EntryBuilder) {
         let state = entry.get_state();
-        let ranges = self.record.lineage.list_additional_ranges(&state.extension_4.lineage);
+        let ranges = self.record.lineage.list_additional_ranges(&state.recovery.lineage);
         if state.header.has_version_4() && !ranges.is_empty() {
             entry.decide(Decision::RecordSkippedRanges(ranges));
         }

@@ -129,7 +129,7 @@ pub(super) fn is_sender_revoked(
     local: &RevokedCertificates,
     request: &Request,
 ) -> bool {
-    let logged = &state.extension_4.revocations;
+    let logged = &state.revocations;
     match request {
         Request::SignerWithIndex { certificate, .. } => logged.is_revoked(local, certificate),
         _ => request.get_operator_id().is_some_and(|id| logged.is_operator_revoked(local, &id)),
@@ -146,7 +146,7 @@ pub(super) fn decide_certificate_revocation(
     origin: Origin,
     revoked: &RevokedCertificates,
 ) {
-    if let Some(missing) = entry.get_state().extension_4.revocations.find_missing(revoked) {
+    if let Some(missing) = entry.get_state().revocations.find_missing(revoked) {
         let RevokedCertificates { generation, serial_numbers, .. } = &missing;
         let mut description =
             format!("revoke {} serial numbers of certificates", serial_numbers.len());

@@ -70,7 +70,7 @@ impl Leader {
         let summary = context.summary;
         // The epoch and the placement that a write names must be committed.
         let is_committed = summary.mark.is_some_and(|mark| mark.position.ballot() == self.ballot)
-            && summary.placement == self.get_state().extension.placement;
+            && summary.placement == self.get_state().stores.placement;
         if self.is_sealing() || !is_committed {
             return;
         }
@@ -232,8 +232,7 @@ impl Leader {
                 store_commands::refuse_outdated_command(entry, origin)
             }
             Request::ChangeStores { answered_count, .. }
-                if answered_count
-                    != entry.get_state().extension_4.store_commands.answered_count
+                if answered_count != entry.get_state().stores.commands.answered_count
                     && !leafsign_protocol::is_mutant!(RepeatsStoreCommand) =>
             {
                 store_commands::refuse_outdated_command(entry, origin)

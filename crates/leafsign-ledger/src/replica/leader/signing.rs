@@ -192,7 +192,7 @@ impl Leader {
             return refuse(Refusal::QuotaExceeded { leaf_quota });
         }
         let state = self.entry.get_state();
-        let (team_rates, now_us) = (&state.extension_4.team_rates, state.header.clock.elapsed_us);
+        let (team_rates, now_us) = (&state.team_rates, state.header.clock.elapsed_us);
         if let Some(rate_limit) =
             team.rate_limit.filter(|rate| !team_rates.has_leaf(item.team_id, *rate, now_us))
         {

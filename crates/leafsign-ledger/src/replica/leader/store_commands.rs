@@ -80,7 +80,7 @@ impl StoreCommands {
         destination: StoreLayout,
         are_stores_lost: bool,
     ) {
-        let Some(placement) = entry.get_state().extension.placement.clone() else {
+        let Some(placement) = entry.get_state().stores.placement.clone() else {
             return refuse_command(entry, origin, UNFINISHED_UPGRADE);
         };
         let pending_move = placement.pending_move.as_ref();
@@ -175,7 +175,7 @@ impl StoreCommands {
                 unlogged_urls.extend(urls);
             } else if retirement.retire_record(now, objects, url, applied) {
                 // A forced move that is not applied yet may have left this store.
-                if entry.get_state().extension.placement.as_ref() == Some(placement) {
+                if entry.get_state().stores.placement.as_ref() == Some(placement) {
                     let store_id = compute_store_id(url);
                     update_state(entry, |state| {
                         state.unretired_urls.retain(|url| compute_store_id(url) != store_id)
@@ -236,12 +236,12 @@ fn log_unretired_url(
     min_sequence: u64,
 ) -> Option<Result<(), String>> {
     let (state, store_id) = (entry.get_state(), compute_store_id(url));
-    let placement = state.extension.placement.as_deref()?;
+    let placement = state.stores.placement.as_deref()?;
     let has_store = |urls: &[String]| compute_store_ids(urls).contains(&store_id);
     if has_store(&placement.layout.record_urls) {
         return Some(Err(format!("the ledger uses the store {url}")));
     }
-    let is_listed = has_store(&state.extension_4.store_commands.unretired_urls);
+    let is_listed = has_store(&state.stores.commands.unretired_urls);
     // A restore can finish a pending move from the old records, but not from placeholders.
     if placement.pending_move.is_some() && !is_listed {
         return Some(Err(format!("the unfinished move may need the store {url}; finish it first")));
@@ -273,7 +273,7 @@ fn log_unretired_url(
 /// a valid record. A recovery on other stores has only the logged URL with which to retire that store.
 pub fn record_changed_urls(entry: &mut EntryBuilder, context: &Context<'_>) {
     let state = entry.get_state();
-    let Some(placement) = state.extension.placement.as_deref() else { return };
+    let Some(placement) = state.stores.placement.as_deref() else { return };
     // An earlier release may not know every URL parameter.
     if !state.header.has_version_4() || placement.pending_move.is_some() {
         return;
@@ -347,7 +347,7 @@ fn answer_command(entry: &mut EntryBuilder, origin: Origin, result: Result<(), S
 }
 
 fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandState)) {
-    let current = &*entry.get_state().extension_4.store_commands;
+    let current = &*entry.get_state().stores.commands;
     let mut state = current.clone();
     update(&mut state);
     if state != *current {
@@ -356,7 +356,7 @@ fn update_state(entry: &mut EntryBuilder, update: impl FnOnce(&mut StoreCommandS
 }
 
 fn start_move(entry: &mut EntryBuilder, destination: &StoreLayout, are_stores_lost: bool) {
-    let placement = entry.get_state().extension.placement.as_deref().cloned().unwrap_or_default();
+    let placement = entry.get_state().stores.placement.as_deref().cloned().unwrap_or_default();
     if are_stores_lost && !is_mutant!(SkipsRetirement) {
         update_state(entry, |state| state.leave_stores(&placement));
     }
@@ -392,5 +392,5 @@ fn find_applied_move(
 ) -> Option<(StorePlacement, StoreMove)> {
     let placement = summary.placement.as_deref()?;
     let pending_move = placement.pending_move.clone()?;
-    (summary.placement == state.extension.placement).then(|| (placement.clone(), pending_move))
+    (summary.placement == state.stores.placement).then(|| (placement.clone(), pending_move))
 }

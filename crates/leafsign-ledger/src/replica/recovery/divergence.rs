@@ -61,7 +61,7 @@ fn list_proofs(
     ClusterReport { nodes, stores }: &ClusterReport,
     kept: &KeptHistory,
 ) -> Vec<(RecordedSeal, bool)> {
-    let (header, timeline) = (&kept.state.header, &kept.state.extension_4.timeline);
+    let (header, timeline) = (&kept.state.header, &kept.state.recovery.timeline);
     let Some(last) = kept.get_last_mark().map(|mark| mark.position).filter(|_| header.has_heads())
     else {
         return Vec::new();
@@ -130,7 +130,7 @@ pub fn compute_skip_start_ms(
     // Soon after a gap, the clocks cannot show whether a mark is from within it or from after the log.
     let marks = list_uncovered_marks(nodes, kept).filter(|answered| answered.wall_time_ms > 0);
     let gap_starts = marks.filter_map(|AnsweredMark { mark, wall_time_ms }| {
-        let timeline = &kept.state.extension_4.timeline;
+        let timeline = &kept.state.recovery.timeline;
         timeline.find_gap_start_ms(mark.position, wall_time_ms.saturating_sub(margin_ms))
     });
     gap_starts.fold(header.clock.wall_time_ms.min(branch_time_ms), u64::min)

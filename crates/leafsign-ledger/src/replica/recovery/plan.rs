@@ -246,8 +246,8 @@ pub fn plan_recovery(
         check_replicas(nodes, request)?;
     }
 
-    let (layout, earlier) = (config.get_store_layout(), state.extension.placement.as_deref());
-    let mut store_commands = StoreCommandState::clone(&state.extension_4.store_commands);
+    let (layout, earlier) = (config.get_store_layout(), state.stores.placement.as_deref());
+    let mut store_commands = StoreCommandState::clone(&state.stores.commands);
     earlier.into_iter().for_each(|placement| store_commands.leave_stores(placement));
     store_commands.replace_urls(recovery.find_old_stores().map_or(&[], |it| &it.current_urls));
     // The claim reaches only the heads that the configuration or a readable record names.
@@ -359,8 +359,8 @@ pub fn plan_recovery(
                 divergence.is_some(),
             )
         });
-        let timeline = &state.extension_4.timeline;
-        let mut epochs = timeline.list_unrecorded_epochs(header, state.extension.covered_position);
+        let timeline = &state.recovery.timeline;
+        let mut epochs = timeline.list_unrecorded_epochs(header, state.recovery.covered_position);
         epochs.push(EpochRecord { epoch, started_at_ms: nodes.wall_time_ms, coverage });
         decisions.extend(epochs.into_iter().map(|record| Decision::RecordEpoch(Box::new(record))));
     }
@@ -371,7 +371,7 @@ pub fn plan_recovery(
     let is_bootstrap = matches!(recovery, Recovery::Bootstrap { .. });
     // No older data trusts the stores after a skip by time, so only a refill needs the earlier ranges.
     if let Recovery::Refill(_) = recovery {
-        lineage.merge(&state.extension_4.lineage);
+        lineage.merge(&state.recovery.lineage);
     }
     let record = Record {
         origin: header.origin.unwrap_or(epoch),
@@ -519,7 +519,7 @@ fn check_placement(
     state: &LedgerState,
     config: &ReplicaConfig,
 ) -> Result<(), RecoveryError> {
-    let Some(placement) = &state.extension.placement else { return Ok(()) };
+    let Some(placement) = &state.stores.placement else { return Ok(()) };
     // An interrupted refill has passed this check before it wrote its records.
     let mut records = stores.records.iter().filter(|record| record.resumed_epoch.is_none());
     let mut layouts = [&placement.layout, placement.get_final_layout()].into_iter();
