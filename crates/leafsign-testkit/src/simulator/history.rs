@@ -125,11 +125,6 @@ impl History {
         entries.flat_map(|entry| entry.decisions.iter().rev().map(move |it| (entry, it)))
     }
 
-    /// Returns whether any logged entry has at least `cluster_version`.
-    pub fn has_reached_version(&self, cluster_version: u32) -> bool {
-        self.entries.values().any(|entry| entry.outline.cluster_version >= cluster_version)
-    }
-
     pub fn get_outline(&self, mark: Mark) -> &Outline {
         &self.get_entry(mark).outline
     }

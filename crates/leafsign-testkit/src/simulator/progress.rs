@@ -1,12 +1,10 @@
 //! Checks that the service recovers once the faults stop, by the cheapest way that is promised.
 
-use leafsign_ledger::state::{CLUSTER_VERSION, EXTENSION_4_VERSION, HEADS_VERSION};
 use leafsign_protocol::admin::AdminRequest;
 use leafsign_protocol::operator::ReplicaStatus;
 use leafsign_protocol::{ErrorCode, Mark};
 
 use super::call::{Answer, Request};
-use super::fault_kinds::Stop;
 use super::report::{Property, Violation, ensure};
 use super::workload::{MAIN_KEY, create_key_request};
 use super::world::World;
@@ -45,7 +43,6 @@ impl World {
                 format!("no recovery with remedy {remedy:?}: {}", self.describe_cluster())
             })?;
             self.run_for(POLL_INTERVAL_MS)?;
-            self.restart_excluded_builds();
             self.repair_stores()?;
             if self.find_seal().is_some() {
                 remedy = self.find_allowed_remedy();
@@ -84,7 +81,6 @@ impl World {
             && self.now_ms < self.store_failure_until_ms
             && (self.replicas.values().any(|replica| replica.truth.may_lack_vote)
                 || self.checker.stores.has_proxied_head());
-        self.may_have_lost_majority |= self.is_upgrade_blocked_by_store();
         let is_cold = self.find_seal().is_some()
             || self
                 .checker
@@ -115,28 +111,6 @@ impl World {
         let stores = self.stores.iter().enumerate().filter(|(_, store)| !store.objects.is_empty());
         let stores = stores.map(|(index, store)| format!("store {index} has {store}"));
         replicas.chain(signers).chain(stores).collect::<Vec<_>>().join("; ")
-    }
-
-    /// Restarts the processes of release 0.3.0 that a head excludes (H13), if no replica is ready.
-    /// Only a revert past an upgrade, or a cold start that raises the version, may leave such a process.
-    fn restart_excluded_builds(&mut self) {
-        if self.count_ready_replicas() > 0 || !self.checker.stores.is_release_0_3_excluded() {
-            return;
-        }
-        let is_version_raised = self.checker.history.has_reached_version(EXTENSION_4_VERSION);
-        for node in Vec::from_iter(self.replicas.keys().copied()) {
-            let replica = self.get_replica(node);
-            if !is_version_raised && replica.build.max_cluster_version < EXTENSION_4_VERSION {
-                continue;
-            }
-            let config = replica.process.as_ref().map(|process| &process.memory.config);
-            if config.is_some_and(|config| config.max_cluster_version < EXTENSION_4_VERSION) {
-                let version = &mut replica.build.max_cluster_version;
-                *version = CLUSTER_VERSION.max(*version);
-                self.checker.count_event("restarted_old_builds");
-                self.stop_node(node, Stop::Kill, 0);
-            }
-        }
     }
 
     /// Checks that no replica stays ready with an altered state for two more checkpoints (D4).
@@ -236,8 +210,6 @@ impl World {
         };
         let has_survivor = intact_truths.clone().any(|truth| truth.has_continuous_uptime)
             || self.signers.iter().filter_map(|signer| signer.get_lasting_session()).any(is_open);
-        // Until the switch to heads, a replica that was never promoted has no vote.
-        let has_heads = self.list_statuses().any(|status| status.cluster_version >= HEADS_VERSION);
         // While every slot has a promoted head, their votes satisfy H10.
         let rafts = processes.map(|process| process.memory.replica.get_raft());
         let highest_raft = rafts.clone().max_by_key(|raft| raft.get_log().get_last());
@@ -256,25 +228,10 @@ impl World {
         let lacks_vote = has_learner
             || has_lost_mark
             || self.replicas.values().any(|it| self.checker.stores.has_lost_head(it.slot));
-        match has_survivor && has_heads && !(lacks_vote && self.is_awaiting_confirmation()) {
+        match has_survivor && !(lacks_vote && self.is_awaiting_confirmation()) {
             true => Remedy::NoOperator,
             false => Remedy::NothingLost,
         }
-    }
-
-    /// Returns whether the status offers to finish the upgrade from 0.2.0 while one slot has no vote,
-    /// and failing stores leave the others no majority. The ledger cannot tell whether they will return.
-    fn is_upgrade_blocked_by_store(&self) -> bool {
-        let stores = &self.checker.stores;
-        let voters = self.replicas.values().filter(|replica| {
-            !(replica.truth.may_lack_vote
-                || stores.has_lost_head(replica.slot)
-                || stores.has_failing_head_store(self.now_ms, replica.slot))
-        });
-        self.find_seal().is_some_and(|advice| advice.contains("finishes the upgrade"))
-            && self.now_ms < self.store_failure_until_ms
-            && self.count_replicas_without_vote() > 0
-            && voters.count() < self.settings.get_majority_count()
     }
 
     pub(super) fn count_replicas_without_vote(&self) -> usize {

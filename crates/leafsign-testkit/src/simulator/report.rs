@@ -36,7 +36,7 @@ pub enum Property {
     Accounting,
     /// P5: a stale fencing token binds nothing.
     Fencing,
-    /// S1, S3: the stores reserve each returned leaf, and no write lowers their records.
+    /// S1: the stores reserve each returned leaf, and no write lowers their records.
     Reservation,
     /// A cold start that trusts the stores skips few unused leaves.
     LeafLoss,

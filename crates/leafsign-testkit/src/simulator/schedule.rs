@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use leafsign_ledger::Policy;
-use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
 use leafsign_protocol::Slot;
 use leafsign_protocol::operator::Role;
 
@@ -219,7 +218,7 @@ impl FaultSource for Schedule {
 
 impl Schedule {
     pub fn generate(mut rng: Rng, settings: &Settings, period_ms: Range<u64>) -> Self {
-        let tolerates_rollback = settings.store_count == 3 && settings.first_version >= 4;
+        let tolerates_rollback = settings.store_count == 3;
         let divisor = choose(&mut rng, &[1, 1, 3]);
         let (kinds, are_stores_safe) = match rng.u8(..100) {
             0..15 => ([BENIGN_KINDS, DISK_LOSS_KINDS, STORE_LOSS_KINDS].concat(), false),
@@ -322,14 +321,12 @@ impl Schedule {
             .values()
             .find(|replica| replica.build.max_cluster_version == world.settings.first_version);
         let slot = old_slot.map_or_else(|| self.choose_slot(world), |replica| replica.slot);
-        // Before the switch to heads, the log does not say where they are.
-        let may_vary = world.settings.first_version >= HEADS_VERSION;
-        let head_store_offset = if may_vary { choose(&mut self.rng, &[0, 0, 1, 2]) } else { 0 };
+        let head_store_offset = choose(&mut self.rng, &[0, 0, 1, 2]);
         Some(Fault::InstallBuild {
             slot,
             build: Build {
                 policy,
-                max_cluster_version: CLUSTER_VERSION.max(world.settings.first_version + 1),
+                max_cluster_version: world.settings.first_version + 1,
                 head_store_offset,
                 ..Build::default()
             },

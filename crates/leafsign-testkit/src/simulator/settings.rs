@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_ledger::storage::StorageOptions;
 use leafsign_ledger::{Policy, ReplicaConfig, Timing};
 use leafsign_protocol::Slot;
@@ -23,7 +23,8 @@ pub struct Settings {
     pub signer_count: usize,
     /// One or three, at the start.
     pub store_count: usize,
-    /// The highest cluster version of the first build. At 2, the run starts before the switch to heads.
+    /// The highest cluster version of the first build: that of this release or of the previous one.
+    /// An upgrade during the run installs a build with the next version.
     pub first_version: u32,
     pub follower_commit: bool,
     pub timing: Timing,
@@ -77,8 +78,7 @@ impl Settings {
             signer_count: rng.usize(1..=3),
             store_count: choose(rng, &[1, 3, 3]),
             first_version: match rng.u8(..8) {
-                0 => HEADS_VERSION - 1,
-                1 => CLUSTER_VERSION - 1,
+                0..2 => CLUSTER_VERSION - 1,
                 _ => CLUSTER_VERSION,
             },
             follower_commit: rng.u8(..3) > 0,

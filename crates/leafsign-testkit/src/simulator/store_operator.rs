@@ -86,16 +86,13 @@ impl World {
             .1)
     }
 
-    /// The switch to heads places the stores by the leader's configuration, so it must come first.
     pub(super) fn start_move(&mut self, store_set: usize, are_stores_lost: bool) {
-        if self.settings.first_version >= leafsign_ledger::state::HEADS_VERSION {
-            self.configure_stores(store_set);
-            let slot = self.choose_running_slot();
-            self.operator.head_store_offset =
-                self.get_replica(NodeId::Replica(slot)).build.head_store_offset;
-            if self.find_operated_replica(slot).is_some() {
-                self.notify_replica(slot, self.create_move_request(are_stores_lost));
-            }
+        self.configure_stores(store_set);
+        let slot = self.choose_running_slot();
+        self.operator.head_store_offset =
+            self.get_replica(NodeId::Replica(slot)).build.head_store_offset;
+        if self.find_operated_replica(slot).is_some() {
+            self.notify_replica(slot, self.create_move_request(are_stores_lost));
         }
     }
 

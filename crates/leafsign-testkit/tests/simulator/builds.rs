@@ -183,30 +183,21 @@ fn read_altered_counters(world: &mut World, rank: usize, state: AlteredState) ->
     assert_replaced(world, slot)
 }
 
-fn assert_no_altered_counter_is_reported(settings: &Settings) {
+#[test]
+fn reports_no_altered_counter() {
     for scenario in [
         (|world| read_altered_counters(world, 0, AlteredState::Applied)) as Scenario,
         |world| read_altered_counters(world, 0, AlteredState::Both),
         |world| read_altered_counters(world, 1, AlteredState::Applied),
     ] {
-        assert_passes(settings, scenario);
+        assert_passes(&create_settings(), scenario);
     }
-}
-
-#[test]
-fn reports_no_altered_counter() {
-    assert_no_altered_counter_is_reported(&create_settings());
-}
-
-#[test]
-fn reports_no_altered_counter_before_version_4() {
-    assert_no_altered_counter_is_reported(&Settings { first_version: 3, ..create_settings() });
 }
 
 /// The fault changes no counter, but the follower then refuses bindings that its peers record.
 #[test]
-fn reports_no_counter_after_an_unshared_refusal_before_version_4() {
-    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+fn reports_no_counter_after_an_unshared_refusal() {
+    assert_passes(&create_settings(), |world| {
         let slot = rank_slots(world)[1];
         choose_home(world, 1)?;
         keep_signing(world, 2000)?;

@@ -445,46 +445,6 @@ fn known_issue_signs_with_a_new_key_after_the_loss_of_a_record_and_its_index() {
     });
 }
 
-/// Returns whether a key signs within a minute of losing all records of its built trees.
-fn try_sign_past_lost_trees(world: &mut World, finishes_upgrade: bool) -> Outcome<bool> {
-    create_key(world, "other", "h10w2/h5w2")?;
-    sign(world, "other")?;
-    world.run_for(2000)?;
-    world.damage_blobs(&[BlobKind::Summary, BlobKind::Leaves, BlobKind::Certificate]).unwrap();
-    kill(world, vec![NodeId::Signer(0)], 100);
-    let deadline_ms = world.now_ms + 62_000;
-    let mut old_slots = if finishes_upgrade { world.list_slots() } else { Vec::new() };
-    while !try_sign(world, 0, "other", 3000)? {
-        if world.now_ms >= deadline_ms {
-            return Ok(false);
-        }
-        world.run_for(500)?;
-        if let Some(slot) = old_slots.pop() {
-            world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
-        }
-    }
-    Ok(true)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lost tree stops its key before version 4")]
-fn known_issue_signs_past_a_lost_tree_before_version_4() {
-    assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
-        let is_signed = try_sign_past_lost_trees(world, false)?;
-        assert!(is_signed, "known issue: a lost tree stops its key before version 4");
-        Ok(())
-    });
-}
-
-#[test]
-fn skips_a_tree_that_was_lost_before_version_4_after_the_upgrade() {
-    assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
-        assert!(try_sign_past_lost_trees(world, true)?);
-        assert!(get_key_status(world, "other")?.skipped_by_faulty_tree > 0);
-        Ok(())
-    });
-}
-
 /// Returns whether a retry in an archived tree succeeds after `replica_count` replicas have lost the
 /// record with that tree's offsets.
 fn retry_without_tree_offsets(world: &mut World, replica_count: usize) -> Outcome<bool> {
@@ -742,11 +702,9 @@ fn replica_on_a_disk_from_before_a_move_votes_without_the_retired_stores() {
     });
 }
 
-/// Records from before version 4 have no anchors, so a misplaced one reads as valid.
 #[test]
 fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
-    let settings =
-        Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
+    let settings = Settings { key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
     assert_passes(&settings, |world| {
         let [request] = sign_requests(world)?;
         let slots = [Slot(1), Slot(2)];
@@ -763,8 +721,8 @@ fn signs_no_misplaced_summary_in_place_of_a_damaged_certificate() {
 }
 
 #[test]
-fn answers_retries_after_each_replica_has_overwritten_another_unanchored_binding() {
-    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+fn answers_retries_after_each_replica_has_overwritten_another_binding() {
+    assert_passes(&create_settings(), |world| {
         // The later request IDs have two digits, and so equal lengths.
         sign_requests::<10>(world)?;
         // A span can end between the bindings of one round, but not of both.
@@ -784,7 +742,7 @@ fn answers_retries_after_each_replica_has_overwritten_another_unanchored_binding
 
 #[test]
 fn misplaced_leaf_hashes_change_no_retry() {
-    assert_passes(&Settings { first_version: 3, ..create_checkpointing_settings() }, |world| {
+    assert_passes(&create_checkpointing_settings(), |world| {
         choose_home(world, 1)?;
         let requests = sign_requests::<40>(world)?;
         world.misplace_leaf_hashes(rank_slots(world)[1]).unwrap();
@@ -799,8 +757,7 @@ fn misplaced_leaf_hashes_change_no_retry() {
 /// The checksum of a span with a damaged record shows nothing about its valid ones.
 #[test]
 fn certifies_no_misplaced_summary_beside_a_damaged_record() {
-    let settings =
-        Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
+    let settings = Settings { key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
     assert_passes(&settings, |world| {
         sign_requests::<1>(world)?;
         let leader = rank_slots(world)[0];
@@ -816,8 +773,7 @@ fn certifies_no_misplaced_summary_beside_a_damaged_record() {
 
 #[test]
 fn certifies_no_misplaced_summary() {
-    let settings =
-        Settings { first_version: 3, key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
+    let settings = Settings { key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
     assert_passes(&settings, |world| {
         // The trees that are built ahead get their certificates only on demand.
         sign(world, MAIN_KEY)?;

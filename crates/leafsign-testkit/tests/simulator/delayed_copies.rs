@@ -7,7 +7,7 @@ use leafsign_protocol::signer::SignRequest;
 use leafsign_protocol::{ErrorCode, TokenHash};
 use leafsign_testkit::simulator::{
     AlteredState, Answer, Cut, Fault, MAIN_KEY, NodeId, Property, Request, Settings, TEAM,
-    Violation, World, create_key_request, create_quota_update, run_scenario,
+    Violation, World, create_key_request, create_quota_update,
 };
 
 use crate::script::*;
@@ -219,14 +219,14 @@ fn answered_unfreeze_is_not_applied_again_after_a_restore() {
 
 fn upgrade_cluster(world: &mut World) -> Outcome {
     world.finish_upgrade();
-    let has_version_4 = |world: &World| world.list_statuses().any(|it| it.cluster_version == 4);
-    assert!(world.run_until(15_000, has_version_4)?, "the cluster version did not rise");
+    let is_raised = |world: &World| world.list_statuses().any(|it| it.cluster_version == 5);
+    assert!(world.run_until(15_000, is_raised)?, "the cluster version did not rise");
     keep_signing(world, 2000)
 }
 
 #[test]
 fn change_is_not_applied_again_after_a_restore_of_older_data_without_a_replica() {
-    assert_passes(&Settings { first_version: 3, ..create_two_signer_settings() }, |world| {
+    assert_passes(&Settings { first_version: 4, ..create_two_signer_settings() }, |world| {
         upgrade_cluster(world)?;
         let unfreeze = world.identify_change(create_freeze_request(false));
         assert_eq!(call_signer(world, 0, unfreeze.clone())?, None);
@@ -240,22 +240,6 @@ fn change_is_not_applied_again_after_a_restore_of_older_data_without_a_replica()
         assert_eq!(get_key_status(world, MAIN_KEY)?.state, KeyState::Frozen);
         Ok(())
     });
-}
-
-/// The state of release 0.3.0 cannot record a refusal.
-#[test]
-#[should_panic(expected = "known issue: the copy of a refused change is applied")]
-fn known_issue_applies_no_change_that_was_refused_before_version_4() {
-    let mut code = None;
-    run_scenario(0, Settings { first_version: 3, ..create_two_signer_settings() }, |world| {
-        let update = world.identify_change(create_quota_update("late", 1));
-        assert_eq!(call_signer(world, 0, update.clone())?, Some(ErrorCode::NotFound));
-        upgrade_cluster(world)?;
-        apply_change(world, create_team_request("late"))?;
-        call_signer(world, 0, update).map(|it| code = Some(it))
-    });
-    let code = code.expect("the copy is answered");
-    assert_ne!(code, None, "known issue: the copy of a refused change is applied");
 }
 
 #[test]
@@ -360,10 +344,9 @@ fn create_attempt(world: &World, request: AdminRequest) -> Request {
     Request::Attempt(request, CallIdentity { started_at_ms, nonce: "update".into() })
 }
 
-/// The leader's unit tests cover cluster version 4.
 #[test]
-fn confirms_no_copy_of_a_failed_change_before_version_4() {
-    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
+fn confirms_no_copy_of_a_failed_change() {
+    assert_passes(&create_settings(), |world| {
         let attempt = prepare_failing_change(world)?;
         world.send_request(0, attempt.clone());
         world.run_for(20)?;

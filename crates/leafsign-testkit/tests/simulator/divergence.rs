@@ -3,7 +3,6 @@
 //! The simulator exempts a run after such a denial, so each test checks its result outside the run.
 
 use leafsign_ledger::reservations::ObjectName;
-use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_protocol::admin::KeyStatus;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorError, RecoveryPlan, RestoreRequest, StoresAssertion};
@@ -31,11 +30,7 @@ const LOST_BACKUP: usize = 2;
 const UNSEALED_BACKUP: usize = 3;
 
 pub fn run_to_result<T>(scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
-    run_at_version(CLUSTER_VERSION, scenario)
-}
-
-fn run_at_version<T>(first_version: u32, scenario: impl FnOnce(&mut World) -> Outcome<T>) -> T {
-    let settings = Settings { signer_count: 2, first_version, ..create_settings() };
+    let settings = Settings { signer_count: 2, ..create_settings() };
     let mut result = None;
     let report = run_scenario(0, settings, |world| scenario(world).map(|it| result = Some(it)));
     assert_eq!(report.violation, None);
@@ -368,16 +363,6 @@ fn freezes_the_keys_of_a_seal_although_the_backup_has_an_earlier_time_skip() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a skip by time of cluster version 3 hides a seal")]
-fn known_issue_freezes_the_keys_of_a_seal_after_a_time_skip_of_version_3() {
-    let status = run_at_version(3, restore_earlier_time_skip);
-    assert!(
-        status.reuse_suspected,
-        "known issue: a skip by time of cluster version 3 hides a seal"
-    );
-}
-
-#[test]
 fn next_leader_logs_a_seal_that_only_the_records_hold() {
     let seal_counts = run_to_result(|world| {
         let get_count = |world: &World, name| world.get_counters().get(name).copied().unwrap_or(0);
@@ -526,12 +511,12 @@ fn distrusts_stores_whose_history_skipped_the_mark_of_a_node() {
 
 /// Asserts that `WITNESS` seals the ledger after `prepare_stores` and a restore that trusts them.
 fn assert_restore_does_not_cover_witness(prepare_stores: Scenario) {
-    let is_sealed = is_sealed_after_restore(CLUSTER_VERSION, prepare_stores);
+    let is_sealed = is_sealed_after_restore(prepare_stores);
     assert!(is_sealed, "the restore covered a mark that the stores never passed");
 }
 
-fn is_sealed_after_restore(first_version: u32, prepare_stores: Scenario) -> bool {
-    run_at_version(first_version, |world| {
+fn is_sealed_after_restore(prepare_stores: Scenario) -> bool {
+    run_to_result(|world| {
         let snapshot_ms = roll_back(world, false, 40_000)?;
         prepare_stores(world)?;
         world.run_for(1000)?;
@@ -539,13 +524,6 @@ fn is_sealed_after_restore(first_version: u32, prepare_stores: Scenario) -> bool
         world.run_for(snapshot_ms + LOST_HISTORY_MS + 45_000 - world.now_ms)?;
         Ok(world.find_seal().is_some())
     })
-}
-
-#[test]
-#[should_panic(expected = "known issue: cluster version 3 covers every position up to the heads")]
-fn known_issue_seals_on_a_lost_mark_after_a_restore_at_version_3() {
-    let is_sealed = is_sealed_after_restore(3, recover_nothing_lost);
-    assert!(is_sealed, "known issue: cluster version 3 covers every position up to the heads");
 }
 
 fn delete_heads(world: &mut World) {
@@ -565,7 +543,7 @@ fn seals_after_a_restore_without_heads() {
 #[test]
 #[should_panic(expected = "known issue: neither a record nor a head shows the restart")]
 fn known_issue_seals_on_a_lost_mark_after_an_unrecorded_restart_without_heads() {
-    let is_sealed = is_sealed_after_restore(CLUSTER_VERSION, |world| {
+    let is_sealed = is_sealed_after_restore(|world| {
         run_without_record_writes(world, recover_nothing_lost).map(|()| delete_heads(world))
     });
     assert!(is_sealed, "known issue: neither a record nor a head shows the restart");
@@ -745,23 +723,13 @@ fn known_issue_seals_on_a_lost_mark_after_a_revert_without_a_clock_gap() {
     assert!(is_sealed, "known issue: a restore covers a lost mark of a repeated ballot");
 }
 
-/// The mutant elects in the next term, as release 0.3.0 does.
-#[test]
-#[should_panic(expected = "known issue: a restore covers a lost mark whose ballot 0.3.0 repeated")]
-fn known_issue_seals_on_a_lost_mark_after_a_restart_on_release_0_3() {
-    ACTIVE_MUTANT.set(Some(Mutant::RepeatsTerm));
-    let is_sealed = is_sealed_after_two_histories(restore_disks);
-    assert!(is_sealed, "known issue: a restore covers a lost mark whose ballot 0.3.0 repeated");
-}
-
 /// `WITNESS` has a mark after `SHARED_BACKUP`, and is down for `absence_ms`, during `scenario` and a
 /// restore of that backup. No store goes back. Returns the seal after its return.
 fn find_seal_after_absence(
-    first_version: u32,
     absence_ms: u64,
     scenario: impl FnOnce(&mut World) -> Outcome,
 ) -> Option<String> {
-    run_at_version(first_version, |world| {
+    run_to_result(|world| {
         take_backup(world)?;
         kill(world, vec![WITNESS], 100);
         keep_signing(world, 2000)?;
@@ -793,13 +761,9 @@ fn refill_emptied_stores(world: &mut World) -> Outcome {
     world.run_for(3000)
 }
 
-fn find_seal_after_refills(first_version: u32, refill_count: usize) -> Option<String> {
-    find_seal_after_absence(first_version, 60_000, |world| {
+fn find_seal_after_refills(refill_count: usize) -> Option<String> {
+    find_seal_after_absence(60_000, |world| {
         (0..refill_count).try_for_each(|_| refill_emptied_stores(world))?;
-        for slot in world.list_slots().into_iter().filter(|_| first_version < CLUSTER_VERSION) {
-            world.inject_fault(Fault::InstallBuild { slot, build: Default::default() });
-            world.run_for(3000)?;
-        }
         restart_replicas(world, 1)
     })
 }
@@ -807,7 +771,7 @@ fn find_seal_after_refills(first_version: u32, refill_count: usize) -> Option<St
 #[test]
 fn restore_covers_a_mark_from_before_unrecorded_restarts() {
     for restart_count in [1, 4] {
-        let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+        let seal = find_seal_after_absence(60_000, |world| {
             run_without_record_writes(world, |world| restart_replicas(world, restart_count))
         });
         assert_eq!(seal, None, "restart_count {restart_count}");
@@ -817,7 +781,7 @@ fn restore_covers_a_mark_from_before_unrecorded_restarts() {
 /// Without one head, the first restore records no `passed_from`.
 #[test]
 fn second_restore_covers_a_mark_from_before_an_unrecorded_restart() {
-    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+    let seal = find_seal_after_absence(60_000, |world| {
         run_without_record_writes(world, |world| restart_replicas(world, 1))?;
         world.delete_object(NodeId::Store(2), ObjectName::Head(2));
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
@@ -829,7 +793,7 @@ fn second_restore_covers_a_mark_from_before_an_unrecorded_restart() {
 #[test]
 #[should_panic(expected = "known issue: a head has only two jumps")]
 fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
-    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+    let seal = find_seal_after_absence(60_000, |world| {
         world.end_faults();
         run_without_record_writes(world, |world| {
             restart_replicas(world, 1)?;
@@ -845,43 +809,23 @@ fn known_issue_restore_covers_a_mark_from_between_three_unrecorded_restarts() {
 #[test]
 #[should_panic(expected = "known issue: an evicted range seals the ledger")]
 fn known_issue_restore_covers_a_mark_from_before_64_restarts() {
-    let seal =
-        find_seal_after_absence(CLUSTER_VERSION, 300_000, |world| restart_replicas(world, 70));
+    let seal = find_seal_after_absence(300_000, |world| restart_replicas(world, 70));
     assert!(seal.is_none(), "known issue: an evicted range seals the ledger");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restore without a range seals the ledger")]
-fn known_issue_restore_covers_a_mark_from_before_a_restore_with_release_0_3() {
-    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
-        ACTIVE_MUTANT.set(Some(Mutant::OmitsColdStartRange));
-        restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
-        ACTIVE_MUTANT.set(None);
-        restart_replicas(world, 1)
-    });
-    assert!(seal.is_none(), "known issue: a restore without a range seals the ledger");
-}
-
-#[test]
 fn restore_covers_a_mark_from_before_a_refill() {
-    assert_eq!(find_seal_after_refills(CLUSTER_VERSION, 1), None);
+    assert_eq!(find_seal_after_refills(1), None);
 }
 
 #[test]
 fn restore_covers_a_mark_from_before_two_refills() {
-    assert_eq!(find_seal_after_refills(CLUSTER_VERSION, 2), None);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the state of cluster version 3 has no ranges")]
-fn known_issue_restore_covers_a_mark_from_before_two_refills_at_version_3() {
-    let seal = find_seal_after_refills(3, 2);
-    assert!(seal.is_none(), "known issue: the state of cluster version 3 has no ranges");
+    assert_eq!(find_seal_after_refills(2), None);
 }
 
 #[test]
 fn restore_covers_a_mark_from_before_a_restore_and_a_refill() {
-    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+    let seal = find_seal_after_absence(60_000, |world| {
         restart_replicas(world, 1)?;
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         world.run_for(1000)?;
@@ -901,7 +845,7 @@ fn seals_after_a_restore_that_followed_a_refill() {
 /// `WITNESS` has a mark of a restored history. Returns the seal that it causes after a second restore,
 /// a refill of every store, and `restore_count` more restores.
 fn find_seal_after_restores_around_a_refill(restore_count: usize) -> Option<String> {
-    find_seal_after_absence(CLUSTER_VERSION, 120_000, |world| {
+    find_seal_after_absence(120_000, |world| {
         world.end_faults();
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         kill(world, vec![WITNESS], 100);
@@ -931,22 +875,10 @@ fn second_restore_covers_a_mark_from_before_a_restore_and_a_refill() {
 /// Each head is new, so its only jump has no previous position. The records have the refill's range.
 #[test]
 fn second_restore_covers_a_mark_from_before_a_refill() {
-    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
+    let seal = find_seal_after_absence(60_000, |world| {
         refill_emptied_stores(world)?;
         restore_with_intact_stores(world, SHARED_BACKUP)?.expect("no store went back");
         world.run_for(5000)
     });
     assert_eq!(seal, None);
-}
-
-#[test]
-#[should_panic(expected = "known issue: release 0.3.0 removes the range of a restart")]
-fn known_issue_restore_covers_a_mark_from_before_a_restart_that_release_0_3_removed() {
-    let seal = find_seal_after_absence(CLUSTER_VERSION, 60_000, |world| {
-        restart_replicas(world, 1)?;
-        ACTIVE_MUTANT.set(Some(Mutant::RemovesLineageAndJumps));
-        kill(world, rank_replicas(world)[..1].to_vec(), 3000);
-        world.run_for(8000).map(|()| ACTIVE_MUTANT.set(None))
-    });
-    assert!(seal.is_none(), "known issue: release 0.3.0 removes the range of a restart");
 }

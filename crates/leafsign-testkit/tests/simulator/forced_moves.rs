@@ -4,7 +4,7 @@ use leafsign_ledger::reservations::{Content, ObjectName};
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
 use leafsign_protocol::operator::{OperatorRequest, RestoreRequest, StoresAssertion};
 use leafsign_testkit::simulator::{
-    Build, Fault, MAIN_KEY, NodeId, Property, Settings, World, run_scenario,
+    Fault, MAIN_KEY, NodeId, Property, Settings, World, run_scenario,
 };
 
 use crate::interrupted_moves::stall_fill;
@@ -297,83 +297,15 @@ fn restore_retires_a_destination_that_only_a_shared_store_names() {
 
 #[test]
 fn retires_a_store_that_was_unreachable_during_a_plain_move() {
-    for first_version in [3, 4] {
+    for first_version in [4, 5] {
         assert_passes(&Settings { first_version, ..create_settings() }, |world| {
             isolate(world, vec![NodeId::Store(2)], 120_000);
             move_stores(world, 3)?;
-            upgrade_replicas(world, 3, false)?;
+            world.finish_upgrade();
+            world.run_for(3000)?;
             assert_retires_returning_store(world, 2)
         });
     }
-}
-
-/// Restarts the first `replica_count` replicas on this release, and stops the others if `stops_others`.
-fn upgrade_replicas(world: &mut World, replica_count: usize, stops_others: bool) -> Outcome {
-    if stops_others {
-        kill(world, list_replicas(world).split_off(replica_count), 15_000);
-    }
-    for slot in world.list_slots().into_iter().take(replica_count) {
-        world.inject_fault(Fault::InstallBuild { slot, build: Build::default() });
-    }
-    world.run_for(3000)
-}
-
-#[test]
-fn cold_start_of_older_data_retires_the_stores_that_it_leaves() {
-    let scenarios: [Scenario; 3] = [
-        |world| upgrade_replicas(world, 3, false).and_then(|()| refill_stores(world)),
-        |world| upgrade_replicas(world, 2, true).and_then(|()| refill_stores(world)),
-        |world| upgrade_replicas(world, 2, true).and_then(|()| skip_by_time(world)),
-    ];
-    for start_epoch in scenarios {
-        assert_retires_older_stores(start_epoch);
-    }
-}
-
-#[test]
-fn cold_start_leaves_no_stores_beside_a_replica_of_an_earlier_release() {
-    assert_retires_older_stores(|world| {
-        upgrade_replicas(world, 2, false)?;
-        // An upgraded replica has the highest log, and so coordinates.
-        world.inject_fault(Fault::EraseDisks(list_replicas(world).split_off(2)));
-        let request =
-            OperatorRequest::RefillStores { are_stores_lost: true, old_stores: Default::default() };
-        world.run_for(3000)?;
-        assert_refused(world.call_coordinator(request)?.1, "Restart every replica on this release");
-        upgrade_replicas(world, 3, false)?;
-        refill_stores(world)
-    });
-}
-
-#[test]
-fn operator_restarts_an_earlier_release_that_resumed_from_a_snapshot() {
-    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
-        sign(world, MAIN_KEY)?;
-        isolate(world, vec![NodeId::Store(1), NodeId::Store(2)], 60_000);
-        world.configure_stores(2);
-        world.inject_fault(Fault::EraseDisks(list_replicas(world)));
-        world.inject_fault(Fault::RestoreBackup {
-            slots: world.list_slots()[..1].to_vec(),
-            backup: 0,
-        });
-        wait_for_seal(world)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        upgrade_replicas(world, 3, false)?;
-        let nodes = list_replicas(world).split_off(2);
-        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
-        world.run_for(3000)?;
-        let request =
-            RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
-        let reply = world.call_coordinator(OperatorRequest::PrepareRestore(request))?.1;
-        assert_refused(reply, "Restart every replica on this release");
-        world.finish_upgrade();
-        world.run_for(3000)?;
-        skip_by_time(world)
-    });
-}
-
-fn assert_retires_older_stores(start_epoch: Scenario) {
-    assert_retires_stores(Settings { first_version: 3, ..create_settings() }, start_epoch);
 }
 
 /// Asserts that `scenario` passes, and that it violates `expected` with `mutant`.
@@ -566,65 +498,5 @@ fn resumed_snapshot_commits_nothing_with_a_released_head() {
         drop_frames_in_flight(world)?;
         world.end_faults();
         assert_resumed_snapshot_cannot_sign(world)
-    });
-}
-
-#[test]
-fn resumed_snapshot_commits_nothing_after_a_refill_of_reordered_stores_of_version_3() {
-    assert_passes(&Settings { first_version: 3, ..create_snapshot_settings() }, |world| {
-        restart_after_snapshot(world, 6, 3)?;
-        upgrade_replicas(world, 3, false)?;
-        (0..3).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
-        world.run_for(8000)?;
-        world.end_faults();
-        refill_stores(world)?;
-        world.run_for(12_000)?;
-        assert_snapshot_cannot_sign(world)
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: data of cluster version 2 names no store")]
-fn known_issue_restore_retires_the_stores_of_data_of_release_0_2() {
-    let mut is_retired = None;
-    let report = run_scenario(0, Settings { first_version: 2, ..create_settings() }, |world| {
-        sign(world, MAIN_KEY)?;
-        drop_frames_in_flight(world)?;
-        world.configure_stores(2);
-        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
-        world.inject_fault(Fault::RestoreBackup { slots: world.list_slots(), backup: 0 });
-        upgrade_replicas(world, 3, false)?;
-        wait_for_seal(world)?;
-        skip_by_time(world)?;
-        world.run_for(12_000)?;
-        sign(world, MAIN_KEY)?;
-        is_retired = Some((0..3).all(|store_index| world.is_record_retired(store_index)));
-        Ok(())
-    });
-    assert_eq!(report.violation, None);
-    assert!(is_retired.unwrap(), "known issue: data of cluster version 2 names no store");
-}
-
-#[test]
-fn restore_beside_release_0_3_claims_the_heads_of_a_lost_move() {
-    let settings = Settings { first_version: 3, ..create_snapshot_settings() };
-    assert_passes(&settings, |world| {
-        move_stores(world, 1)?;
-        world.run_for(3000)?;
-        restart_after_snapshot(world, 0, 1)?;
-        world.inject_fault(Fault::EraseDisks((1..3).map(NodeId::Store).collect()));
-        world.inject_fault(Fault::EraseDisks(world.list_nodes()));
-        let slots = world.list_slots()[..2].to_vec();
-        world.inject_fault(Fault::RestoreBackup { slots, backup: 0 });
-        upgrade_replicas(world, 2, false)?;
-        world.run_for(8000)?;
-        let request =
-            RestoreRequest { stores: StoresAssertion::Lost, ..world.create_restore_request() };
-        assert_refused(world.recover_restored(request)?, "Restart every replica on this release");
-        upgrade_replicas(world, 3, false)?;
-        skip_by_time(world)?;
-        world.end_faults();
-        world.run_for(12_000)?;
-        assert_snapshot_cannot_sign(world)
     });
 }

@@ -12,21 +12,10 @@ const KEY_NAME: &str = "firmware";
 
 /// Runs `scenario` for each delay between the request for a key and the fault.
 pub fn find_violation_at_any_delay(scenario: fn(&mut World, u64) -> Outcome) -> Option<Violation> {
-    find_violation_at_version(create_tolerant_settings(3).first_version, scenario)
-}
-
-pub fn find_violation_at_version(
-    first_version: u32,
-    scenario: fn(&mut World, u64) -> Outcome,
-) -> Option<Violation> {
     (0..200).step_by(10).find_map(|delay_ms| {
         let store_count = if delay_ms % 20 == 0 { 1 } else { 3 };
-        let settings = Settings {
-            first_version,
-            store_count,
-            max_job_delay_ms: 20,
-            ..create_tolerant_settings(3)
-        };
+        let settings =
+            Settings { store_count, max_job_delay_ms: 20, ..create_tolerant_settings(3) };
         run_scenario(0, settings, |world| scenario(world, delay_ms)).violation
     })
 }
@@ -108,8 +97,6 @@ pub fn resume_creation_after_restore(world: &mut World, delay_ms: u64) -> Outcom
 #[test]
 fn reuses_no_leaf_of_a_key_whose_creation_resumes_unaware_of_the_restore() {
     assert_eq!(find_violation_at_any_delay(resume_creation_after_restore), None);
-    // Version 4 refuses the call by its start time, before the key is compared with the lost ones.
-    assert_eq!(find_violation_at_version(3, resume_creation_after_restore), None);
 }
 
 #[test]

@@ -15,7 +15,6 @@ mod liveness;
 mod lost_keys;
 mod moves;
 mod mutants;
-mod open_seeds;
 mod refills_during_moves;
 mod regressions;
 mod returning_replica;

@@ -13,9 +13,7 @@ use leafsign_testkit::simulator::{
 
 use crate::builds::{restart_altered_replica, sign_across_alteration};
 use crate::failover::create_regional_settings;
-use crate::lost_keys::{
-    find_violation_at_any_delay, find_violation_at_version, resume_creation_after_restore,
-};
+use crate::lost_keys::{find_violation_at_any_delay, resume_creation_after_restore};
 use crate::moves::restore_with_old_stores;
 use crate::rollbacks::{sign_after_snapshot, sign_on_both_sides, start_drill};
 use crate::script::*;
@@ -332,14 +330,9 @@ fn catches_a_restore_that_keeps_uncommitted_entries() {
 #[test]
 fn catches_a_lost_key_that_is_created_again() {
     ACTIVE_MUTANT.set(Some(Mutant::RecreatesLostKey));
-    let violations = [
-        find_violation_at_any_delay(resume_creation_after_restore),
-        find_violation_at_version(3, resume_creation_after_restore),
-    ];
+    let violation = find_violation_at_any_delay(resume_creation_after_restore);
     ACTIVE_MUTANT.set(None);
-    for violation in violations {
-        assert_eq!(violation.map(|violation| violation.property), Some(Property::LeafUniqueness));
-    }
+    assert_eq!(violation.map(|violation| violation.property), Some(Property::LeafUniqueness));
 }
 
 #[test]

@@ -105,7 +105,6 @@ fn roll_back_upgrade(world: &mut World) -> Outcome {
     let nodes = list_replicas(world);
     upgrade_replicas(world, &world.list_slots())?;
     keep_signing(world, 500)?;
-    assert!(world.list_statuses().all(|status| status.cluster_version == 3));
     kill(world, nodes.clone(), 60_000);
     world.run_for(100)?;
     world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
@@ -123,108 +122,13 @@ fn upgrade_replicas(world: &mut World, slots: &[Slot]) -> Outcome {
     })
 }
 
-fn install_release_0_3(world: &mut World, slot: Slot) {
-    let build = Build { max_cluster_version: 3, ..Build::default() };
-    world.inject_fault(Fault::InstallBuild { slot, build });
-}
-
-fn create_upgrade_settings() -> Settings {
-    Settings { first_version: 3, signer_count: 2, ..create_settings() }
-}
-
 #[test]
 fn waits_for_the_absent_replica_after_a_rollback_to_before_the_upgrade() {
-    let settings = create_upgrade_settings();
+    let settings = Settings { first_version: 4, signer_count: 2, ..create_settings() };
     assert_caught(Mutant::TrustsAdoptedHead, Property::Consensus, settings, |world| {
         roll_back_upgrade(world)?;
         assert_waits_for(world, list_replicas(world)[0])
     });
-}
-
-#[test]
-fn release_0_3_forms_no_quorum_with_a_replica_that_missed_version_4() {
-    let settings = create_upgrade_settings();
-    assert_caught(Mutant::OmitsReleaseExclusion, Property::Consensus, settings, |world| {
-        keep_signing(world, 500)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        isolate(world, vec![NodeId::Signer(1)], 60_000);
-        upgrade_replicas(world, &[Slot(1), Slot(0)])?;
-        world.inject_fault(Fault::InstallBuild { slot: Slot(2), build: Build::default() });
-        let nodes = list_replicas(world);
-        nodes[..2].iter().for_each(|node| world.set_latency(*node, nodes[2], 40));
-        let count_upgraded =
-            |world: &World| world.list_statuses().filter(|it| it.cluster_version == 4).count();
-        assert!(world.run_until(5000, |world| count_upgraded(world) > 0)?);
-        kill(world, vec![nodes[2]], 60_000);
-        keep_signing(world, 500)?;
-        drop_frames_in_flight(world)?;
-        kill(world, nodes[..2].to_vec(), 60_000);
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
-        world.run_for(2000)?;
-        world.end_faults();
-        kill(world, nodes[..2].to_vec(), 60_000);
-        let nodes = vec![nodes[1]];
-        world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: true });
-        install_release_0_3(world, Slot(1));
-        assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
-        assert_eq!(count_upgraded(world), 0);
-        Ok(())
-    });
-}
-
-/// The cluster version is still 3. See journal/bug-returning-replica.md.
-#[test]
-#[should_panic(expected = "known issue: a replica that returns to 0.3.0 commits a second history")]
-fn known_issue_waits_for_the_absent_replica_after_a_rollback_to_release_0_3() {
-    for report in run_on_seeds(&create_upgrade_settings(), |world| {
-        roll_back_upgrade(world)?;
-        install_release_0_3(world, Slot(1));
-        assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
-        Ok(())
-    }) {
-        let Some(violation) = report.violation else { continue };
-        assert_eq!(violation.property, Property::Consensus, "{violation}");
-        panic!(
-            "known issue: a replica that returns to 0.3.0 commits a second history: {violation}"
-        );
-    }
-}
-
-/// A move replaces the failed store 2 before the upgrade, so H13 never rewrites the head in it.
-#[test]
-#[should_panic(expected = "known issue: 0.3.0 commits a second history beside an abandoned head")]
-fn known_issue_release_0_3_forms_no_quorum_with_a_head_in_a_replaced_store() {
-    for report in run_on_seeds(&create_upgrade_settings(), |world| {
-        keep_signing(world, 500)?;
-        // Signer 1 survives (S7), and sees no later mark.
-        isolate(world, vec![NodeId::Signer(1)], 120_000);
-        world.run_for(200)?;
-        isolate(world, vec![NodeId::Store(2)], 120_000);
-        world.run_for(200)?;
-        world.inject_fault(Fault::TakeSnapshot);
-        world.inject_fault(Fault::MoveStores(3));
-        assert!(world.run_until(30_000, World::is_move_finished)?, "the move did not finish");
-        upgrade_replicas(world, &world.list_slots())?;
-        keep_signing(world, 500)?;
-        assert!(world.list_statuses().all(|status| status.cluster_version == 4));
-        drop_frames_in_flight(world)?;
-        let nodes = list_replicas(world);
-        kill(world, nodes.clone(), 60_000);
-        world.run_for(100)?;
-        world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
-        world.end_faults();
-        kill(world, nodes.clone(), 60_000);
-        world.configure_stores(0);
-        let nodes = nodes[1..].to_vec();
-        world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: true });
-        install_release_0_3(world, Slot(1));
-        assert!(!try_sign_within(world, 10_000)?, "an unconfirmed majority signed");
-        Ok(())
-    }) {
-        let Some(violation) = report.violation else { continue };
-        assert_eq!(violation.property, Property::Consensus, "{violation}");
-        panic!("known issue: 0.3.0 commits a second history beside an abandoned head: {violation}");
-    }
 }
 
 #[test]

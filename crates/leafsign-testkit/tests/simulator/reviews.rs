@@ -2,7 +2,6 @@
 //! journal/heads-review.md describes each case.
 
 use leafsign_ledger::reservations::ObjectName;
-use leafsign_ledger::state::HEADS_VERSION;
 use leafsign_protocol::operator::{OperatorError, OperatorRequest};
 use leafsign_testkit::simulator::{
     Build, Cut, Fault, MAIN_KEY, NodeId, Settings, World, run_scenario,
@@ -99,21 +98,6 @@ fn refuses_to_refill_intact_stores_for_old_disks_with_other_head_stores() {
         }
         roll_back_all_but_second_signer(world);
         assert_refill_is_refused(world)
-    });
-}
-
-#[test]
-fn keeps_signing_at_the_switch_to_heads_although_head_stores_differ() {
-    assert_passes(&Settings { first_version: HEADS_VERSION - 1, ..create_settings() }, |world| {
-        for max_cluster_version in [HEADS_VERSION - 1, HEADS_VERSION] {
-            for slot in world.list_slots() {
-                let head_store_offset = slot.0.into();
-                let build = Build { max_cluster_version, head_store_offset, ..Build::default() };
-                world.inject_fault(Fault::InstallBuild { slot, build });
-                keep_signing(world, 3000)?;
-            }
-        }
-        Ok(())
     });
 }
 

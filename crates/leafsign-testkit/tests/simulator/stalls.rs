@@ -76,7 +76,7 @@ fn delete_head(world: &mut World, replica: NodeId) {
 /// The followers hold the joint membership, which needs one of the two lost heads.
 #[test]
 fn reports_a_seal_if_only_a_replica_without_a_head_has_the_new_membership() {
-    for (first_version, delay_ms) in (60..220).step_by(20).flat_map(|it| [(3, it), (4, it)]) {
+    for (first_version, delay_ms) in (60..220).step_by(20).flat_map(|it| [(4, it), (5, it)]) {
         let report = run_scenario(0, Settings { first_version, ..create_settings() }, |world| {
             let nodes = rank_replicas(world);
             delete_head(world, nodes[2]);
@@ -164,32 +164,6 @@ fn waits_for_the_operator_if_the_followers_restart_and_the_leader_s_mark_is_lost
     });
 }
 
-/// Before the switch to heads, no replica is ready without a majority of the records.
-#[test]
-fn refills_the_records_of_version_2_once_a_restored_replica_has_caught_up() {
-    assert_counted("refills", &Settings { first_version: 2, ..create_settings() }, |world| {
-        (0..2).for_each(|index| world.delete_object(NodeId::Store(index), ObjectName::Record));
-        world.inject_fault(Fault::RestoreBackup { slots: vec![rank_slots(world)[2]], backup: 0 });
-        world.run_for(3000)
-    });
-}
-
-/// Release 0.3.0 cannot decode the votes of the upgraded replicas (H13).
-#[test]
-fn restarts_the_replicas_that_a_snapshot_has_returned_to_release_0_3() {
-    let settings = Settings { first_version: 3, ..create_settings() };
-    assert_counted("restarted_old_builds", &settings, |world| {
-        world.inject_fault(Fault::TakeSnapshot);
-        for slot in world.list_slots() {
-            world.inject_fault(Fault::InstallBuild { slot, build: Default::default() });
-            keep_signing(world, 1500)?;
-        }
-        let nodes = rank_replicas(world)[..2].to_vec();
-        world.inject_fault(Fault::RevertMemory { nodes, snapshot: 0, lag_duration_ms: 0 });
-        world.run_for(1000)
-    });
-}
-
 /// The followers' first votes are lost, so the election needs a second campaign.
 #[test]
 fn pause_during_a_head_write_does_not_delay_the_next_campaign() {
@@ -243,28 +217,5 @@ fn elects_a_replica_whose_applier_waits_for_a_lagging_peer_s_record() {
         world.run_for(20_000)?;
         assert!(world.are_all_replicas_ready(), "the election waits for the repair");
         assert_signed(world)
-    });
-}
-
-/// Before the switch to heads, deletes head 2, and fails store 0 before the new head is promoted.
-fn block_upgrade_by_two_stores(world: &mut World) -> Outcome {
-    keep_signing(world, 500)?;
-    world.delete_object(NodeId::Store(2), ObjectName::Head(2));
-    let until_ms = world.now_ms + 12_000;
-    let degradation =
-        StoreDegradation { lost_reply_percent: 100, until_ms, ..StoreDegradation::default() };
-    world.inject_fault(Fault::DegradeStores { store_indexes: vec![0], degradation });
-    let advice = wait_for_seal(world)?;
-    assert!(advice.contains("Repair any failed store"), "{advice}");
-    Ok(())
-}
-
-#[test]
-fn blocked_upgrade_resumes_without_an_operator_when_the_failed_store_returns() {
-    assert_passes(&Settings { first_version: 2, ..create_settings() }, |world| {
-        block_upgrade_by_two_stores(world)?;
-        assert!(try_sign_within(world, 30_000)?);
-        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
-        Ok(())
     });
 }

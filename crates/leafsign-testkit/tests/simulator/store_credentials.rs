@@ -6,7 +6,7 @@ use leafsign_protocol::Appended;
 use leafsign_protocol::operator::{
     OldStores, OperatorError, OperatorRequest, RecoveryPlan, RestoreRequest, StoresAssertion,
 };
-use leafsign_testkit::simulator::{Build, Fault, NodeId, Settings, World, run_scenario};
+use leafsign_testkit::simulator::{Build, Fault, NodeId, World, run_scenario};
 
 use crate::forced_moves::move_stores;
 use crate::script::*;
@@ -153,26 +153,6 @@ fn restore_needs_the_current_url_of_a_store_that_only_a_record_names() {
         );
         assert_retired_by_restore(world, supply_urls(0..5))?;
         assert!(world.is_record_retired(4));
-        Ok(())
-    });
-}
-
-#[test]
-fn refill_needs_the_urls_that_changed_before_cluster_version_4() {
-    assert_passes(&Settings { first_version: 3, ..create_settings() }, |world| {
-        world.revoke_store_credentials(Build::default().credentials_query);
-        world.configure_stores(2);
-        install_second_credentials(world)?;
-        let create_request = |old_stores| OperatorRequest::RefillStores {
-            are_stores_lost: true,
-            old_stores: Appended(old_stores),
-        };
-        assert_refused(
-            world.call_coordinator(create_request(OldStores::default()))?.1,
-            "--old-store URL",
-        );
-        world.call_coordinator(create_request(supply_urls(0..3)))?.1.expect("the disks are intact");
-        assert!(world.run_until(15_000, are_first_stores_retired)?, "a store is not retired");
         Ok(())
     });
 }

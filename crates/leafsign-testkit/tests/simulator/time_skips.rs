@@ -91,8 +91,8 @@ fn accepts_a_stop_time_after_two_interrupted_restores() {
 }
 
 #[test]
-fn seals_on_an_answer_after_the_stop_time_with_a_backup_of_version_3() {
-    let settings = Settings { signer_count: 2, first_version: 3, ..create_settings() };
+fn seals_on_an_answer_after_the_stop_time_with_a_backup_of_version_4() {
+    let settings = Settings { signer_count: 2, first_version: 4, ..create_settings() };
     for is_upgraded in [false, true] {
         let mut is_sealed = false;
         let report = run_scenario(0, settings.clone(), |world| {

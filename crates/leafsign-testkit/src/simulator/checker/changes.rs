@@ -3,13 +3,12 @@
 //! Each call that updates a team sets another leaf quota. So the log shows which call an entry comes
 //! from, without the operation IDs that are under test.
 
-use leafsign_ledger::state::{AdminEvent, EXTENSION_4_VERSION, TeamChange};
+use leafsign_ledger::state::{AdminEvent, TeamChange};
 use leafsign_protocol::admin::{AdminReply, AdminRequest, TeamStatus};
 use leafsign_protocol::{Epoch, ErrorCode, Mark};
 
 use super::Checker;
 use crate::simulator::call::{Answer, Call, Request};
-use crate::simulator::history::Outline;
 use crate::simulator::report::{Property, Violation, ensure};
 
 #[derive(Default)]
@@ -17,8 +16,6 @@ pub(super) struct Update {
     team: String,
     /// The latest restore at the first attempt. A later one can lose the call's outcome.
     last_restore: Option<Epoch>,
-    /// At the first attempt. Earlier versions than 4 cannot record a refusal.
-    cluster_version: u32,
     /// The committed entries that apply it, each in another history.
     marks: Vec<Mark>,
     /// The time and the entry of each reply that confirms it.
@@ -33,9 +30,8 @@ impl Checker {
     pub(super) fn record_update(&mut self, call: &Call) {
         let Some((team, quota)) = parse_update(call) else { return };
         let mark = self.last_commit.expect("clients start after the bootstrap");
-        let Outline { last_restore, cluster_version, .. } = *self.history.get_outline(mark);
-        let update =
-            Update { team: team.into(), last_restore, cluster_version, ..Update::default() };
+        let last_restore = self.history.get_outline(mark).last_restore;
+        let update = Update { team: team.into(), last_restore, ..Update::default() };
         self.updates.entry(quota).or_insert(update);
     }
 
@@ -52,10 +48,11 @@ impl Checker {
         ensure(self.find_update(quota, mark).is_none(), Property::Linearizability, || {
             format!("the update to quota {quota} was applied again at {}", mark.position)
         })?;
-        let Outline { last_restore, cluster_version, .. } = *self.history.get_outline(mark);
-        let is_late = self.get_update(quota).answered_at.is_some_and(|answered_at| {
-            Some(answered_at.epoch()) < last_restore && cluster_version >= EXTENSION_4_VERSION
-        });
+        let last_restore = self.history.get_outline(mark).last_restore;
+        let is_late = self
+            .get_update(quota)
+            .answered_at
+            .is_some_and(|answered_at| Some(answered_at.epoch()) < last_restore);
         ensure(!is_late, Property::Linearizability, || {
             format!("the answered update to quota {quota} was applied after a restore")
         })?;
@@ -94,9 +91,7 @@ impl Checker {
                     // A restore has dropped any entry that applied it, so the refusal is true.
                     return Ok(());
                 }
-                if update.cluster_version >= EXTENSION_4_VERSION {
-                    update.refusals.push(mark);
-                }
+                update.refusals.push(mark);
                 self.check_refusal(quota)
             }
             _ => Ok(()),

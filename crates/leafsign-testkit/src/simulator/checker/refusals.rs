@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_ledger::state::{AdminEvent, Decision, EXTENSION_4_VERSION, KeyIndex, Verdict};
+use leafsign_ledger::state::{AdminEvent, Decision, KeyIndex, Verdict};
 use leafsign_protocol::{ErrorCode, Mark};
 
 use super::{Checker, KeyRecord};
@@ -36,21 +36,14 @@ impl Checker {
 
     fn has_freeze_with_cause(&self, last: Mark, index: KeyIndex, key: &KeyRecord) -> bool {
         let mut decisions = self.history.list_decisions_backward(last);
-        let last_change = decisions.find_map(|(entry, decision)| match decision {
+        let last_change = decisions.find_map(|(_, decision)| match decision {
             // `check_seal` has found its cause.
             Decision::Seal { suspect_keys, .. } => suspect_keys.contains(&index).then_some(true),
             Decision::Change(change)
                 if let AdminEvent::SetKeyFrozen { key_index, is_frozen } = change.event
                     && key_index == index =>
             {
-                // A restore of older data cannot tell whether a key that it loses has this seed.
-                let may_share_seed = entry.parent.is_some_and(|parent| {
-                    let kept = self.history.get_outline(parent);
-                    kept.cluster_version < EXTENSION_4_VERSION
-                        && kept.last_restore != entry.outline.last_restore
-                        && kept.public_keys.len() < self.keys.len()
-                });
-                Some(is_frozen && (self.frozen_key_names.contains(&key.name) || may_share_seed))
+                Some(is_frozen && self.frozen_key_names.contains(&key.name))
             }
             _ => None,
         });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leafsign_ledger::STORE_TIMEOUT;
 use leafsign_ledger::consensus::is_majority;
 use leafsign_ledger::reservations::{
-    CeilingId, Content, Head, HeadRedirect, Lineage, ObjectName, Record, RecordedMark,
+    CeilingId, Content, Head, HeadRedirect, Lineage, ObjectName, Record,
 };
 use leafsign_protocol::{Epoch, Mark, ReplicaId, Slot, Term};
 
@@ -81,10 +81,6 @@ impl StoreContents {
         self.marks.iter().map(|marks| marks.last().copied())
     }
 
-    pub fn is_release_0_3_excluded(&self) -> bool {
-        self.heads.values().any(|head| head.excludes_release_0_3)
-    }
-
     pub fn has_held_most_heads(&self, store_index: usize) -> bool {
         self.majority_store_indexes.contains(&store_index)
     }
@@ -108,11 +104,6 @@ impl StoreContents {
         {
             self.proxied_heads.insert(head.id.slot, now_ms);
         }
-    }
-
-    /// Returns whether the requests of `slot` to a store that holds a head of it may fail at `now_ms`.
-    pub fn has_failing_head_store(&self, now_ms: u64, slot: Slot) -> bool {
-        self.heads.keys().any(|key| key.1 == slot && self.failure_ends_ms.get(key) > Some(&now_ms))
     }
 
     pub fn has_proxied_head(&self) -> bool {
@@ -291,14 +282,8 @@ impl Checker {
             earlier.keys.iter().all(|key| record.find_ceiling(key.id) >= Some(key.ceiling));
         let is_refilled =
             earlier.generation < record.generation || earlier.successor_urls.is_some();
-        // Until the switch to heads, the mark in the record stops a copy of the cluster.
-        let continues_mark = earlier.mark.is_none_or(|RecordedMark { mark: earlier, .. }| {
-            record.mark.is_some_and(|RecordedMark { mark, .. }| {
-                earlier.epoch() < mark.epoch() || self.history.is_ancestor(earlier, mark)
-            })
-        });
         ensure(
-            earlier.owner <= record.owner && ((keeps_ceilings && continues_mark) || is_refilled),
+            earlier.owner <= record.owner && (keeps_ceilings || is_refilled),
             Property::Reservation,
             || format!("store {store_index} went from {earlier:?} to {record:?}"),
         )
