@@ -25,6 +25,7 @@ mod profile;
 mod refusal;
 pub mod request_id;
 mod secret;
+mod sectors;
 pub mod signer;
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ pub use ids::*;
 pub use profile::DeviceProfile;
 pub use refusal::{ErrorCode, MIN_SECRET_DIGIT_COUNT, Refusal, redact_secrets};
 pub use secret::derive_secret;
+pub use sectors::{MAX_GENERATION, Sectors};
 
 /// The index of a leaf within its tree (`q` in RFC 8554).
 pub type TreeLeafIndex = u32;

@@ -104,6 +104,24 @@ pub enum Mutant {
     CommitsByIndex,
     /// A joint membership needs only a majority of its new voters.
     IgnoresOldVoterSet,
+    /// A ceiling rises past the end of its generation's sector.
+    RaisesPastSector,
+    /// A new generation skips only to the known ceilings, not to its sector.
+    RecoversWithoutSkip,
+    /// A restore on the stores of a later generation skips only to their ceilings.
+    RestoreOmitsSectorStart,
+    /// A restore trusts stores of an earlier generation than its data.
+    RestoresOnEarlierGeneration,
+    /// A generation starts although the data, a node or a store shows that its number is used.
+    RepeatsGeneration,
+    /// The sectors of an existing key count as accepted before the records hold them.
+    AcceptsSectorsBeforeWrite,
+    /// A restore ignores the sectors that the records hold.
+    RestoreChoosesSectorsAgain,
+    /// A restore trusts records whose ceilings are below those in its data.
+    IgnoresLowCeilings,
+    /// A restore trusts records that hold a lost mark.
+    IgnoresRecordedSeal,
 }
 
 thread_local! {

@@ -150,6 +150,8 @@ pub struct RestoreRequest {
     /// Must name every replica that takes no part. The entries that only those hold are lost.
     pub abandoned_replicas: Appended<Vec<String>>,
     pub old_stores: Box<Appended<OldStores>>,
+    /// With [`StoresAssertion::Lost`], the generation to start. The operator asserts that it is new.
+    pub generation: Appended<u8>,
 }
 
 /// What the operator says of the stores that a cold start must retire.
