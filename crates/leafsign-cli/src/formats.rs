@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bytes::Bytes;
 use leafsign_client::{Message, MessageFile};
+use leafsign_formats::{FormatError, decode_public_key, decode_signature};
 use leafsign_lms::{HssPublicKey, encode_hss_prefix};
-use leafsign_protocol::formats::{FormatError, decode_public_key, decode_signature};
 use sha2::digest::DynDigest;
 use sha2::{Sha256, Sha384};
 
@@ -145,17 +145,4 @@ pub fn convert_signature_to_hss(
         true if has_one_level => Ok([encode_hss_prefix(None), signature].concat()),
         true => Err(FormatError::MultipleLevels),
     }
-}
-
-/// Formats `bytes` as a C array named after `key`.
-pub fn format_c_array(key: &str, bytes: &[u8]) -> String {
-    let name = key.replace(|character: char| !character.is_ascii_alphanumeric(), "_");
-    let format_line = |line: &[u8]| {
-        format!("   {}\n", line.iter().map(|byte| format!(" 0x{byte:02x},")).collect::<String>())
-    };
-    let lines: String = bytes.chunks(12).map(format_line).collect();
-    format!(
-        "static const unsigned char leafsign_{name}_public_key[{}] = {{\n{lines}}};\n",
-        bytes.len()
-    )
 }

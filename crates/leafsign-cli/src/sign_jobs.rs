@@ -11,8 +11,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use leafsign_client::{BatchRequest, Client, Error, FileVersion, Message, MessageFile, Signature};
+use leafsign_formats::convert_signature_to_lms;
 use leafsign_lms::{HssPublicKey, HssSignature};
-use leafsign_protocol::formats::convert_signature_to_lms;
 use leafsign_protocol::{Attributes, ErrorCode, KeyLeafIndex};
 use tokio::task::spawn_blocking;
 

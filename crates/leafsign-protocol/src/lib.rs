@@ -11,7 +11,6 @@ mod attributes;
 pub mod audit;
 mod certificates;
 mod expected_key;
-pub mod formats;
 pub mod http;
 mod ids;
 pub mod limits;

@@ -8,14 +8,13 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use indicatif::{HumanCount, ProgressBar};
 use leafsign_client::Client;
+use leafsign_formats::{FormatError, PublicKeyFormat, encode_public_key, format_c_array};
 use leafsign_lms::{HashFamily, KeyParams};
 use leafsign_protocol::DeviceProfile;
 use leafsign_protocol::admin::{KeyState, KeyStatus, KeyUpdate};
-use leafsign_protocol::formats::{FormatError, PublicKeyFormat, encode_public_key};
 use leafsign_protocol::http::CreateKeyBody;
 use serde_json::json;
 
-use crate::formats::format_c_array;
 use crate::output::{
     format_table, format_table_with_header, is_standard_output, print_bytes, print_result,
     reserve_standard_output, write_file,
@@ -203,7 +202,7 @@ impl OutputFormat {
         };
         let bytes = encode_public_key(public_key, format)?;
         Ok(if matches!(self, Self::C | Self::CLms) {
-            format_c_array(key, &bytes).into()
+            format_c_array(&format!("leafsign_{key}_public_key"), &bytes).into()
         } else {
             bytes
         })

@@ -9,8 +9,8 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use leafsign_client::Client;
+use leafsign_formats::{PublicKeyFormat, encode_public_key};
 use leafsign_lms::HssPublicKey;
-use leafsign_protocol::formats::{PublicKeyFormat, encode_public_key};
 use leafsign_protocol::limits::{ATTEMPT_TIMEOUT, MAX_ANNOTATION_VALUE_LEN};
 use leafsign_protocol::request_id::check_id_text;
 use leafsign_protocol::{Attributes, DeviceProfile, ErrorCode};
@@ -128,12 +128,15 @@ fn create_job(input: &Path, args: &Args) -> anyhow::Result<FileJob> {
             return Err(UsageError(message).into());
         }
     };
-    let annotations = create_annotations(len.map(|_| input), args)?;
+    let annotations = create_annotations(len.map(|_| input), &args.annotations)?;
     Ok(FileJob { input: input.into(), output, len, version, annotations })
 }
 
 /// `file` is `None` for a stream.
-fn create_annotations(file: Option<&Path>, args: &Args) -> Result<Attributes, UsageError> {
+pub fn create_annotations(
+    file: Option<&Path>,
+    pairs: &[(String, String)],
+) -> Result<Attributes, UsageError> {
     let file_name = file.and_then(Path::file_name).map(|name| name.to_string_lossy().into_owned());
     let commit = COMMIT_VARIABLES.iter().find_map(|name| std::env::var(name).ok());
     let defaults =
@@ -142,7 +145,7 @@ fn create_annotations(file: Option<&Path>, args: &Args) -> Result<Attributes, Us
             value.truncate(value.floor_char_boundary(MAX_ANNOTATION_VALUE_LEN));
             Some((name.to_owned(), value))
         });
-    let merged: Attributes = defaults.chain(args.annotations.iter().cloned()).collect();
+    let merged: Attributes = defaults.chain(pairs.iter().cloned()).collect();
     let annotations: Attributes = merged.iter().filter(|(_, value)| !value.is_empty()).collect();
     annotations.check_annotations().map_err(|refusal| {
         UsageError(format!("--annotation, with the default `file` and `commit`: {refusal}"))

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use leafsign_protocol::formats::{FormatError, convert_signature_to_lms};
+use leafsign_formats::{FormatError, convert_signature_to_lms};
 use leafsign_protocol::http::{
     INCLUDE_PUBLIC_KEY_HEADER, Problem, SignBatchBody, SignBatchItem, SignBatchReply,
     SignBatchResult, SignatureBody,

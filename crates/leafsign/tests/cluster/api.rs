@@ -2,8 +2,8 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use leafsign_formats::decode_public_key;
 use leafsign_lms::{verify_hss, verify_lms};
-use leafsign_protocol::formats::decode_public_key;
 use leafsign_testkit::cluster::wait_until;
 use reqwest::Method;
 use serde_json::{Value, json};

@@ -1,14 +1,20 @@
 //! Encodings of public keys and signatures (RFC 8554, RFC 9708).
 
+#![forbid(unsafe_code)]
+
+mod c_array;
+mod key_info;
 mod text;
 
 use leafsign_lms::{HssPublicKey, LmsPublicKey, VerifyError, encode_hss_public_key};
 use serde::Deserialize;
-use text::{Content, decode_if_text};
 use utoipa::ToSchema;
 
-/// DER of the `AlgorithmIdentifier` `id-alg-hss-lms-hashsig`, whose parameters are absent.
-const ALGORITHM_IDENTIFIER: &[u8] = b"\x30\x0d\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x09\x10\x03\x11";
+pub use crate::c_array::format_c_array;
+pub use crate::key_info::{HSS_ALGORITHM, create_key_info, unwrap_key_info};
+use crate::key_info::{decode_key_info, encode_key_info};
+use crate::text::{Content, decode_if_text};
+
 const SEQUENCE_TAG: u8 = 0x30;
 const BIT_STRING_TAG: u8 = 0x03;
 const OCTET_STRING_TAG: u8 = 0x04;
@@ -16,8 +22,6 @@ const PEM_LABEL: &str = "PUBLIC KEY";
 const PUBLIC_KEY: Content =
     Content { pem_label_suffix: PEM_LABEL, json_members: &["public_key", "public_key_base64"] };
 const SIGNATURE: Content = Content { pem_label_suffix: "SIGNATURE", json_members: &["signature"] };
-/// Lengths of an HSS public key with 24-byte and with 32-byte hashes.
-const HSS_KEY_LENS: [usize; 2] = [52, 60];
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -46,8 +50,10 @@ pub enum FormatError {
     DerSignature,
     #[error("the file is empty")]
     Empty,
-    #[error("the file is text, but not PEM, Base64, hexadecimal or JSON")]
+    #[error("the file is text, but not PEM, Base64, hexadecimal, JSON or a C array")]
     Text,
+    #[error("invalid C array: {0}")]
+    CArray(String),
     #[error("the JSON document has no string `{member}`")]
     Json { member: &'static str },
     #[error("the JSON document has {result_count} `results`; extract one of them")]
@@ -99,6 +105,15 @@ pub fn convert_signature_to_lms(signature: &[u8]) -> Result<&[u8], FormatError> 
     signature.strip_prefix(&[0; 4]).ok_or(FormatError::MultipleLevels)
 }
 
+/// Returns the bytes of another algorithm's signature, which may be in the same text encodings.
+pub fn decode_bytes(bytes: &[u8]) -> Result<Vec<u8>, FormatError> {
+    // Unlike an LMS signature, it need not contain a zero byte, so text is only a guess.
+    match str::from_utf8(bytes).is_ok() || bytes.starts_with(&[0xff, 0xfe]) {
+        true => decode_if_text(bytes, &SIGNATURE),
+        false => Ok(bytes.into()),
+    }
+}
+
 /// Returns the bytes of an HSS or bare LMS signature that is binary, or in Base64, hexadecimal, PEM,
 /// a C array or the API's JSON. Does not parse the signature.
 pub fn decode_signature(bytes: &[u8]) -> Result<Vec<u8>, FormatError> {
@@ -110,30 +125,6 @@ pub fn decode_signature(bytes: &[u8]) -> Result<Vec<u8>, FormatError> {
         }
         _ => Ok(signature),
     }
-}
-
-/// DER is canonical, so a value is valid exactly if it is the encoding of its own last bytes.
-fn decode_key_info(der: &[u8]) -> Result<Vec<u8>, FormatError> {
-    let mut candidates =
-        HSS_KEY_LENS.iter().filter_map(|&len| Some(&der[der.len().checked_sub(len)?..]));
-    let is_match = |key: &&[u8]| {
-        der == encode_key_info(key)
-            || der == encode_key_info(&encode_value(OCTET_STRING_TAG, &[key]))
-    };
-    candidates.find(is_match).map(Vec::from).ok_or(FormatError::Der)
-}
-
-fn encode_key_info(bits: &[u8]) -> Vec<u8> {
-    encode_value(
-        SEQUENCE_TAG,
-        &[ALGORITHM_IDENTIFIER, &encode_value(BIT_STRING_TAG, &[&[0], bits])],
-    )
-}
-
-/// Every value here is shorter than 128 bytes, so its length takes one byte.
-fn encode_value(tag: u8, parts: &[&[u8]]) -> Vec<u8> {
-    let content = parts.concat();
-    [&[tag, content.len() as u8], content.as_slice()].concat()
 }
 
 #[cfg(test)]
@@ -191,6 +182,15 @@ mod tests {
     }
 
     #[test]
+    fn reads_pem_in_a_c_string() {
+        let public_key = create_public_key("000000020000000700000004", 60);
+        let pem = encode_public_key(&public_key, PublicKeyFormat::Pem).unwrap();
+        let lines = str::from_utf8(&pem).unwrap().lines().map(|line| format!("\"{line}\\r\\n\"\n"));
+        let source = format!("const char key[] =\n{};", lines.collect::<String>());
+        assert_eq!(decode_public_key(source.as_bytes()), Ok(public_key));
+    }
+
+    #[test]
     fn reads_pem_with_blank_lines() {
         let public_key = create_public_key("000000020000000700000004", 60);
         let pem = encode_public_key(&public_key, PublicKeyFormat::Pem).unwrap();
@@ -217,7 +217,9 @@ mod tests {
             hex::encode(bytes),
             format!("0x{}\n", hex::encode_upper(bytes)),
             join_bytes(|byte| format!("{byte:02x}"), ":"),
-            format!("char a[9] = {{\n{},\n}};", join_bytes(|byte| format!("{byte:#04x}"), ", ")),
+            format!("char a[] = {{\n{},\n}};", join_bytes(|byte| format!("{byte:#04x}"), ", ")),
+            format!("char a[] = {{ /* first */ {} }};", join_bytes(u8::to_string, ", // next\n")),
+            join_bytes(|byte| format!("{byte:#x}"), ", "),
             pem::encode(&pem::Pem::new(pem_label, bytes)),
         ];
         let utf16 =

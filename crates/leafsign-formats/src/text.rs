@@ -4,17 +4,18 @@ use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_PAD_INDIFFERENT, URL_SAFE_PAD_INDIFFERENT};
 use serde_json::Value;
 
-use super::FormatError;
+use crate::FormatError;
+use crate::c_array::decode_c_array;
 
 /// What a text must contain.
-pub(super) struct Content {
+pub(crate) struct Content {
     pub pem_label_suffix: &'static str,
     /// The members of the API's and the CLI's JSON documents that hold the value.
     pub json_members: &'static [&'static str],
 }
 
 /// Returns the bytes that `bytes` encodes as text, or `bytes` itself if it is binary.
-pub(super) fn decode_if_text(bytes: &[u8], content: &Content) -> Result<Vec<u8>, FormatError> {
+pub(crate) fn decode_if_text(bytes: &[u8], content: &Content) -> Result<Vec<u8>, FormatError> {
     match convert_to_text(bytes) {
         Some(text) => decode_text(text.trim(), content),
         None => Ok(bytes.into()),
@@ -46,20 +47,25 @@ fn decode_text(text: &str, content: &Content) -> Result<Vec<u8>, FormatError> {
         return decode_text(find_json_value(&document, content)?.trim(), content);
     }
     if text.contains("-----BEGIN") {
-        return decode_pem(text, content.pem_label_suffix);
+        // A C string can contain a PEM block.
+        return decode_pem(text, content.pem_label_suffix).or_else(|error| {
+            decode_if_text(&decode_c_array(text).and_then(Result::ok).ok_or(error)?, content)
+        });
     }
     let compact_text: String = text.split_whitespace().collect();
     decode_hex(&compact_text)
         .or_else(|| STANDARD_PAD_INDIFFERENT.decode(&compact_text).ok())
         .or_else(|| URL_SAFE_PAD_INDIFFERENT.decode(&compact_text).ok())
-        .ok_or(FormatError::Text)
+        .map_or_else(|| decode_c_array(text).unwrap_or(Err(FormatError::Text)), Ok)
 }
 
-/// Reads plain digits, digits with colons, and the elements of a C array.
+/// Reads plain digits, and pairs of digits between colons or commas.
 fn decode_hex(text: &str) -> Option<Vec<u8>> {
-    let elements = text.split_once('{').and_then(|(_, rest)| rest.split_once('}'));
-    let text = elements.map_or(text, |(elements, _)| elements).to_ascii_lowercase();
-    hex::decode(text.replace("0x", "").replace([':', ','], "")).ok()
+    let text = text.to_ascii_lowercase().replace("0x", "");
+    let groups = Vec::from_iter(text.split_terminator([':', ',']));
+    // Other lengths are the elements of a C array, which may be decimal.
+    let has_only_pairs = groups.len() == 1 || groups.iter().all(|group| group.len() == 2);
+    hex::decode(groups.concat()).ok().filter(|_| has_only_pairs)
 }
 
 fn find_json_value<'a>(document: &'a Value, content: &Content) -> Result<&'a str, FormatError> {
