@@ -16,6 +16,7 @@ macro_rules! eprintln {
 
 mod audit_log;
 mod audit_search;
+mod caliptra;
 mod commands;
 pub mod connection;
 pub mod exit;

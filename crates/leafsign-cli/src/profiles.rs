@@ -47,12 +47,12 @@ pub fn can_have_sign_defaults(public_key: &HssPublicKey<'_>) -> bool {
 
 /// Returns the commands that produce the device's public key and signatures.
 pub fn format_next_steps(profile: DeviceProfile, key: &str) -> String {
-    let input = match profile {
-        DeviceProfile::Wolfboot => "IMAGE_DIGEST",
-        DeviceProfile::Caliptra => "MANIFEST_HEADER",
-        DeviceProfile::Mbedtls => "FILE",
+    let sign_command = match profile {
+        DeviceProfile::Wolfboot => format!("sign --key {key} IMAGE_DIGEST"),
+        DeviceProfile::Caliptra => format!(
+            "caliptra sign --key {key} --role ROLE --ecdsa-signature FILE --output SIGNED BUNDLE"
+        ),
+        DeviceProfile::Mbedtls => format!("sign --key {key} FILE"),
     };
-    format!(
-        "Next:\n  leafsign key public {key} --output {key}.pub\n  leafsign sign --key {key} {input}"
-    )
+    format!("Next:\n  leafsign key public {key} --output {key}.pub\n  leafsign {sign_command}")
 }

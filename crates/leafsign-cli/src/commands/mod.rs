@@ -1,6 +1,7 @@
 //! One module per command group, each with its arguments and `run`.
 
 mod audit;
+mod caliptra;
 mod key;
 mod login;
 mod sign;
@@ -20,6 +21,9 @@ pub enum ClientCommand {
     Sign(sign::Args),
     /// Verify a signature offline
     Verify(verify::Args),
+    /// Sign and verify Caliptra's firmware bundles
+    #[command(subcommand)]
+    Caliptra(caliptra::Action),
     /// Create, inspect and freeze keys
     #[command(subcommand)]
     Key(key::Action),
@@ -44,6 +48,7 @@ impl ClientCommand {
         match self {
             Self::Sign(args) => sign::run(args, options),
             Self::Verify(args) => verify::run(args, options),
+            Self::Caliptra(action) => caliptra::run(action, options),
             Self::Key(action) => {
                 run_with_client(options, async |client| key::run(&client, action, options).await)
             }
