@@ -10,27 +10,27 @@
 //! - [`head_transfer`]: A head that moves between stores is in at most one, and never goes back.
 //! - [`records`]: Restores, refills and interrupted moves of the stores keep histories on different
 //!   leaves.
-//! - [`retirement`]: Every store that a history has left is retired, if a log or a record named it.
+//! - [`generations`]: A recovery without the stores reuses no leaf, whatever the old cluster does.
 //! - [`liveness`]: After a crash of every process, an intact majority resumes without a restore.
-//! - [`switch`]: No copy from before the upgrade to heads signs after it.
 //! - [`leases`]: The promises hold for any decision of the leader, and for cloned signers.
-//! - [`restore`]: Every answer to `recover`, and the skip by time.
+//! - [`cold_start`]: Every answer to `recover` that trusts the stores.
+//! - [`kept_history`]: Which entries of its log a restore keeps.
 //! - [`skip_cost`]: A restore skips a bounded number of leaves.
 
+pub mod cold_start;
+pub mod generations;
 pub mod head_transfer;
 pub mod head_writes;
 pub mod heads;
 pub mod incarnations;
+pub mod kept_history;
 pub mod leases;
 pub mod liveness;
 pub mod log;
 mod protocol;
 pub mod records;
-pub mod restore;
-pub mod retirement;
 mod search;
 pub mod skip_cost;
-pub mod switch;
 
 pub use self::protocol::{Model, Protocol};
 pub use self::search::Report;

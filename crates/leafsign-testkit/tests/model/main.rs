@@ -2,17 +2,17 @@
 //!
 //! `-- --ignored` runs the larger bounds, and `-- --nocapture` prints state counts and traces.
 
+mod cold_start;
+mod generations;
 mod head_transfer;
 mod head_writes;
 mod heads;
 mod incarnations;
+mod kept_history;
 mod leases;
 mod liveness;
 mod records;
-mod restore;
-mod retirement;
 mod skip_cost;
-mod switch;
 
 use std::collections::BTreeMap;
 
