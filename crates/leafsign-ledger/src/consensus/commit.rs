@@ -4,7 +4,7 @@
 //! A follower can then be ahead of the leader, which is why every read goes through the log.
 //! See journal/follower-commit.md.
 
-use leafsign_protocol::{Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, is_mutant};
+use leafsign_protocol::{Ballot, LogPosition, Mark, Priority, ReplicaId, is_mutant};
 
 use super::acknowledgements::Acknowledgement;
 use super::{Confirmation, Message, Raft};
@@ -27,14 +27,14 @@ impl Raft {
 
     /// Tells the peers of the head's new `mark`, which is of `ballot`.
     pub(super) fn announce_mark(&mut self, ballot: Ballot, mark: Option<Mark>) {
-        let confirmation = Appended(self.get_confirmation());
+        let confirmation = self.get_confirmation();
         let message = Message::Acknowledge { ballot, durable: mark, confirmation };
         if self.config.follower_commit || self.is_leader() {
             self.broadcast(Priority::Control, &message);
         } else if ballot.leader.slot != self.id.slot {
             self.send_control(ballot.leader.slot, message);
         }
-        self.count_acknowledgement(self.id, ballot, mark, confirmation.0);
+        self.count_acknowledgement(self.id, ballot, mark, confirmation);
     }
 
     /// Keeps the leader's window open if no write of the head will acknowledge the log's end.
@@ -53,7 +53,7 @@ impl Raft {
             self.replacement.last().map(|entry| entry.mark).or(self.get_durable_mark(u64::MAX));
         let is_current =
             |mark: Option<Mark>| mark.is_some_and(|mark| mark.position.ballot() == ballot);
-        let confirmation = Appended(self.get_confirmation());
+        let confirmation = self.get_confirmation();
         let message = match self.head.filter(|_| self.permissions.can_write_head) {
             Some(head) if is_current(head.mark) && self.is_intact() => {
                 Message::Acknowledge { ballot, durable: head.mark, confirmation }

@@ -8,7 +8,7 @@ use crate::reservations::Head;
 /// Whether a vote or an acknowledgement can come from a head that was rolled back.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Confirmation {
-    /// From an earlier release, which does not name its store either.
+    /// Its incarnation is unknown, so it counts only together with every other voter.
     #[default]
     Unreported,
     Confirmed,
@@ -39,12 +39,10 @@ impl Confirmation {
     }
 }
 
-/// Returns whether `counted` are a quorum of `voter_count` voters. Without `requires_confirmation`,
-/// any majority of their own processes suffices.
+/// Returns whether `counted` are a quorum of `voter_count` voters.
 pub(super) fn is_confirmed_quorum(
     counted: impl Iterator<Item = Confirmation> + Clone,
     voter_count: usize,
-    requires_confirmation: bool,
 ) -> bool {
     let own_count = counted.clone().filter(|it| it.is_own()).count();
     if !is_majority(own_count, voter_count) {
@@ -57,8 +55,7 @@ pub(super) fn is_confirmed_quorum(
         });
         is_majority(remaining.count(), voter_count)
     };
-    !requires_confirmation
-        || own_count == voter_count
+    own_count == voter_count
         || counted.clone().map(Confirmation::find_suspect_store).all(survives_rollback)
 }
 
@@ -84,18 +81,8 @@ mod tests {
             (&[first], 1, true),
         ];
         for (counted, voter_count, expected) in cases {
-            let is_quorum = is_confirmed_quorum(counted.iter().copied(), voter_count, true);
+            let is_quorum = is_confirmed_quorum(counted.iter().copied(), voter_count);
             assert_eq!(is_quorum, expected, "{counted:?} of {voter_count}");
         }
-    }
-
-    #[test]
-    fn accepts_any_majority_only_while_confirmation_is_not_required() {
-        let earlier = Confirmation::default();
-        assert!(is_confirmed_quorum([earlier, earlier].into_iter(), 3, false));
-        let proxied = Proxied { store_id: 0 };
-        assert!(is_confirmed_quorum([earlier, earlier, proxied].into_iter(), 3, false));
-        assert!(!is_confirmed_quorum([earlier, earlier].into_iter(), 3, true));
-        assert!(!is_confirmed_quorum([earlier, proxied].into_iter(), 3, false));
     }
 }

@@ -9,9 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use leafsign_protocol::{
-    Appended, Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant,
-};
+use leafsign_protocol::{Ballot, LogPosition, Mark, Priority, ReplicaId, Slot, Term, is_mutant};
 
 use super::{Config, Confirmation, Incarnation, Message, Output, Raft};
 
@@ -304,7 +302,6 @@ impl Raft {
 
     pub(super) fn handle_vote(&mut self, now: Duration, vote: ReceivedVote) {
         let ReceivedVote { from, ballot, last, .. } = vote;
-        self.is_release_0_3_excluded |= vote.incarnation.is_some_and(|it| it.excludes_release_0_3);
         // Only a cold start changes the epoch, since only it claims the reservation stores.
         if ballot < self.vote || ballot.term.epoch != self.vote.term.epoch {
             return;
@@ -413,7 +410,7 @@ impl Raft {
             // A candidate offers its log, and a voter states what it requires.
             let last =
                 if ballot.leader == self.id { self.log.get_last() } else { self.get_vote_floor() };
-            let (mark, incarnation) = (Appended(head.mark), Appended(Some(self.get_incarnation())));
+            let (mark, incarnation) = (head.mark, Some(self.get_incarnation()));
             let message = Message::Vote { ballot, last, mark, incarnation };
             match recipients {
                 VoteRecipients::Peers(priority) => self.broadcast(priority, &message),

@@ -21,8 +21,8 @@ pub struct Incarnation {
     store_id: u64,
     /// `None` while it is unconfirmed. Otherwise no later incarnation is logged up to this position.
     confirmed_position: Option<LogPosition>,
-    /// See [`Head::excludes_release_0_3`].
-    pub excludes_release_0_3: bool,
+    /// Always true. Release 0.4.0 reads it as "the head has the format of cluster version 4".
+    has_current_head_format: bool,
 }
 
 /// The incarnation of this process.
@@ -80,7 +80,7 @@ impl Raft {
             nonce,
             store_id: last_head.map_or(0, |head| head.store_id),
             confirmed_position: confirmed_position.map(|position| position.max(commit_position)),
-            excludes_release_0_3: last_head.is_some_and(|head| head.excludes_release_0_3),
+            has_current_head_format: true,
         }
     }
 

@@ -101,7 +101,7 @@ impl Log {
         previous.map_or(self.base.is_none(), |mark| self.contains(&mark) == Some(true))
     }
 
-    pub fn iter_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
+    pub fn iter_from(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
         let offset = index.checked_sub(self.get_first_index()).expect("the entry is not compacted");
         self.entries.range(offset as usize..)
     }

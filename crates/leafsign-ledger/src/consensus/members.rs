@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leafsign_protocol::{ReplicaId, Slot, is_mutant};
+use leafsign_protocol::{ReplicaId, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use super::confirmation::{Confirmation, is_confirmed_quorum};
@@ -28,11 +28,6 @@ impl Members {
         !self.voter_sets.is_empty() && self.voter_sets.iter().all(|voters| voters.contains(&id))
     }
 
-    /// Returns the ID that holds the position of a slot without a head. No process has it.
-    pub fn get_vacant_id(slot: Slot) -> ReplicaId {
-        ReplicaId { slot, nonce: 0 }
-    }
-
     /// Returns whether the IDs that satisfy `is_counted` are a majority of every voter set.
     pub fn has_quorum(&self, is_counted: impl Fn(ReplicaId) -> bool) -> bool {
         self.check_voter_sets(|voters| {
@@ -43,12 +38,11 @@ impl Members {
     /// Returns whether the IDs that `count_voter` counts satisfy H10 in every voter set.
     pub(super) fn has_confirmed_quorum(
         &self,
-        requires_confirmation: bool,
         count_voter: impl Fn(ReplicaId) -> Option<Confirmation>,
     ) -> bool {
         self.check_voter_sets(|voters| {
             let counted = voters.iter().filter_map(|id| count_voter(*id));
-            is_confirmed_quorum(counted, voters.len(), requires_confirmation)
+            is_confirmed_quorum(counted, voters.len())
         })
     }
 

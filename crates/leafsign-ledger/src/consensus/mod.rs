@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot, is_mutant};
+use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot, is_mutant};
 use serde::{Deserialize, Serialize};
 
 use self::acknowledgements::Acknowledgements;
@@ -74,8 +74,6 @@ pub struct Raft {
     /// The last head of each other slot that this process has written (H11).
     proxied_heads: BTreeMap<Slot, StoredHead>,
     permissions: Permissions,
-    /// Whether this process has had a head, or a vote from one, that excludes release 0.3.0 (H13).
-    is_release_0_3_excluded: bool,
     log: Log,
     /// Counts truncations, so that the sync of a removed entry acknowledges nothing.
     log_generation: u64,
@@ -96,12 +94,9 @@ pub struct Raft {
 pub struct Permissions {
     /// False while the head's store fails, so that the leader waits for no acknowledgement.
     pub can_write_head: bool,
-    /// False while nothing shows that the stores were not restored with the disks (S7).
+    /// False while nothing shows that the stores were not restored with the disks (S7), and
+    /// while the log needs a migration.
     pub may_campaign: bool,
-    /// Whether H10 applies. It cannot while an earlier release takes part.
-    pub requires_confirmation: bool,
-    /// Whether the head must get the format that excludes release 0.3.0 (H13).
-    pub excludes_release_0_3: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,14 +120,14 @@ pub enum Message {
         previous: Option<Mark>,
         entries: Vec<Bytes>,
         /// How many of the last entries, up to the end of these, the leader's head lacks (H12).
-        unmarked_count: Appended<u64>,
+        unmarked_count: u64,
     },
     /// If `durable` is of `ballot`, it is the mark in the sender's head. Otherwise it only tells
     /// the leader how far the sender's log reaches.
     Acknowledge {
         ballot: Ballot,
         durable: Option<Mark>,
-        confirmation: Appended<Confirmation>,
+        confirmation: Confirmation,
     },
     /// The sender's log does not continue with an append, or its vote `ballot` is higher.
     Reject {
@@ -156,8 +151,8 @@ pub enum Message {
     Vote {
         ballot: Ballot,
         last: Option<Mark>,
-        mark: Appended<Option<Mark>>,
-        incarnation: Appended<Option<Incarnation>>,
+        mark: Option<Mark>,
+        incarnation: Option<Incarnation>,
     },
     /// The sender has fsynced its log up to `durable`, but cannot move its head's `mark` there.
     /// Another follower gets no `mark`.
@@ -174,13 +169,6 @@ pub enum Message {
         previous: Option<Mark>,
         entries: Vec<Bytes>,
     },
-}
-
-impl Message {
-    /// Returns whether release 0.2.0 can decode it. Omitting any other message costs only time.
-    pub fn is_in_wire_version_3(&self) -> bool {
-        !matches!(self, Self::Progress { .. } | Self::RelayAppend { .. })
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -227,7 +215,6 @@ impl Raft {
             incarnation: OwnIncarnation::new(id.nonce),
             proxied_heads: BTreeMap::new(),
             permissions: Permissions::default(),
-            is_release_0_3_excluded: false,
             log_generation: 0,
             durable_count: log.get_next_index(),
             commit_count: logged_commits.fold(log.get_first_index(), u64::max),
@@ -330,12 +317,12 @@ impl Raft {
                 }
             }
             Message::Append { ballot, stream, previous, entries, unmarked_count } => {
-                self.handle_append(now, ballot, stream, previous, entries, unmarked_count.0)
+                self.handle_append(now, ballot, stream, previous, entries, unmarked_count)
             }
             Message::RelayAppend { ballot, previous, entries } => {
                 self.handle_relayed_append(ballot, previous, entries)
             }
-            Message::Acknowledge { ballot, durable, confirmation: Appended(confirmation) } => {
+            Message::Acknowledge { ballot, durable, confirmation } => {
                 if durable.is_some_and(|mark| {
                     mark.position.ballot() == self.vote
                         && mark.position.index >= self.log.get_next_index()
@@ -354,12 +341,9 @@ impl Raft {
             Message::CatchUp { .. } => {}
             Message::RequestPreVote { last } => self.handle_pre_vote_request(now, from, last),
             Message::GrantPreVote { vote } => self.handle_pre_vote(now, from, vote),
-            Message::Vote {
-                ballot,
-                last,
-                mark: Appended(mark),
-                incarnation: Appended(incarnation),
-            } => self.handle_vote(now, ReceivedVote { from, ballot, last, mark, incarnation }),
+            Message::Vote { ballot, last, mark, incarnation } => {
+                self.handle_vote(now, ReceivedVote { from, ballot, last, mark, incarnation })
+            }
             Message::Progress { durable: Some(mark), .. } if !self.is_leader() => {
                 self.record_sync(from, mark)
             }
@@ -397,7 +381,6 @@ impl Raft {
     pub fn adopt_head(&mut self, now: Duration, head: StoredHead, nonce: u64) {
         self.release_head(now);
         self.incarnation.adopt_head(*head, nonce);
-        self.is_release_0_3_excluded |= head.excludes_release_0_3;
         let vote = if is_mutant!(ForgetsVote) { Ballot::default() } else { head.vote };
         (self.id, self.head, self.adopted_vote) = (head.id, Some(head), vote);
         self.vote = vote.max(self.log.get_last_ballot());
@@ -416,10 +399,11 @@ impl Raft {
         let head = self.head?;
         let mark = self.find_next_mark();
         let is_vote_due = self.election.unsent_vote.is_some() && head.vote < self.vote;
-        let excludes_release_0_3 = self.permissions.excludes_release_0_3;
-        let vote = if mark.is_some() || is_vote_due { self.vote.max(head.vote) } else { head.vote };
-        (mark.is_some() || is_vote_due || (excludes_release_0_3 && !head.excludes_release_0_3))
-            .then_some(HeadUpdate { vote, mark: mark.or(head.mark), excludes_release_0_3 })
+        (mark.is_some() || is_vote_due).then_some(HeadUpdate {
+            vote: self.vote.max(head.vote),
+            mark: mark.or(head.mark),
+            excludes_release_0_3: true,
+        })
     }
 
     /// Sends the vote or the acknowledgement that waited for `head`.
@@ -427,7 +411,6 @@ impl Raft {
         let earlier = self.head.replace(head).expect("only an adopted head is written");
         assert_eq!(head.id, self.id, "a write changed the head's ID");
         self.incarnation.record_head(*head);
-        self.is_release_0_3_excluded |= head.excludes_release_0_3;
         if head.mark != earlier.mark {
             self.announce_mark(head.vote, head.mark);
             self.confirm_logged_incarnation();

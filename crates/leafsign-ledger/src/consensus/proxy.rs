@@ -16,7 +16,7 @@ impl Raft {
             return Some(HeadUpdate {
                 vote: self.vote,
                 mark: Some(mark),
-                excludes_release_0_3: false,
+                excludes_release_0_3: true,
             });
         }
         let vote = self.find_campaign_ballot()?;
@@ -24,7 +24,7 @@ impl Raft {
         self.log.get_members().has_quorum(has_voted).then_some(HeadUpdate {
             vote,
             mark: None,
-            excludes_release_0_3: false,
+            excludes_release_0_3: true,
         })
     }
 
@@ -83,9 +83,7 @@ impl Raft {
         &self,
         count_voter: impl Fn(ReplicaId) -> Option<Confirmation>,
     ) -> bool {
-        let requires_confirmation =
-            self.permissions.requires_confirmation || self.is_release_0_3_excluded;
-        self.log.get_members().has_confirmed_quorum(requires_confirmation, count_voter)
+        self.log.get_members().has_confirmed_quorum(count_voter)
     }
 
     pub(super) fn find_proxied_head(&self, voter: ReplicaId) -> Option<&Head> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use leafsign_flow::{DelayWindow, Permit};
-use leafsign_protocol::{Appended, Ballot, Mark, Priority, ReplicaId, Slot};
+use leafsign_protocol::{Ballot, Mark, Priority, ReplicaId, Slot};
 
 use super::election::get_next_ballot;
 use super::{Entry, Members, Message, Output, Raft};
@@ -270,7 +270,7 @@ impl Raft {
             follower.in_flight.push_back((end, follower.window.acquire(now, byte_count)));
             (follower.next_index, follower.sent_at) = (Some(end), now);
             let (stream, previous) = (follower.stream, self.log.get_mark_before(index));
-            let unmarked_count = Appended(end.saturating_sub(marked_count));
+            let unmarked_count = end.saturating_sub(marked_count);
             let message =
                 Message::Append { ballot: self.vote, stream, previous, entries, unmarked_count };
             self.outputs.push(Output::Send { to, priority: Priority::Log, message });
@@ -284,22 +284,10 @@ impl Raft {
         follower.sent_at = now;
         let (stream, next_index) = (follower.stream, follower.next_index);
         let previous = self.log.get_mark_before(next_index.unwrap_or(self.log.get_next_index()));
-        let unmarked_count =
-            Appended(count_entries(previous).saturating_sub(self.get_leader_marked_count()));
+        let unmarked_count = count_entries(previous).saturating_sub(self.get_leader_marked_count());
         let (ballot, entries) = (self.vote, Vec::new());
         let message = Message::Append { ballot, stream, previous, entries, unmarked_count };
         self.outputs.push(Output::Send { to, priority: Priority::Log, message });
-    }
-
-    /// Starts to replace the voter of `slot` by its vacant ID, if this replica can change the members.
-    pub fn vacate_slot(&mut self, now: Duration, slot: Slot) {
-        let (members, id) = (self.log.get_members(), Members::get_vacant_id(slot));
-        if self.can_change_members()
-            && members.finish_joint_change().is_none()
-            && !members.is_voter(id)
-        {
-            self.append_own_entry(now, Some(members.with_promotion(id)), &[]);
-        }
     }
 
     fn can_change_members(&self) -> bool {

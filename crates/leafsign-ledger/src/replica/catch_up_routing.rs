@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use leafsign_protocol::operator::{Checkpoint, OperatorReply, OperatorReplyFrame};
-use leafsign_protocol::{Address, Mark, Priority, Slot};
+use leafsign_protocol::operator::OperatorReplyFrame;
+use leafsign_protocol::{Mark, Priority, Slot};
 
 use super::eligibility::QuorumEligibility;
 use super::messages::PeerMessage;
@@ -11,7 +11,6 @@ use super::recovery::{CatchUp, CatchUpEvent};
 use super::{Action, Phase, Replica};
 use crate::ReplicaError;
 use crate::disk::Metadata;
-use crate::state::{EXTENSION_4_VERSION, LedgerState};
 use crate::timing::STEP_TIMEOUT;
 use crate::work::{ApplyTask, LogTask, Task};
 
@@ -74,25 +73,6 @@ impl Replica {
         self.with_catch_up(actions, |catch_up, now| catch_up.poll(now, &ready_peers));
     }
 
-    /// Returns the reply that replaces `checkpoint` if the replica at `address` lacks this cluster version.
-    ///
-    /// An earlier release reads the state's version only after it has copied the archive, and takes
-    /// anchored records for damage. So this archive ends before them, and the state after its version.
-    pub(super) fn create_version_notice(
-        &self,
-        address: Address,
-        checkpoint: &Checkpoint,
-    ) -> Option<OperatorReply> {
-        let Address::Replica(slot) = address else { return None };
-        (self.summary.header.has_version_4() && self.exports.is_outdated(slot)).then(|| {
-            OperatorReply::Checkpoint(Checkpoint {
-                archive_len: self.summary.unanchored_archive_len,
-                state: LedgerState::encode_version_prefix(EXTENSION_4_VERSION),
-                ..*checkpoint
-            })
-        })
-    }
-
     pub(super) fn handle_copy_reply(
         &mut self,
         frame: OperatorReplyFrame,
@@ -130,7 +110,7 @@ impl Replica {
         for event in catch_up.take_events() {
             let task = match event {
                 CatchUpEvent::Request { source, frame } => {
-                    let message = PeerMessage::CopyRequest { frame, wire_version: None };
+                    let message = PeerMessage::CopyRequest(frame);
                     self.send_to_peer(source, Priority::Log, message, actions);
                     continue;
                 }

@@ -76,16 +76,8 @@ impl Replica {
             self.unapplied_bytes -= entry.bytes.len();
         }
         let own_index = last_indexes.remove(&self.config.slot);
-        let has_logged_checks = self.summary.header.has_version_4();
-        // Without `CheckCounters`, only a peer can show that altered memory caused no refusal here.
-        let refused_index = header.last_refused_index.filter(|index| {
-            !has_logged_checks && Some(*index) != self.summary.header.last_refused_index
-        });
-        let unchecked_index = self.replies.update_unchecked(
-            own_index.max(refused_index),
-            self.raft.get_log(),
-            header.refusal_hash,
-        );
+        let unchecked_index =
+            self.replies.update_unchecked(own_index, self.raft.get_log(), header.refusal_hash);
         if header.epoch != self.summary.header.epoch {
             self.decline_all(actions);
         }
@@ -100,14 +92,7 @@ impl Replica {
         }
         for (_, counter, mut reply) in effects.replies {
             self.defer_damaged_retries(&mut reply);
-            self.complete_proposal(
-                counter,
-                reply,
-                snapshot.as_ref(),
-                unchecked_index,
-                has_logged_checks,
-                actions,
-            );
+            self.complete_proposal(counter, reply, snapshot.as_ref(), unchecked_index, actions);
         }
         for leader_slot in last_indexes.into_keys() {
             let message = PeerMessage::Checked { mark, refusal_hash: header.refusal_hash };
@@ -269,9 +254,8 @@ impl Replica {
             JobOutput::Exported { generation, caller, checkpoint }
                 if generation == current_generation =>
             {
-                let notice = self.create_version_notice(caller.address, &checkpoint);
                 let reply = self.exports.open_export(self.now.monotonic, checkpoint);
-                self.answer_caller(caller, Ok(notice.unwrap_or(reply)), actions)
+                self.answer_caller(caller, Ok(reply), actions)
             }
             JobOutput::Answer { generation, caller, result }
                 if generation == current_generation =>

@@ -43,11 +43,11 @@ impl Replica {
                     disputing_ids.extend(
                         (kept.position.ballot() <= self.raft.get_vote()).then_some(report.id),
                     );
-                    // With heads, a committed entry may have been answered.
+                    // A committed entry may have been answered.
                     let answered = AnsweredMark { mark: kept, wall_time_ms: 0 };
                     suspicion.get_or_insert(Suspicion {
                         seal: Seal::MissingMark(kept),
-                        uncovered_answer: header.has_heads().then_some(answered),
+                        uncovered_answer: Some(answered),
                     });
                 }
                 // A deposed leader lacks its successor's entries, and must not have them discarded.
@@ -97,12 +97,12 @@ impl Replica {
         {
             return Some(true);
         }
-        has_history_yielded(&mut self.marks, self.raft.get_log(), header, report.seal)
+        is_other_history_sealed(&mut self.marks, self.raft.get_log(), header, report.seal)
     }
 }
 
 /// A history that sealed itself on meeting that of `log` has answered nothing since they parted.
-fn has_history_yielded(
+fn is_other_history_sealed(
     marks: &mut Marks,
     log: &Log,
     header: &Header,
@@ -126,16 +126,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn history_that_met_a_third_one_never_counts_as_yielded() {
+    fn history_that_met_a_third_one_never_counts_as_sealed() {
         let create_mark =
             |index| Mark { position: LogPosition { index, ..Default::default() }, hash: [1; 16] };
         let (log, old_mark) = (Log::new(Some(create_mark(9)), Default::default()), create_mark(5));
         let seal = Some(Seal::MissingMark(old_mark));
         for is_contained in [false, true] {
             let (mut marks, header) = (Marks::default(), Header::default());
-            assert_eq!(has_history_yielded(&mut marks, &log, &header, seal), None);
+            assert_eq!(is_other_history_sealed(&mut marks, &log, &header, seal), None);
             marks.record_result(old_mark, Some(is_contained));
-            assert_eq!(has_history_yielded(&mut marks, &log, &header, seal), Some(is_contained));
+            assert_eq!(
+                is_other_history_sealed(&mut marks, &log, &header, seal),
+                Some(is_contained)
+            );
         }
     }
 }

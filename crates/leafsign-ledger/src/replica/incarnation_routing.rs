@@ -1,9 +1,9 @@
-//! Routes the confirmation of incarnations, and the proxy writes to other slots' heads (H9 to H11, H13).
+//! Routes the confirmation of incarnations, and the proxy writes to other slots' heads (H9 to H11).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use leafsign_protocol::{ReplicaId, Slot, is_mutant};
+use leafsign_protocol::{ReplicaId, Slot};
 
 use super::Replica;
 use super::messages::{HeadAccess, IncarnationReport, PeerStatus};
@@ -11,61 +11,10 @@ use super::recovery::{GroupView, HeadsAssessment, NodeReport};
 use super::seal_cause::SealCause;
 use crate::consensus::Confirmation;
 use crate::reservations::Head;
-use crate::state::EXTENSION_4_VERSION;
 
 impl Replica {
-    /// Returns whether H10 applies. A rollback can take the applied version back, so only a replica
-    /// of an earlier release, or an unfinished switch to heads, suspends it.
-    pub(super) fn requires_confirmation(&self) -> bool {
-        let (header, peers) = (&self.summary.header, self.peers.list_known());
-        let versions = peers.map(|peer| peer.get_status().version.max_cluster_version);
-        let min_version = versions.fold(self.config.max_cluster_version, u32::min);
-        self.knows_version_4()
-            || self.count_excluding_heads() > 0
-            || (min_version >= 4 && (header.has_heads() || header.origin.is_none()))
-    }
-
-    /// Returns whether this replica's head must exclude release 0.3.0 (H13). That ends the return to
-    /// it, so it waits until nothing else keeps the cluster version from rising.
-    pub(super) fn must_exclude_release_0_3(&self) -> bool {
-        let header = &self.summary.header;
-        let can_raise_version = || {
-            header.has_heads()
-                && self.find_common_version() >= Some(EXTENSION_4_VERSION)
-                && self.are_all_slots_settled()
-        };
-        self.is_committing()
-            && (header.has_version_4() || can_raise_version())
-            && !is_mutant!(OmitsReleaseExclusion)
-    }
-
-    /// Returns whether the cluster has version 4, or the head of every voter excludes release 0.3.0.
-    pub(super) fn is_release_0_3_excluded(&self) -> bool {
-        self.summary.header.has_version_4()
-            || is_mutant!(OmitsReleaseExclusion)
-            || (self.count_excluding_heads() == usize::from(self.config.replica_count)
-                && self.are_all_slots_settled())
-    }
-
-    fn are_all_slots_settled(&self) -> bool {
-        self.list_settled_slots().len() == usize::from(self.config.replica_count)
-    }
-
-    /// Returns how many of the answering replicas have a head that excludes release 0.3.0.
-    fn count_excluding_heads(&self) -> usize {
-        let peers = self.peers.list_answering(self.now.monotonic);
-        let incarnations = peers.filter_map(|peer| Some(peer.find_incarnation()?.incarnation));
-        incarnations
-            .chain([self.raft.get_incarnation()])
-            .filter(|it| it.excludes_release_0_3)
-            .count()
-    }
-
     /// Logs the incarnations that need an entry, if this replica leads.
     pub(super) fn log_incarnations(&mut self) {
-        if !self.summary.header.has_version_4() {
-            return;
-        }
         let now = self.now.monotonic;
         let own = (self.config.slot, self.create_incarnation_report(self.config.slot));
         let peers = self.peers.list_answering(now);
@@ -74,15 +23,6 @@ impl Replica {
             if let Some(min_index) = report.min_entry_index {
                 self.raft.log_incarnation(now, slot, report.incarnation.nonce, min_index);
             }
-        }
-    }
-
-    /// Before cluster version 4 no incarnation is logged. A replica that is ready by then stays ready.
-    pub(super) fn confirm_incarnation_before_upgrade(&mut self) {
-        if !self.knows_version_4()
-            && let Some(mark) = self.summary.mark.filter(|_| self.is_ready())
-        {
-            self.raft.confirm_incarnation(self.raft.get_incarnation().nonce, mark.position);
         }
     }
 
@@ -258,13 +198,6 @@ impl Replica {
             ),
             false => format!("The head of {absent_slot} is in {url}."),
         }
-    }
-
-    /// Returns whether this replica, or a peer that answers, has applied cluster version 4.
-    fn knows_version_4(&self) -> bool {
-        let mut peers = self.peers.list_answering(self.now.monotonic);
-        self.summary.header.has_version_4()
-            || peers.any(|peer| peer.find_incarnation().is_some_and(|report| report.has_version_4))
     }
 
     /// Returns how this log would count a vote of the process that last reported for `slot`.

@@ -10,7 +10,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::SignerMessage;
 use leafsign_protocol::{Address, ConnectionId, DecodeError, Priority, Slot, decode};
 
-use super::messages::{PeerFrame, PeerMessage};
+use super::messages::PeerFrame;
 use crate::ReplicaError;
 use crate::reservations::{StoreRequest, StoreResponse};
 use crate::work::{Completion, Metrics, Task};
@@ -69,13 +69,7 @@ impl Input {
         frame: &[u8],
     ) -> Result<Self, DecodeError> {
         Ok(match from {
-            Address::Replica(slot) => {
-                let mut frame: Box<PeerFrame> = decode(frame)?;
-                if let PeerMessage::CopyRequest { wire_version, .. } = &mut frame.message {
-                    *wire_version = get_certificate().wire_version;
-                }
-                Self::Peer(slot, frame)
-            }
+            Address::Replica(slot) => Self::Peer(slot, decode(frame)?),
             Address::Signer(connection) => {
                 Self::Signer(connection, get_certificate().id.into(), decode(frame)?)
             }

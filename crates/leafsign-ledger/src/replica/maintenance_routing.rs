@@ -12,7 +12,7 @@ use super::messages::{PeerMessage, Request};
 use super::requests::Proposer;
 use super::{Action, Replica};
 use crate::ReplicaError;
-use crate::state::{HEADS_VERSION, Reply, StateDigest};
+use crate::state::{Reply, StateDigest};
 use crate::storage::ScrubCursor;
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::{ApplyTask, Caller, Job, LogTask, Read, Task};
@@ -70,7 +70,7 @@ impl Replica {
         let applied_count = self.summary.get_applied_count();
         let is_queued =
             self.exports.enqueue_request(self.now.monotonic, caller, base, applied_count);
-        if is_queued && self.summary.header.cluster_version >= HEADS_VERSION {
+        if is_queued {
             self.propose(Proposer::Replica, Request::Checkpoint, None, OPERATOR_TIMEOUT);
         }
         is_queued
@@ -131,10 +131,7 @@ impl Replica {
         for item in items {
             let Err(Refusal::RecordDamaged { offset }) = item.result else { continue };
             self.scrub.record_waiting_request(now);
-            // Release 0.3.0 cannot decode this refusal.
-            if !self.summary.header.has_version_4()
-                || !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now))
-            {
+            if !self.scrub.is_record_lost(offset, &self.peers.list_repair_sources(now)) {
                 item.result = Err(Refusal::TreeNotReady);
             }
         }
@@ -144,8 +141,7 @@ impl Replica {
     fn request_tree_checks(&mut self, actions: &mut Vec<Action>) {
         for tree_id in self.scrub.poll_tree_checks(self.now.monotonic) {
             let sources = self.peers.list_repair_sources(self.now.monotonic);
-            if !self.summary.header.has_version_4()
-                || sources.len() + 1 != usize::from(self.config.replica_count)
+            if sources.len() + 1 != usize::from(self.config.replica_count)
                 || !self.scrub.has_only_lost_records(&sources)
             {
                 return;
@@ -204,7 +200,7 @@ impl Replica {
                 let end = self.summary.archive_len;
                 let request = OperatorRequest::ReadArchive { checkpoint, offset, end };
                 let frame = OperatorFrame { sequence, request };
-                let message = PeerMessage::CopyRequest { frame, wire_version: None };
+                let message = PeerMessage::CopyRequest(frame);
                 return self.send_to_peer(peer, Priority::Log, message, actions);
             }
         };

@@ -40,32 +40,24 @@ pub enum PeerMessage {
         mark: Mark,
         refusal_hash: u64,
     },
-    /// Part of a cold start of release 0.2.0, like `Promise`. This release takes no part in one.
-    RequestPromise {
-        epoch: Epoch,
-        last: Option<LogPosition>,
-    },
-    Promise {
-        epoch: Epoch,
-        disk: Box<DiskReport>,
-    },
+    Reserved4(Reserved),
+    Reserved5(Reserved),
     /// The history that ends at `kept` is replaced; the receiver discards it if it is its own.
     DiscardHistory {
         kept: Mark,
     },
     /// A catch-up reads a checkpoint as a backup does.
-    CopyRequest {
-        frame: OperatorFrame,
-        /// Of the sender's connection; the receiver sets it.
-        #[serde(skip)]
-        wire_version: Option<u32>,
-    },
+    CopyRequest(OperatorFrame),
     CopyReply(OperatorReplyFrame),
-    /// Replaces `Consensus` for a vote that release 0.3.0 must not decode (H13).
-    ConsensusSinceVersion4(consensus::Message),
-    /// The sender cannot read this tree, so the receiver tries too. Since cluster version 4.
+    /// Release 0.4.0 sends its votes in this variant, instead of `Consensus`.
+    ConsensusVote(consensus::Message),
+    /// The sender cannot read this tree, so the receiver tries too.
     CheckTree(TreeId),
 }
+
+/// The content of a variant that only keeps the indexes of the later ones. Decoding it fails.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reserved {}
 
 /// An input for the leader. Only inputs are ever forwarded or sent again, never decisions (D3).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +73,7 @@ pub struct Proposal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Signer(Arc<SignerCommand>),
+    Reserved0(Reserved),
     /// Orders a read after every change that was answered before it.
     Barrier,
     CreateKey(Arc<KeyCreation>),
@@ -94,38 +86,19 @@ pub enum Request {
         index: u64,
         wall_time_ms: u64,
     },
-    RefillStores {
-        are_stores_lost: bool,
-    },
-    /// Only release 0.2.0 sends it.
-    MoveStores {
-        urls: Vec<String>,
-    },
-    ChangeAdminTokens {
-        operation_id: u128,
-        change: AdminTokenChange,
-    },
-    /// Replaces `ChangeAdminTokens` from cluster version 3 on.
-    ChangeAdminTokensAs {
-        operation_id: u128,
-        change: AdminTokenChange,
-        certificate: CertificateId,
-    },
-    /// Makes every replica take a checkpoint, for a backup. Since cluster version 3.
+    Reserved5(Reserved),
+    Reserved6(Reserved),
+    Reserved7(Reserved),
+    Reserved8(Reserved),
+    /// Makes every replica take a checkpoint, for a backup.
     Checkpoint,
-    /// Since cluster version 3.
-    MoveLayout {
-        destination: StoreLayout,
-        are_stores_lost: bool,
-    },
-    /// Replaces `Signer` from cluster version 4 on.
-    SignerWithIndex {
+    Reserved10(Reserved),
+    Signer {
         command: Arc<SignerCommand>,
         /// The index of the mark that the signer sent with this copy.
         signer_index: u64,
         certificate: CertificateId,
     },
-    /// Replaces `RefillStores` and `MoveLayout` from cluster version 4 on.
     ChangeStores {
         /// `None` for a refill.
         destination: Option<StoreLayout>,
@@ -134,17 +107,15 @@ pub enum Request {
         answered_count: u64,
         certificate: OperatorId,
     },
-    /// Since cluster version 4.
     RevokeCertificates(Box<RevokedCertificates>),
-    /// The origin's archive lacks the root of this tree. Since cluster version 4.
+    /// The origin's archive lacks the root of this tree.
     ReportLostTree(TreeId),
-    /// Since cluster version 4. The leader verifies `url`, so a repeated request is harmless.
+    /// The leader verifies `url`, so a repeated request is harmless.
     RetireStore {
         url: String,
         certificate: OperatorId,
     },
-    /// Replaces `ChangeAdminTokensAs` from cluster version 4 on.
-    ChangeAdminTokensWithIssueTime {
+    ChangeAdminTokens {
         operation_id: u128,
         change: AdminTokenChange,
         certificate: OperatorId,
@@ -168,9 +139,7 @@ pub struct StatusReport {
     pub status: PeerStatus,
     /// How long the receiver's data waits on its link, plus a leader's backlog in front of a commit.
     pub backlog_ms: Appended<u32>,
-    /// `None` from release 0.3.0.
     pub incarnation: Appended<Option<IncarnationReport>>,
-    /// `None` from release 0.3.0.
     pub health: Appended<Option<HealthReport>>,
     /// Those of the sender's files and log, unless it is committing.
     pub revocations: Appended<Vec<RevokedCertificates>>,
@@ -193,7 +162,7 @@ pub struct HealthReport {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IncarnationReport {
     pub incarnation: Incarnation,
-    /// Whether the sender has applied cluster version 4, from which incarnations are logged.
+    /// Whether the sender has applied cluster version 4. Only release 0.4.0 reads it.
     pub has_version_4: bool,
     /// Asks the leader to log `incarnation`, unless it has done so from this index on (H9).
     pub min_entry_index: Option<u64>,
@@ -237,7 +206,6 @@ pub struct PeerStatus {
     /// Why no leader can be elected, if this replica has the highest log.
     pub seal_cause: Option<SealCause>,
     pub disk: DiskReport,
-    /// `None` from release 0.2.0.
     pub head: Appended<Option<HeadReport>>,
 }
 
@@ -345,14 +313,14 @@ impl PeerStatus {
 impl Request {
     pub fn get_signer_command(&self) -> Option<&SignerCommand> {
         match self {
-            Self::Signer(command) | Self::SignerWithIndex { command, .. } => Some(command),
+            Self::Signer { command, .. } => Some(command),
             _ => None,
         }
     }
 
     pub fn get_signer_index(&self) -> Option<u64> {
         match self {
-            Self::SignerWithIndex { signer_index, .. } => Some(*signer_index),
+            Self::Signer { signer_index, .. } => Some(*signer_index),
             _ => None,
         }
     }
@@ -360,10 +328,7 @@ impl Request {
     /// Returns the certificate of the operator that sent the request.
     pub fn get_operator_id(&self) -> Option<OperatorId> {
         match self {
-            Self::ChangeAdminTokensAs { certificate, .. } => {
-                Some(OperatorId { id: certificate.clone(), issue_time_ms: 0 })
-            }
-            Self::ChangeAdminTokensWithIssueTime { certificate, .. }
+            Self::ChangeAdminTokens { certificate, .. }
             | Self::RetireStore { certificate, .. }
             | Self::ChangeStores { certificate, .. } => Some(certificate.clone()),
             _ => None,
@@ -379,9 +344,7 @@ impl Request {
 
     pub fn get_operator_operation_id(&self) -> Option<u128> {
         match self {
-            Self::ChangeAdminTokens { operation_id, .. }
-            | Self::ChangeAdminTokensAs { operation_id, .. }
-            | Self::ChangeAdminTokensWithIssueTime { operation_id, .. } => Some(*operation_id),
+            Self::ChangeAdminTokens { operation_id, .. } => Some(*operation_id),
             _ => None,
         }
     }

@@ -52,6 +52,7 @@ mod stores;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod versions;
 
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -70,7 +71,6 @@ use self::leader::Leader;
 use self::maintenance::{Checkpoints, DiskMonitor, Exports, Scrub};
 use self::marks::Marks;
 use self::messages::{MAX_ENTRY_BYTES, PeerFrame, PeerMessage};
-use self::migration::RecordCheck;
 use self::operator::AwaitedEpoch;
 use self::peers::Peers;
 use self::placement::LeaderPlacement;
@@ -132,7 +132,6 @@ pub struct Replica {
     eligibility: QuorumEligibility,
     marks: Marks,
     stores: Stores,
-    record_check: RecordCheck,
     peers: Peers,
     signers: Signers,
     proposals: ProposalTracker,
@@ -215,7 +214,6 @@ impl Replica {
             eligibility: QuorumEligibility::new(metadata),
             marks: Marks::default(),
             stores: Stores::new(&config),
-            record_check: RecordCheck::default(),
             peers: Peers::new(now, config.timing.max_clock_error_ms),
             signers: Signers::default(),
             proposals: ProposalTracker::new(config.slot, now.entropy),
@@ -356,9 +354,7 @@ impl Replica {
         self.poll_catch_up(actions);
         self.poll_scrub(actions);
         self.replace_stranded_head();
-        self.confirm_incarnation_before_upgrade();
         self.log_incarnations();
-        self.vacate_slots_without_store();
         self.check_group();
         self.wait_for_claimed_replicas();
         self.answer_awaited_epoch(actions);
@@ -418,7 +414,7 @@ impl Replica {
                 }
                 Output::Reset { next_index } => LogTask::Reset { next_index },
                 Output::Send { to, priority, message } => {
-                    self.send_consensus_message(to, priority, message, actions);
+                    self.send_to_peer(to, priority, PeerMessage::Consensus(message), actions);
                     continue;
                 }
                 Output::CatchUp { leader } => {

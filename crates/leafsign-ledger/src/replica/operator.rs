@@ -9,8 +9,7 @@ use leafsign_protocol::operator::{
 use leafsign_protocol::signer::Readiness;
 use leafsign_protocol::{Address, Appended, Epoch, Priority, RELEASE, encode};
 
-use super::leader::{REVOKED_CERTIFICATE, UNFINISHED_UPGRADE};
-use super::maintenance::can_parse_anchored_records;
+use super::leader::REVOKED_CERTIFICATE;
 use super::marks::Relation;
 use super::messages::{PeerMessage, Request};
 use super::recovery::Recovery;
@@ -57,9 +56,9 @@ impl Replica {
             certificate.unwrap_or_default();
         let certificate = OperatorId { id, issue_time_ms };
         let is_started = match frame.request {
+            // A command of wire version 5 cannot read the state or the archive of cluster version 5.
             OperatorRequest::GetCheckpoint { .. }
-                if self.summary.header.has_version_4()
-                    && !can_parse_anchored_records(wire_version) =>
+                if self.summary.header.has_version_5() && wire_version == Some(5) =>
             {
                 let error = OperatorError::Refused(format!(
                     "the ledger has cluster version {}, which this command cannot back up; upgrade it to release {RELEASE}",
@@ -119,15 +118,8 @@ impl Replica {
                 let error = OperatorError::Refused(cause.into());
                 return self.answer_caller(caller, Err(error), actions);
             }
-            // The request depends on the state, which an empty replica lacks.
-            OperatorRequest::RefillStores { .. } | OperatorRequest::MoveStores { .. }
-                if self.summary.header.cluster_version == 0 =>
-            {
-                false
-            }
             OperatorRequest::RetireStore { url } => {
-                self.summary.header.has_version_4()
-                    && self.propose_for(caller, Request::RetireStore { url, certificate })
+                self.propose_for(caller, Request::RetireStore { url, certificate })
             }
             OperatorRequest::RefillStores { are_stores_lost, .. } => self
                 .propose_for(caller, self.create_store_request(None, are_stores_lost, certificate)),
@@ -135,30 +127,13 @@ impl Replica {
                 match self.create_move_request(&urls, &options, certificate) {
                     Ok(request) => self.propose_for(caller, request),
                     Err(cause) => {
-                        return self.answer_caller(
-                            caller,
-                            Err(OperatorError::Refused(cause)),
-                            actions,
-                        );
+                        let error = OperatorError::Refused(cause);
+                        return self.answer_caller(caller, Err(error), actions);
                     }
                 }
             }
             OperatorRequest::ChangeAdminTokens { operation_id, change } => {
-                let request = match self.summary.header.cluster_version {
-                    _ if self.summary.header.has_version_4() => {
-                        Request::ChangeAdminTokensWithIssueTime {
-                            operation_id,
-                            change,
-                            certificate,
-                        }
-                    }
-                    3.. => Request::ChangeAdminTokensAs {
-                        operation_id,
-                        change,
-                        certificate: certificate.id,
-                    },
-                    _ => Request::ChangeAdminTokens { operation_id, change },
-                };
+                let request = Request::ChangeAdminTokens { operation_id, change, certificate };
                 self.get_readiness() == Readiness::Ready && self.propose_for(caller, request)
             }
             OperatorRequest::Bootstrap { admin_token_hash } => {
@@ -295,9 +270,6 @@ impl Replica {
         options: &MoveOptions,
         certificate: OperatorId,
     ) -> Result<Request, String> {
-        if !self.summary.header.has_heads() {
-            return Err(UNFINISHED_UPGRADE.into());
-        }
         let MoveOptions { head_stores, are_stores_lost } = options;
         StoreLayout::check_stores(urls, head_stores, self.config.replica_count)?;
         let destination = StoreLayout::new(urls, head_stores, self.config.replica_count);
@@ -311,20 +283,16 @@ impl Replica {
         certificate: OperatorId,
     ) -> Request {
         let answered_count = self.summary.store_commands.answered_count;
-        match destination {
-            _ if self.summary.header.has_version_4() => {
-                Request::ChangeStores { destination, are_stores_lost, answered_count, certificate }
-            }
-            Some(destination) => Request::MoveLayout { destination, are_stores_lost },
-            None => Request::RefillStores { are_stores_lost },
-        }
+        Request::ChangeStores { destination, are_stores_lost, answered_count, certificate }
     }
 
     /// Needs a leader, but not that this replica is ready, so that an operator can repair the stores.
+    /// A request depends on the applied state, which an empty or unmigrated replica lacks.
     fn propose_for(&mut self, caller: Caller, request: Request) -> bool {
-        if self.is_committing() {
+        let can_propose = self.is_committing() && self.summary.header.has_version_4();
+        if can_propose {
             self.propose(Proposer::Operator(caller), request, None, OPERATOR_TIMEOUT);
         }
-        self.is_committing()
+        can_propose
     }
 }

@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use leafsign_protocol::{Address, Priority, Slot};
 
-use super::maintenance::can_parse_anchored_records;
 use super::messages::{PeerFrame, PeerMessage, PeerStatus, StatusReport};
 use super::{Action, Replica};
 use crate::consensus::Message;
-use crate::state::EXTENSION_4_VERSION;
 use crate::work::Read;
 
 /// A follower drops appends while more entries, or more bytes, wait for its applier.
@@ -54,17 +52,11 @@ impl Replica {
             }
             _ if clock_offset_ms.is_some() => {}
             PeerMessage::Status(_) => {}
-            PeerMessage::ConsensusSinceVersion4(_)
-                if self.config.max_cluster_version < EXTENSION_4_VERSION => {}
-            PeerMessage::Consensus(message) | PeerMessage::ConsensusSinceVersion4(message) => {
+            PeerMessage::Consensus(message) | PeerMessage::ConsensusVote(message) => {
                 let is_backlogged = self.dispatched_count - self.summary.get_applied_count()
                     > MAX_UNAPPLIED_COUNT
                     || self.unapplied_bytes > MAX_UNAPPLIED_BYTES;
-                // A resumed snapshot of an earlier release can elect itself without heads.
-                let is_outdated = self.peers.find_peer(from).is_some_and(|peer| {
-                    peer.get_status().head.0.is_none() && self.summary.header.has_heads()
-                });
-                if self.is_replicating() && !(is_data && is_backlogged) && !is_outdated {
+                if self.is_replicating() && !(is_data && is_backlogged) {
                     self.raft.handle_message(now, sender, message);
                 }
             }
@@ -74,10 +66,8 @@ impl Replica {
             PeerMessage::Checked { mark, refusal_hash } => {
                 self.replies.record_peer_check(from, mark, refusal_hash)
             }
-            PeerMessage::RequestPromise { .. } | PeerMessage::Promise { .. } => {}
             PeerMessage::DiscardHistory { kept } => self.discard_history(kept, actions),
-            PeerMessage::CopyRequest { frame, wire_version } => {
-                self.exports.set_outdated(from, !can_parse_anchored_records(wire_version));
+            PeerMessage::CopyRequest(frame) => {
                 self.handle_operator_frame(Address::Replica(from), None, frame, actions)
             }
             PeerMessage::CheckTree(tree_id) => {
@@ -87,29 +77,7 @@ impl Replica {
         }
     }
 
-    /// Drops `message` if the peer may run release 0.2.0, which reports no head, and cannot decode it.
-    pub(super) fn send_consensus_message(
-        &self,
-        to: Slot,
-        priority: Priority,
-        message: Message,
-        actions: &mut Vec<Action>,
-    ) {
-        let is_upgraded = self.summary.header.has_heads()
-            || self.peers.find_peer(to).is_some_and(|peer| peer.get_status().head.0.is_some());
-        if matches!(&message, Message::Vote { incarnation, .. }
-            if incarnation.0.is_some_and(|it| it.excludes_release_0_3))
-        {
-            self.send_to_peer(to, priority, PeerMessage::ConsensusSinceVersion4(message), actions);
-        } else if is_upgraded || message.is_in_wire_version_3() {
-            self.send_to_peer(to, priority, PeerMessage::Consensus(message), actions);
-        }
-    }
-
     pub(super) fn broadcast_status(&mut self, actions: &mut Vec<Action>) {
-        if self.must_withhold_status() {
-            return;
-        }
         let (status, health) = (self.get_peer_status(), self.create_health_report());
         let leader_delay =
             if self.raft.is_leader() { self.get_backlog_delay() } else { Duration::ZERO };

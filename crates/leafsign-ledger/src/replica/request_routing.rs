@@ -8,10 +8,8 @@ use leafsign_protocol::signer::{ReplicaMessage, SignerCommand};
 use leafsign_protocol::{Appended, Mark};
 
 use super::messages::{PeerMessage, Request};
-use super::migration::RecordCheck;
 use super::requests::{
-    Content, Forward, PendingProposal, Proposer, Recipient, ReplyLimits, WaitingReply,
-    confirms_refused_change, match_reply,
+    Content, Forward, PendingProposal, Proposer, Recipient, WaitingReply, match_reply,
 };
 use super::{Action, Replica};
 use crate::state::{Answer, Reply};
@@ -50,14 +48,12 @@ impl Replica {
     }
 
     /// Turns an applied decision into a reply. It may rest on own decisions up to `unchecked_index`.
-    /// `has_logged_checks` is false if its entry may precede cluster version 4.
     pub(super) fn complete_proposal(
         &mut self,
         counter: u64,
         reply: Reply,
         snapshot: Option<&Arc<Snapshot>>,
         unchecked_index: Option<u64>,
-        has_logged_checks: bool,
         actions: &mut Vec<Action>,
     ) {
         let Some(PendingProposal { proposer, request, deadline, copy_count, .. }) =
@@ -65,14 +61,6 @@ impl Replica {
         else {
             return;
         };
-        if !has_logged_checks
-            && let Some(snapshot) = snapshot
-            && confirms_refused_change(request.get_signer_command(), &reply, &snapshot.state)
-        {
-            return self.decline_proposal(proposer, actions);
-        }
-        let is_protective =
-            matches!(reply, Reply::Answer(Answer::Admin { is_protective: true, .. }));
         let operation_id = request.get_operator_operation_id();
         // It shares the command, which `match_reply` would otherwise copy.
         drop(request);
@@ -108,7 +96,6 @@ impl Replica {
             mark: self.summary.mark.expect("only an applied entry is answered"),
             deadline,
             unchecked_index: unchecked_index.filter(|_| self.config.replica_count > 1),
-            is_protective,
         });
     }
 
@@ -128,16 +115,10 @@ impl Replica {
         if self.replies.is_empty() || self.checkpoints.is_diverged() || self.get_seal().is_some() {
             return;
         }
-        let header = &self.summary.header;
-        let limits = ReplyLimits {
-            confirmed_index: self.get_confirmed_mark().map(|mark| mark.position.index),
-            accepted_index: header.get_accepted_index(),
-            checked_index: self
-                .replies
-                .find_checked_index(self.raft.get_log(), header.refusal_hash),
-        };
+        let refusal_hash = self.summary.header.refusal_hash;
+        let checked_index = self.replies.find_checked_index(self.raft.get_log(), refusal_hash);
         while let Some(WaitingReply { recipient, mark, deadline, .. }) =
-            self.replies.pop_reply(limits)
+            self.replies.pop_reply(checked_index)
         {
             match recipient {
                 Recipient::Signer(waiter, content) => {
@@ -152,12 +133,10 @@ impl Replica {
         }
     }
 
-    /// Returns the last entry that no other history can contradict. With heads, a commit shows that.
+    /// Returns the last entry that no other history can contradict. A commit shows that, except in
+    /// data from before the heads.
     pub(super) fn get_confirmed_mark(&self) -> Option<Mark> {
-        match self.summary.header.has_heads() {
-            true => self.summary.mark,
-            false => self.record_check.get_confirmed_mark(self.now.monotonic),
-        }
+        self.summary.mark.filter(|_| self.summary.header.has_heads())
     }
 
     pub(super) fn send_reply(
@@ -185,7 +164,6 @@ impl Replica {
         for waiter in self.key_builds.remove_all() {
             self.decline_submission(waiter, actions);
         }
-        self.record_check = RecordCheck::default();
     }
 
     pub(super) fn decline_expired_requests(&mut self, time: Duration, actions: &mut Vec<Action>) {
@@ -214,8 +192,7 @@ impl Replica {
         let is_refill = |pending: &PendingProposal| {
             matches!(
                 pending.request,
-                Request::RefillStores { are_stores_lost: true }
-                    | Request::ChangeStores { destination: None, are_stores_lost: true, .. }
+                Request::ChangeStores { destination: None, are_stores_lost: true, .. }
             )
         };
         for proposer in self.proposals.remove_matching(is_refill) {

@@ -77,10 +77,7 @@ impl Replica {
     }
 
     pub(super) fn propose_revocations(&mut self) {
-        if self.committed_at >= Some(self.revocations.compare_at)
-            && self.summary.header.has_version_4()
-            && self.is_serving()
-        {
+        if self.committed_at >= Some(self.revocations.compare_at) && self.is_serving() {
             self.revocations.compare_at = self.now.monotonic + PROPOSAL_DELAY;
             if let Some(missing) = self.summary.revocations.find_missing(&self.revocations.revoked)
             {

@@ -112,12 +112,11 @@ impl Replica {
         let command = Arc::new(command);
         let request = match &*command {
             SignerCommand::Admin { request, .. } if !request.is_change() => Request::Barrier,
-            _ if self.summary.header.has_version_4() => Request::SignerWithIndex {
+            _ => Request::Signer {
                 command: command.clone(),
                 signer_index: mark.map_or(0, |mark| mark.position.index),
                 certificate,
             },
-            _ => Request::Signer(command.clone()),
         };
         let (now, mark) = (self.now.monotonic, mark.max(self.summary.mark));
         let (proposer, timeout) =

@@ -11,10 +11,9 @@ use leafsign_protocol::{Appended, Mark, Slot};
 
 use super::leader::ClusterView;
 use super::messages::{AnsweredMark, DiskReport, HeadReport, ObservedMarks, PeerStatus};
-use super::migration::{RecordConflict, is_record_current};
 use super::recovery::Diagnosis;
 use super::seal_cause::SealCause;
-use super::store_routing::find_record_conflict;
+use super::store_routing::find_later_owner;
 use super::{Action, Replica};
 use crate::reservations::Head;
 use crate::state::Seal;
@@ -46,10 +45,7 @@ impl Replica {
             leader: own.is_committing.then_some(own.vote.leader.slot),
             last_log: own.disk.last,
             applied: self.summary.mark,
-            accepted: match self.summary.mark.filter(|_| header.has_heads()) {
-                Some(mark) => mark.position,
-                None => header.accepted.position,
-            },
+            accepted: self.get_confirmed_mark().map_or(header.accepted.position, |it| it.position),
             missing_replicas: self.list_missing_replicas(),
             voting_replicas,
             signers: self.list_signer_statuses(),
@@ -131,7 +127,7 @@ impl Replica {
 
     /// Returns whether a submission would be answered.
     pub(super) fn is_serving(&self) -> bool {
-        self.is_voter() && self.get_confirmed_mark().is_some() && !self.checkpoints.is_diverged()
+        self.is_voter() && self.summary.header.has_version_4() && !self.checkpoints.is_diverged()
     }
 
     pub(super) fn get_readiness(&self) -> Readiness {
@@ -164,33 +160,15 @@ impl Replica {
         observed
     }
 
-    /// Returns the highest cluster version that every slot supports, if all answer.
-    pub(super) fn find_common_version(&self) -> Option<u32> {
-        let peer_count = self.peers.list_statuses(self.now.monotonic).count();
-        (peer_count + 1 == usize::from(self.config.replica_count))
-            .then(|| self.get_answering_version())
-    }
-
-    /// Returns the highest cluster version that every answering replica supports.
-    pub(super) fn get_answering_version(&self) -> u32 {
-        let statuses = self.peers.list_statuses(self.now.monotonic);
-        let versions = statuses.map(|status| status.version.max_cluster_version);
-        versions.fold(self.config.max_cluster_version, u32::min)
-    }
-
     pub(super) fn create_cluster_view(&self) -> ClusterView {
         let statuses = self.peers.list_statuses(self.now.monotonic);
         let refusals =
             statuses.filter(|status| status.is_committing).map(|status| status.last_refused_index);
-        let common_version = self.find_common_version();
-        let settled_slots = self.list_settled_slots();
-        let can_switch = self.can_switch_to_heads(&settled_slots);
         ClusterView {
             is_ledger_full: self.is_ledger_full(),
             last_refused_index: refusals.fold(self.summary.header.last_refused_index, Option::max),
-            common_version: common_version.filter(|_| self.is_release_0_3_excluded()),
-            settled_slots,
-            switch_layout: can_switch.then(|| self.find_reported_layout()).flatten(),
+            common_version: self.find_common_version(),
+            settled_slots: self.list_settled_slots(),
         }
     }
 
@@ -281,17 +259,8 @@ impl Replica {
         self.config.list_peer_slots().filter(|slot| !is_answering(slot)).collect()
     }
 
-    /// Replicas of release 0.2.0 take no part in this release's recoveries, nor the reverse.
     fn describe_seal_cause(&self, cause: SealCause) -> String {
-        let statuses = self.peers.list_statuses(self.now.monotonic);
-        let earlier = statuses.filter(|status| status.head.0.is_none());
-        let names = Vec::from_iter(earlier.map(|status| status.disk.id.slot.to_string()));
         match cause {
-            SealCause::TooFewDisks { .. } if !names.is_empty() => format!(
-                "most replicas restarted during the upgrade. Restart {} on this release; the status then \
-                 names the next step.",
-                names.join(" and ")
-            ),
             SealCause::Unconfirmed { absent_slot, .. } => format!(
                 "{cause} {}{}",
                 self.describe_absent_head(absent_slot),
@@ -327,7 +296,7 @@ impl Replica {
         self.is_serving()
             && self.stalls.find_stalled_stage().is_none()
             && self.raft.has_head()
-            && (self.raft.is_confirmed() || !self.summary.header.has_version_4())
+            && self.raft.is_confirmed()
             && self.eligibility.is_eligible()
             && self.draining_since.is_none()
             && self
@@ -344,15 +313,10 @@ impl Replica {
     }
 
     fn list_store_statuses(&self) -> Vec<StoreStatus> {
-        let mut marks = self.marks.clone();
-        let has_heads = self.summary.header.has_heads();
-        self.stores.list_statuses(|record| {
-            let is_current = |mark| has_heads || is_record_current(&self.summary, mark, record);
-            match find_record_conflict(has_heads, &mut marks, &self.raft, record) {
-                Some(RecordConflict::OtherHistory(_)) => StoreState::Ahead,
-                None if self.summary.mark.is_some_and(is_current) => StoreState::Current,
-                _ => StoreState::Stale,
-            }
+        self.stores.list_statuses(|record| match find_later_owner(self.raft.get_log(), record) {
+            Some(_) => StoreState::Ahead,
+            None if self.summary.mark.is_some() => StoreState::Current,
+            None => StoreState::Stale,
         })
     }
 

@@ -1,13 +1,12 @@
 //! Routes events between the stores, Raft and the leader.
 
-use leafsign_protocol::{Slot, is_mutant};
+use leafsign_protocol::{Epoch, Slot, is_mutant};
 
 use super::messages::HeadAccess;
-use super::migration::{self, RecordConflict};
 use super::timers::Timer;
 use super::{Action, Replica, create_id};
-use crate::consensus::{Permissions, is_majority};
-use crate::reservations::{HeadEvent, Record, StoreLayout, compute_store_id};
+use crate::consensus::{Log, Permissions, is_majority};
+use crate::reservations::{HeadEvent, Record, compute_store_id};
 use crate::state::Seal;
 
 impl Replica {
@@ -28,9 +27,7 @@ impl Replica {
         let can_write_head = matches!(self.stores.get_head_access(), HeadAccess::Owned(_));
         self.raft.set_permissions(Permissions {
             can_write_head,
-            may_campaign: self.gate.may_campaign() && !self.is_sealed,
-            requires_confirmation: self.requires_confirmation(),
-            excludes_release_0_3: self.must_exclude_release_0_3(),
+            may_campaign: self.gate.may_campaign() && !self.is_sealed && !self.needs_migration(),
         });
         self.route_head_event(event);
         let campaign_time_ms = (!self.has_surviving_majority()).then_some(self.now.wall_time_ms);
@@ -81,31 +78,19 @@ impl Replica {
     /// Compares the records with this history, and lets the leader write them if they show no other.
     pub(super) fn check_records(&mut self, actions: &mut Vec<Action>) {
         self.stores.advance_seal_write(self.now.monotonic);
-        let has_heads = self.summary.header.has_heads();
-        if !self.is_replicating() || (has_heads && !self.raft.is_leader()) {
+        if !(self.is_replicating() && self.raft.is_leader()) {
             return;
         }
-        let mut conflict = None;
         let records = self.stores.list_valid_records().map(|(_, record)| record);
-        for record in records.chain(self.stores.list_overtaken_records()) {
-            let found = find_record_conflict(has_heads, &mut self.marks, &self.raft, record);
-            conflict = found
-                .filter(|found| matches!(found, RecordConflict::OtherHistory(_)))
-                .or(conflict)
-                .or(found);
-        }
-        match conflict {
-            Some(RecordConflict::OtherHistory(seal)) if let Some(leader) = self.get_leader() => {
-                leader.record_foreign_store(seal)
+        let later_owner = (records.chain(self.stores.list_overtaken_records()))
+            .filter_map(|record| find_later_owner(self.raft.get_log(), record))
+            .last();
+        match (later_owner, self.get_leader()) {
+            (Some(owner), Some(leader)) => leader.record_foreign_store(Seal::HigherOwner(owner)),
+            (Some(_), None) => {}
+            (None, _) => {
+                self.with_leader(actions, |leader, context| leader.advance_reservations(context));
             }
-            Some(_) => {}
-            None => {
-                _ = self
-                    .with_leader(actions, |leader, context| leader.advance_reservations(context))
-            }
-        }
-        if !has_heads {
-            self.confirm_history(conflict.is_none());
         }
     }
 
@@ -128,18 +113,6 @@ impl Replica {
             is_placed && is_promoted
         });
         settled.map(|status| status.disk.id.slot).collect()
-    }
-
-    /// Returns the configured stores, with each head where its replica reports it. Configurations
-    /// may differ, and a head is found only from the store that the log names.
-    pub(super) fn find_reported_layout(&self) -> Option<StoreLayout> {
-        let mut layout = self.config.get_store_layout();
-        for status in self.peers.list_statuses(self.now.monotonic) {
-            let store_id = status.head.0?.store_id;
-            let url = layout.record_urls.iter().find(|url| compute_store_id(url) == store_id)?;
-            layout.head_urls[usize::from(status.disk.id.slot.0)].clone_from(url);
-        }
-        Some(layout)
     }
 
     /// Returns whether this history has stopped, and a peer of its cluster has logged a later epoch
@@ -181,42 +154,10 @@ impl Replica {
             None => {}
         }
     }
-
-    /// Advances the reads that replies wait for until the switch to heads.
-    fn confirm_history(&mut self, is_conflict_free: bool) {
-        let now = self.now.monotonic;
-        if let Some((mark, read_sequence)) = self.record_check.get_round() {
-            let confirming = self.stores.list_valid_records().filter(|(object, record)| {
-                object.get_sequence() >= read_sequence
-                    && migration::is_record_current(&self.summary, mark, record)
-            });
-            let confirming_count = confirming.count();
-            if is_conflict_free && self.stores.get_records().is_majority(confirming_count) {
-                self.record_check.finish_round(now);
-            } else {
-                // The stores may soon show the mark or the term that the round waits for.
-                self.stores.poll_records(now);
-            }
-        }
-        let confirmed_index = self.get_confirmed_mark().map(|mark| mark.position.index);
-        let is_due =
-            self.record_check.is_round_due(now, self.replies.awaits_confirmation(confirmed_index));
-        if let Some(mark) = self.summary.mark.filter(|_| is_due && self.is_committing()) {
-            self.record_check.start_round(mark, self.stores.request_record_reads());
-        }
-    }
 }
 
-/// Returns why `record` forbids this history to go on, if it does.
-pub(super) fn find_record_conflict(
-    has_heads: bool,
-    marks: &mut super::marks::Marks,
-    raft: &crate::consensus::Raft,
-    record: &Record,
-) -> Option<RecordConflict> {
-    let is_claimed = record.owner > raft.get_log().get_last_ballot().term.epoch;
-    if is_claimed && !is_mutant!(OverwritesClaimedRecord) {
-        return Some(RecordConflict::OtherHistory(Seal::HigherOwner(record.owner)));
-    }
-    if has_heads { None } else { migration::find_record_conflict(marks, raft, record) }
+/// Returns the epoch that has claimed `record`, if it is later than the end of `log`.
+pub(super) fn find_later_owner(log: &Log, record: &Record) -> Option<Epoch> {
+    let is_claimed = record.owner > log.get_last_ballot().term.epoch;
+    (is_claimed && !is_mutant!(OverwritesClaimedRecord)).then_some(record.owner)
 }

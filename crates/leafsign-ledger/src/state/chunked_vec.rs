@@ -39,14 +39,6 @@ impl<T> ChunkedVec<T> {
     pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
         self.chunks.iter().flat_map(|chunk| chunk.iter())
     }
-
-    /// Iterates over the items of the chunks that `self` does not share with `other`.
-    pub fn iter_unshared(&self, other: &Self) -> impl Iterator<Item = &T> {
-        let unshared = self.chunks.iter().enumerate().filter(|(index, chunk)| {
-            other.chunks.get(*index).is_none_or(|other_chunk| !Arc::ptr_eq(chunk, other_chunk))
-        });
-        unshared.flat_map(|(_, chunk)| chunk.iter())
-    }
 }
 
 impl<T: Clone> ChunkedVec<T> {
@@ -118,18 +110,6 @@ mod tests {
     use leafsign_protocol::{decode, encode};
 
     use super::*;
-
-    #[test]
-    fn iterates_only_over_unshared_chunks() {
-        let mut values = ChunkedVec::default();
-        (0..3 * CHUNK_ITEM_COUNT).for_each(|value| values.push(value));
-        let clone = values.clone();
-        values.get_mut(CHUNK_ITEM_COUNT);
-        values.push(7);
-        let copied = CHUNK_ITEM_COUNT..2 * CHUNK_ITEM_COUNT;
-        assert!(clone.iter_unshared(&values).copied().eq(copied.clone()));
-        assert!(values.iter_unshared(&clone).copied().eq(copied.chain([7])));
-    }
 
     #[test]
     fn matches_a_vec_and_leaves_its_clones_unchanged() {

@@ -77,8 +77,9 @@ use crate::reservations::{Lineage, RecordedKey, RecordedSeals, StoreCommandState
 
 /// The highest version of the entries, their checks and the state's encoding that this build has.
 pub const CLUSTER_VERSION: u32 = 5;
-/// The cluster version of release 0.4.0.
-pub const EXTENSION_4_VERSION: u32 = 4;
+/// The lowest version at which a replica leads or answers. Older data needs a migration.
+pub const MIN_CLUSTER_VERSION: u32 = 4;
+pub const EXTENSION_4_VERSION: u32 = MIN_CLUSTER_VERSION;
 /// The first version with heads.
 pub const HEADS_VERSION: u32 = 3;
 /// The version of a state that release 0.1.0 wrote, and that no epoch has continued yet.
@@ -226,12 +227,6 @@ impl LedgerState {
         }
     }
 
-    /// Returns the prefix of [`Self::encode`] at which a build below `cluster_version` fails with
-    /// [`ReplicaError::UnsupportedVersion`].
-    pub fn encode_version_prefix(cluster_version: u32) -> Bytes {
-        encode(&(0u8, cluster_version))
-    }
-
     /// Reverses [`Self::encode`], for a build whose highest cluster version is `max_version`.
     pub fn decode(bytes: &[u8], max_version: u32) -> Result<Self, ReplicaError> {
         let (_, version): (u8, u32) = decode(bytes)?;
@@ -324,7 +319,7 @@ impl Header {
     }
 
     pub fn has_version_4(&self) -> bool {
-        self.cluster_version >= EXTENSION_4_VERSION
+        self.cluster_version >= MIN_CLUSTER_VERSION
     }
 
     /// Returns whether the log has raised the cluster version to 5. Until then a replica may run release

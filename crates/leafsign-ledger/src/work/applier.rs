@@ -15,13 +15,12 @@ use super::Completion;
 use super::jobs::{
     Caller, CheckpointFile, Job, JobContext, JobOutput, JobQueueKind, StatusRecipient,
 };
-use super::local_checksum::LocalChecksum;
 use super::snapshot::{AppliedSummary, KeyRates, Snapshot};
 use crate::consensus::Entry;
 use crate::disk::{read_checkpoint, return_copied_segments};
 use crate::state::{
-    Batch, CheckFailure, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, Reply,
-    SignBatch, SignItem, Verdict,
+    Batch, Decision, Effects, LedgerState, Lookup, MICROS_PER_SECOND, Records, SignBatch, SignItem,
+    Verdict,
 };
 use crate::storage::{Archive, FileSystem, StorageError};
 use crate::{ReplicaConfig, ReplicaError};
@@ -89,8 +88,6 @@ pub struct Applier {
     pub(super) compared_segment_count: u64,
     slot: Slot,
     rates: KeyRates,
-    /// `None` from cluster version 4.
-    local_checksum: Option<LocalChecksum>,
     /// Bytes of the entries since the last checkpoint, and the archive's length at that checkpoint.
     unsaved: (u64, u64),
     /// The tasks from one whose lookup needs a damaged record on. It has changed nothing.
@@ -130,7 +127,6 @@ impl Applier {
             compared_segment_count: 0,
             slot,
             rates,
-            local_checksum: None,
             unsaved: (0, archive_len),
             blocked_tasks: VecDeque::new(),
             blocked_marks: Vec::new(),
@@ -151,12 +147,6 @@ impl Applier {
     #[cfg(feature = "simulation")]
     pub fn get_state_mut(&mut self) -> &mut LedgerState {
         &mut self.state
-    }
-
-    /// Lets a test copy the checksum with the state, as a memory snapshot would.
-    #[cfg(feature = "simulation")]
-    pub fn get_local_checksum_mut(&mut self) -> &mut Option<LocalChecksum> {
-        &mut self.local_checksum
     }
 
     /// Lets a test see which records are damaged.
@@ -308,8 +298,6 @@ impl Applier {
     pub(super) fn adopt_state(&mut self) -> Result<(), ReplicaError> {
         (self.rates, self.unsaved) = (KeyRates::new(&self.state), (0, self.archive_len));
         self.blocked_marks.clear();
-        self.local_checksum = (!self.state.header.has_version_4())
-            .then(|| LocalChecksum::from_keys(&self.state.keys));
         self.check_state()
     }
 
@@ -332,7 +320,6 @@ impl Applier {
         let mut effects = Effects { replying_slot: Some(self.slot), ..Effects::default() };
         let get_period = |state: &LedgerState| state.header.clock.elapsed_us / RETIREMENT_PERIOD_US;
         let (first_period, mut applied_count) = (get_period(&self.state), 0);
-        let previous_keys = self.local_checksum.map(|_| self.state.keys.clone());
         for entry in entries {
             let batch = Batch::decode(entry.get_payload(), self.max_version)?;
             match batch.as_ref().map_or(Ok(()), |batch| self.check_lookups(batch)) {
@@ -361,22 +348,9 @@ impl Applier {
             let exhausted = self.state.keys.iter().filter(|key| key.leaves.get_unspent() == 0);
             exhausted.for_each(|key| self.archive.retire_key(key.identity.id.0));
         }
-        if let Some((mut checksum, previous_keys)) = self.local_checksum.zip(previous_keys) {
-            checksum.record_changes(&previous_keys, &self.state.keys);
-            self.check_counters(checksum, &mut effects);
-            self.local_checksum = (!self.state.header.has_version_4()).then_some(checksum);
-        }
         let snapshot = effects.needs_state().then(|| self.take_snapshot());
         outputs.push(Completion::Applied { summary: self.get_summary(), effects, snapshot }.into());
         Ok(applied_count)
-    }
-
-    /// Has the effect of a failed [`Decision::CheckCounters`] if a reply would report altered counters.
-    fn check_counters(&mut self, expected: LocalChecksum, effects: &mut Effects) {
-        if effects.needs_state() && LocalChecksum::from_keys(&self.state.keys) != expected {
-            self.state.record_failure(CheckFailure::CountersDiffer, None);
-            effects.replies.retain(|(.., reply)| !matches!(reply, Reply::Answer(_)));
-        }
     }
 
     /// Reads the records that the bindings of `batch` depend on, while a failure still changes nothing.

@@ -64,10 +64,8 @@ impl Job {
                     match snapshot.search_audit(&context.get_archive(), token_hash, &search) {
                         Ok(result) => result,
                         Err(error @ StorageError::Io { .. }) => return Err(error.into()),
-                        // Release 0.3.0 cannot decode this refusal.
                         Err(StorageError::DamagedRecord { offset, .. })
-                            if snapshot.state.header.has_version_4()
-                                && context.get_archive().is_placeholder(offset) =>
+                            if context.get_archive().is_placeholder(offset) =>
                         {
                             Err(Refusal::RecordDamaged { offset })
                         }

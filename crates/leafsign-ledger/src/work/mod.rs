@@ -14,7 +14,6 @@ mod checkpoints;
 mod computed_summaries;
 mod describe;
 mod jobs;
-mod local_checksum;
 mod log_writer;
 mod scrub;
 mod slice_reader;
@@ -31,7 +30,6 @@ pub use self::describe::AdminQuery;
 pub use self::jobs::{
     Caller, Job, JobContext, JobOutput, JobQueueKind, Metrics, StatusRecipient, Waiter,
 };
-pub use self::local_checksum::LocalChecksum;
 pub use self::log_writer::{LogTask, LogWriter};
 pub use self::snapshot::{AppliedSummary, Snapshot};
 use crate::ReplicaError;

@@ -67,7 +67,7 @@ impl Applier {
     /// Finds whether this archive has lost the root of a tree that can be skipped.
     pub(super) fn check_tree(&self, tree_id: TreeId) -> Option<Job> {
         let (key, tree_index) = (self.state.find_key_by_id(tree_id.key_id)?, tree_id.tree_index);
-        if !(self.state.header.has_version_4() && key.can_skip_tree(tree_index)) {
+        if !key.can_skip_tree(tree_index) {
             return None;
         }
         let job = match key.trees.get(&tree_index) {

@@ -8,8 +8,8 @@ use fastrand::Rng;
 use leafsign_ledger::state::LedgerState;
 use leafsign_ledger::storage::{Archive, FileSystem, RaftLog};
 use leafsign_ledger::work::{
-    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobQueueKind, LocalChecksum,
-    LogTask, LogWriter, Task,
+    Applier, ApplyOutput, ApplyQueue, ApplyTask, Completion, Job, JobQueueKind, LogTask, LogWriter,
+    Task,
 };
 use leafsign_ledger::{ReplicaConfig, ReplicaError};
 use leafsign_protocol::{Mark, MessageDigest, encode};
@@ -55,7 +55,6 @@ pub struct AppliedState {
 #[derive(Clone)]
 pub struct WorkersImage {
     state: LedgerState,
-    local_checksum: Option<LocalChecksum>,
     archive_len: u64,
     generation: u64,
     copied_records: Vec<(u64, Bytes)>,
@@ -106,7 +105,6 @@ impl Workers {
         let archive = Archive::open(disk.clone(), &config.storage, image.archive_len)?;
         let parts = (log_files, (image.state, archive, image.generation));
         let mut workers = Self::new(config, disk, parts, rng, max_delay_ms)?;
-        *workers.applier.get_local_checksum_mut() = image.local_checksum;
         for (offset, records) in image.copied_records.iter().cloned() {
             workers.applier.run_task(ApplyTask::AppendCopy { offset, records }, &mut Vec::new())?;
         }
@@ -124,7 +122,6 @@ impl Workers {
         let summary = self.applier.get_summary();
         (!self.has_failed).then(|| WorkersImage {
             state: self.applier.get_state().clone(),
-            local_checksum: *self.applier.get_local_checksum_mut(),
             archive_len: summary.archive_len,
             generation: summary.generation,
             copied_records: self.copied_records.clone(),

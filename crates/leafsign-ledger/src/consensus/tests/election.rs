@@ -1,4 +1,4 @@
-use leafsign_protocol::{Appended, Ballot, Epoch, Slot, Term};
+use leafsign_protocol::{Ballot, Epoch, Slot, Term};
 
 use super::group::{Disk, Frame, Group, PERMITTED};
 use crate::consensus::election::get_next_ballot;
@@ -126,8 +126,7 @@ fn replica_on_an_old_disk_passes_no_vote_on() {
     group.run_until_idle(&ALL);
     group.restart_process(2, old_disk);
     let ballot = get_next_ballot(ballot, group.heads[2].id);
-    let message =
-        Message::Vote { ballot, last: mark, mark: Appended(mark), incarnation: Appended(None) };
+    let message = Message::Vote { ballot, last: mark, mark, incarnation: None };
     group.deliver_frame(2, Frame { from, to: Slot(2), message });
     assert!(!group.write_head(2) && group.frames.is_empty());
 }
@@ -186,12 +185,8 @@ fn keeps_leading_beside_a_head_that_a_later_epoch_has_claimed() {
     let term = Term { epoch: Epoch { number: 1, nonce: 0 }, number: 0 };
     group.heads[2].vote = Ballot { term, leader: from };
     group.read_head(2);
-    let vote = Message::Vote {
-        ballot: group.heads[2].vote,
-        last: None,
-        mark: Appended(None),
-        incarnation: Appended(None),
-    };
+    let vote =
+        Message::Vote { ballot: group.heads[2].vote, last: None, mark: None, incarnation: None };
     group.frames.extend([0, 1].map(|slot| Frame { from, to: Slot(slot), message: vote.clone() }));
     let mark = group.propose(0, b"entry");
     group.run_until_idle(&ALL);

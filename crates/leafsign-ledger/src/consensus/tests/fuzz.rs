@@ -70,13 +70,12 @@ fn keeps_commits_while_one_store_is_rolled_back() {
 fn run_rollback_seed(seed: u64) -> usize {
     let mut rng = Rng::with_seed(seed);
     let mut group = Group::new([3, 3, 5][rng.usize(..3)], rng.bool());
-    group.confirm_processes();
+    group.trusts_heads = false;
     let mut snapshot = (group.heads[0], group.processes[0].disk.clone());
     let snapshots = group.processes.clone();
     let mut schedule =
         Schedule { group, rng, snapshots, has_rollbacks: false, isolated_mask: 0, slow_mask: 0 };
     for _ in 0..STEP_COUNT {
-        schedule.group.require_confirmation();
         schedule.run_step(30, 1);
         let Schedule { group, rng, .. } = &mut schedule;
         let [index, other_index] = [(); 2].map(|()| rng.usize(..group.heads.len()));

@@ -13,12 +13,7 @@ use crate::consensus::{
 };
 use crate::reservations::{Head, HeadUpdate, StoredHead};
 
-pub const PERMITTED: Permissions = Permissions {
-    can_write_head: true,
-    may_campaign: true,
-    requires_confirmation: false,
-    excludes_release_0_3: false,
-};
+pub const PERMITTED: Permissions = Permissions { can_write_head: true, may_campaign: true };
 
 pub struct Group {
     pub config: Config,
@@ -28,6 +23,8 @@ pub struct Group {
     pub heads: Vec<Head>,
     pub frames: Vec<Frame>,
     pub committed: Vec<Entry>,
+    /// Whether each new incarnation is confirmed at once, as if no store could be rolled back.
+    pub trusts_heads: bool,
     synced: BTreeSet<(Slot, Mark)>,
 }
 
@@ -89,7 +86,11 @@ impl Group {
             |head: &Head| Process::start(config, disk.clone(), *head, Duration::ZERO);
         let processes = heads.iter().map(start_process).collect();
         let (frames, synced) = Default::default();
-        Self { config, processes, heads, frames, committed: vec![first], synced }
+        let committed = vec![first];
+        let mut group =
+            Self { config, processes, heads, frames, committed, trusts_heads: true, synced };
+        (0..group.processes.len()).for_each(|index| group.confirm_if_trusted(index));
+        group
     }
 
     /// Returns three processes, of which 0 leads and all have committed its first entry.
@@ -160,7 +161,7 @@ impl Group {
         }
     }
 
-    /// Lets the follower `index` mark its whole log, as a leader of release 0.3.0 does (H12).
+    /// Lets the follower `index` mark its whole log, as a leader before cluster version 4 did (H12).
     pub fn lift_mark_limit(&mut self, index: usize) {
         let raft = self.get_raft(index);
         let (ballot, previous, to) =
@@ -251,6 +252,7 @@ impl Group {
             self.call_raft(index, |raft, now| {
                 raft.adopt_head(now, StoredHead::assume_stored(head), create_nonce())
             });
+            self.confirm_if_trusted(index);
         }
     }
 
@@ -264,6 +266,15 @@ impl Group {
     pub fn restart_process(&mut self, index: usize, disk: Disk) {
         let (head, now) = (self.heads[self.get_slot(index)], self.processes[index].now);
         self.processes[index] = Process::start(self.config, disk, head, now);
+        self.confirm_if_trusted(index);
+    }
+
+    fn confirm_if_trusted(&mut self, index: usize) {
+        if self.trusts_heads {
+            let position = self.committed.last().expect("an entry is committed").mark.position;
+            let raft = &mut self.processes[index].raft;
+            raft.confirm_incarnation(raft.get_incarnation().nonce, position);
+        }
     }
 
     /// Runs the disks, heads and links of the processes `indexes` until they are idle. No timer fires.

@@ -1,23 +1,9 @@
 use leafsign_protocol::{Ballot, Slot, Term};
 
-use super::group::{Group, PERMITTED};
-use crate::consensus::{Confirmation, Permissions};
+use super::group::Group;
+use crate::consensus::Confirmation;
 
 impl Group {
-    /// Makes H10 apply to each process.
-    pub fn require_confirmation(&mut self) {
-        let permissions = Permissions { requires_confirmation: true, ..PERMITTED };
-        self.processes.iter_mut().for_each(|process| process.raft.set_permissions(permissions));
-    }
-
-    pub fn confirm_processes(&mut self) {
-        for index in 0..self.processes.len() {
-            self.call_raft(index, |raft, _| {
-                raft.confirm_incarnation(raft.get_incarnation().nonce, Default::default())
-            });
-        }
-    }
-
     /// Gives the process `receiver` the request of `sender` for its incarnation's entry.
     pub fn report_incarnation(&mut self, sender: usize, receiver: usize) {
         let raft = self.get_raft(sender);
@@ -30,9 +16,8 @@ impl Group {
 
 /// Returns a group that 0 leads, and in which only 1 is unconfirmed.
 fn restart_follower(mut group: Group) -> Group {
-    group.confirm_processes();
+    group.trusts_heads = false;
     group.restart_process(1, group.processes[1].disk.clone());
-    group.require_confirmation();
     group
 }
 
@@ -54,9 +39,7 @@ pub fn elects_no_leader_with_an_unconfirmed_majority() {
 
 #[test]
 fn counts_a_delayed_vote_as_unconfirmed_once_a_later_incarnation_is_logged() {
-    let mut group = Group::with_leader();
-    group.confirm_processes();
-    group.require_confirmation();
+    let group = Group::with_leader();
     let earlier = Some(group.get_raft(1).get_incarnation());
     let mut group = restart_follower(group);
     let classify_vote = |group: &Group| group.get_raft(2).classify_vote(Slot(1), earlier);
@@ -76,9 +59,8 @@ fn campaigns_above_the_vote_in_a_late_pre_vote() {
     let mut group = Group::with_leader();
     group.propose(0, b"entry");
     group.run_until_idle(&[0, 1]);
-    group.confirm_processes();
+    group.trusts_heads = false;
     (0..2).for_each(|index| group.restart_process(index, group.processes[index].disk.clone()));
-    group.require_confirmation();
     // 2 has the shortest log, and a term from its clock (R3). H10 requires its vote.
     group.call_raft(2, |raft, now| {
         let term = Term { number: 10_000, ..raft.get_vote().term };

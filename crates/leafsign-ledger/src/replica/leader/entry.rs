@@ -100,10 +100,7 @@ impl EntryBuilder {
 
     /// A reply that describes keys has the counters of one replica, so a second one confirms them (P4).
     pub fn answer(&mut self, origin: Origin, answer: Answer) {
-        if answer.needs_state()
-            && self.state.header.has_version_4()
-            && !std::mem::replace(&mut self.has_counter_check, true)
-        {
+        if answer.needs_state() && !std::mem::replace(&mut self.has_counter_check, true) {
             let checksum = self.state.compute_counter_checksum();
             self.get_batch().decisions.push(Decision::CheckCounters(checksum));
         }

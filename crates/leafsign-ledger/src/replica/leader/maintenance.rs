@@ -2,7 +2,6 @@
 
 use super::entry::EntryBuilder;
 use super::leases::Leases;
-use super::repeated_seeds::freeze_keys_with_shared_seeds;
 use crate::state::{Decision, KeyIndex};
 
 /// Each check looks at this fraction of the keys' leases.
@@ -50,13 +49,7 @@ pub fn remove_expired_tokens(entry: &mut EntryBuilder) {
 
 /// Raises the cluster's version to one that every slot supports.
 pub fn raise_version(entry: &mut EntryBuilder, cluster_version: u32) {
-    let header = &entry.get_state().header;
-    // The switch to heads raises the version itself, after a write to the stores.
-    if header.has_heads() && cluster_version > header.cluster_version {
-        // No leader admits such a key from here on, so one search is enough.
-        if !header.has_version_4() {
-            freeze_keys_with_shared_seeds(entry);
-        }
+    if cluster_version > entry.get_state().header.cluster_version {
         tracing::info!(cluster_version, "raising the cluster's version");
         entry.decide(Decision::RaiseVersion { cluster_version });
     }
@@ -67,8 +60,7 @@ fn archive_old_trees(entry: &mut EntryBuilder, block_slice_count: u32, key_index
     let tree_count = block_slice_count.div_ceil(slice_count);
     for _ in 0..MAX_SWEPT_BLOCK_COUNT {
         let (key, min_count) = (entry.get_state().get_key(key_index), 2 * tree_count as usize);
-        let is_due = entry.get_state().header.has_heads()
-            && key.trees.size() >= min_count
+        let is_due = key.trees.size() >= min_count
             && key.list_finished_trees().take(min_count).count() == min_count;
         if !is_due {
             return;

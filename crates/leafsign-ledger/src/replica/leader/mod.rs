@@ -59,12 +59,10 @@ use self::sealing::Sealing;
 pub use self::sealing::Suspicion;
 use self::sessions::SessionMonitor;
 use self::store_commands::StoreCommands;
-pub use self::store_commands::UNFINISHED_UPGRADE;
 use self::trees::TreeWork;
 use self::uploads::Uploads;
 use super::io::{Action, Now};
 use super::messages::{MAX_ENTRY_BYTES, Request};
-use super::migration;
 use super::proposal_queue::ProposalQueue;
 use super::stores::Stores;
 use crate::consensus::Raft;
@@ -247,8 +245,7 @@ impl Leader {
             let interval = match has_work {
                 true if self.is_ledger_full => super::maintenance::FULL_BATCH_INTERVAL,
                 true => BATCH_INTERVAL,
-                false if self.entry.get_state().header.has_heads() => IDLE_ENTRY_INTERVAL,
-                false => migration::IDLE_ENTRY_INTERVAL,
+                false => IDLE_ENTRY_INTERVAL,
             };
             let due_at = self.round_started_at + interval;
             if now < due_at && (!is_full || self.is_ledger_full) {

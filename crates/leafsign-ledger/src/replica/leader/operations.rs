@@ -11,7 +11,7 @@ pub fn find_outcome(state: &LedgerState, key: OperationKey) -> Option<Result<(),
     if state.recent_operations.contains(&(key.operation_id, key.credential_id)) {
         return Some(Ok(()));
     }
-    if !state.header.has_version_4() || is_mutant!(ForgetsOperations) {
+    if is_mutant!(ForgetsOperations) {
         return None;
     }
     let outcome = state.operations.find_outcome(key, state.get_expiry_time_ms());
@@ -21,7 +21,7 @@ pub fn find_outcome(state: &LedgerState, key: OperationKey) -> Option<Result<(),
 
 /// Call it in the entry that has the change, so that both are committed or neither.
 pub fn record_outcome(entry: &mut EntryBuilder, key: OperationKey, result: &Result<(), Refusal>) {
-    if entry.get_state().header.has_version_4() && get_start_time_ms(key.operation_id).is_some() {
+    if get_start_time_ms(key.operation_id).is_some() {
         entry.decide(Decision::RecordOutcome { key, result: result.clone() });
     }
 }

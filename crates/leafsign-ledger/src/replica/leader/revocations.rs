@@ -131,7 +131,7 @@ pub(super) fn is_sender_revoked(
 ) -> bool {
     let logged = &state.revocations;
     match request {
-        Request::SignerWithIndex { certificate, .. } => logged.is_revoked(local, certificate),
+        Request::Signer { certificate, .. } => logged.is_revoked(local, certificate),
         _ => request.get_operator_id().is_some_and(|id| logged.is_operator_revoked(local, &id)),
     }
 }

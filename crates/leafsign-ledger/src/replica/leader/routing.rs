@@ -11,13 +11,11 @@ use leafsign_protocol::signer::{SignerCommand, TreeJob, TreeJobId};
 use leafsign_protocol::{SessionId, Slot, TreeId};
 
 use super::sealing::Suspicion;
-use super::store_commands::UNFINISHED_UPGRADE;
 use super::uploads::Subject;
 use super::{
     Context, Leader, MAX_UNAPPLIED_BYTES, admin, maintenance, store_commands, tokens, trees,
 };
 use crate::replica::messages::Request;
-use crate::reservations::StoreLayout;
 use crate::state::{Answer, Decision, Origin, Seal, StateDigest};
 use crate::work::AppliedSummary;
 use crate::{KeyEncryptionKey, ReplicaError};
@@ -28,19 +26,16 @@ pub struct ClusterView {
     pub is_ledger_full: bool,
     /// The highest of any replica.
     pub last_refused_index: Option<u64>,
-    /// The highest cluster version that every slot supports, if all answer and H13 allows it.
+    /// The highest cluster version that every slot supports, if all answer.
     pub common_version: Option<u32>,
     /// The slots that vote with a head in the store where it belongs.
     pub settled_slots: Vec<Slot>,
-    /// Where the heads are, once the cluster can switch to them.
-    pub switch_layout: Option<StoreLayout>,
 }
 
 impl Leader {
     pub fn run_maintenance(&mut self, context: &Context<'_>, cluster: &ClusterView) {
         let Context { config, summary, .. } = context;
         self.is_ledger_full = cluster.is_ledger_full;
-        self.reserving.allow_switch_to_heads(self.entry.get_state(), cluster.switch_layout.clone());
         if self.is_sealing() {
             return;
         }
@@ -160,34 +155,33 @@ impl Leader {
         let entry = &mut self.entry;
         let (signer_index, operator) = (request.get_signer_index(), request.get_operator_id());
         match request {
-            Request::Signer(command) | Request::SignerWithIndex { command, .. } => {
-                match Arc::unwrap_or_clone(command) {
-                    SignerCommand::OpenSession { session_id, name, min_lease_len } => entry
-                        .decide(Decision::OpenSession { origin, session_id, name, min_lease_len }),
-                    SignerCommand::CloseSession { session_id } => {
-                        entry.decide(Decision::CloseSession { session_id });
-                        entry.answer(origin, Answer::SessionClosed);
-                    }
-                    SignerCommand::Admin { operation_id, token_hash, request } => {
-                        if let AdminRequest::CreateToken { token_hash, .. } = &request {
-                            self.revocations.record_token_creation(*token_hash);
-                        }
-                        let answer = admin::decide_admin_request(
-                            entry,
-                            &mut self.rule_index,
-                            &mut self.refusals,
-                            signer_index,
-                            operation_id,
-                            &token_hash,
-                            request,
-                        );
-                        entry.answer(origin, answer)
-                    }
-                    SignerCommand::Sign { .. } => {
-                        unreachable!("requests to sign are looked up first")
-                    }
+            Request::Signer { command, .. } => match Arc::unwrap_or_clone(command) {
+                SignerCommand::OpenSession { session_id, name, min_lease_len } => {
+                    entry.decide(Decision::OpenSession { origin, session_id, name, min_lease_len })
                 }
-            }
+                SignerCommand::CloseSession { session_id } => {
+                    entry.decide(Decision::CloseSession { session_id });
+                    entry.answer(origin, Answer::SessionClosed);
+                }
+                SignerCommand::Admin { operation_id, token_hash, request } => {
+                    if let AdminRequest::CreateToken { token_hash, .. } = &request {
+                        self.revocations.record_token_creation(*token_hash);
+                    }
+                    let answer = admin::decide_admin_request(
+                        entry,
+                        &mut self.rule_index,
+                        &mut self.refusals,
+                        signer_index,
+                        operation_id,
+                        &token_hash,
+                        request,
+                    );
+                    entry.answer(origin, answer)
+                }
+                SignerCommand::Sign { .. } => {
+                    unreachable!("requests to sign are looked up first")
+                }
+            },
             Request::Barrier => entry.answer(origin, Answer::Barrier),
             Request::Checkpoint => {
                 self.checkpoints.request_checkpoint();
@@ -210,45 +204,27 @@ impl Leader {
                 entry.decide(Decision::RecordBackup { index, wall_time_ms });
                 entry.answer(origin, Answer::Operator(Ok(())));
             }
-            Request::ChangeAdminTokens { operation_id, change }
-            | Request::ChangeAdminTokensAs { operation_id, change, .. }
-            | Request::ChangeAdminTokensWithIssueTime { operation_id, change, .. } => {
-                match change {
-                    AdminTokenChange::RevokeAll => {
-                        self.revocations.revoke_all_tokens(entry, origin, operation_id)
-                    }
-                    _ => tokens::decide_admin_token_change(
-                        entry,
-                        origin,
-                        operation_id,
-                        change,
-                        operator,
-                    ),
+            Request::ChangeAdminTokens { operation_id, change, .. } => match change {
+                AdminTokenChange::RevokeAll => {
+                    self.revocations.revoke_all_tokens(entry, origin, operation_id)
                 }
-            }
-            Request::RefillStores { .. } | Request::MoveLayout { .. }
-                if entry.get_state().header.has_version_4() =>
-            {
-                store_commands::refuse_outdated_command(entry, origin)
-            }
+                _ => {
+                    tokens::decide_admin_token_change(entry, origin, operation_id, change, operator)
+                }
+            },
             Request::ChangeStores { answered_count, .. }
                 if answered_count != entry.get_state().stores.commands.answered_count
                     && !leafsign_protocol::is_mutant!(RepeatsStoreCommand) =>
             {
                 store_commands::refuse_outdated_command(entry, origin)
             }
-            Request::RefillStores { are_stores_lost }
-            | Request::ChangeStores { destination: None, are_stores_lost, .. } => self
+            Request::ChangeStores { destination: None, are_stores_lost, .. } => self
                 .store_commands
                 .request_refill(entry, &mut self.reserving, context, origin, are_stores_lost),
             Request::RetireStore { url, .. } => {
                 self.store_commands.request_retirement(entry, context, origin, url)
             }
-            Request::MoveStores { .. } => {
-                store_commands::refuse_command(entry, origin, UNFINISHED_UPGRADE)
-            }
-            Request::MoveLayout { destination, are_stores_lost }
-            | Request::ChangeStores { destination: Some(destination), are_stores_lost, .. } => self
+            Request::ChangeStores { destination: Some(destination), are_stores_lost, .. } => self
                 .store_commands
                 .request_move(entry, context, origin, destination, are_stores_lost),
         }

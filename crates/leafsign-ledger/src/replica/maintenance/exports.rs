@@ -1,14 +1,14 @@
 //! The checkpoints that catch-ups and backups are copying, and the backups that wait for a new one.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leafsign_protocol::Mark;
 use leafsign_protocol::operator::{
     Checkpoint, ChunkRequest, MAX_CHUNK_LEN, OperatorReply, Part, PartialCheckpoint,
 };
-use leafsign_protocol::{Mark, Slot};
 
 use crate::timing::OPERATOR_TIMEOUT;
 use crate::work::Caller;
@@ -22,8 +22,6 @@ pub struct Exports {
     open: VecDeque<OpenExport>,
     /// In the order of arrival.
     waiting: VecDeque<WaitingExport>,
-    /// The peers whose latest request came from a release that cannot parse anchored records.
-    outdated_slots: BTreeSet<Slot>,
 }
 
 #[derive(Debug)]
@@ -56,23 +54,7 @@ struct WaitingExport {
     deadline: Duration,
 }
 
-/// Returns whether a process with `wire_version`, if known, can parse the archive of cluster version 4.
-pub fn can_parse_anchored_records(wire_version: Option<u32>) -> bool {
-    wire_version.is_none_or(|version| version >= 5)
-}
-
 impl Exports {
-    pub fn set_outdated(&mut self, slot: Slot, is_outdated: bool) {
-        match is_outdated {
-            true => self.outdated_slots.insert(slot),
-            false => self.outdated_slots.remove(&slot),
-        };
-    }
-
-    pub fn is_outdated(&self, slot: Slot) -> bool {
-        self.outdated_slots.contains(&slot)
-    }
-
     /// Holds a request until the checkpoint file covers `min_saved_count` entries. Returns false if
     /// too many wait.
     pub fn enqueue_request(
@@ -150,7 +132,8 @@ mod tests {
     use super::*;
 
     const START: Duration = Duration::ZERO;
-    const CALLER: Caller = Caller { address: Address::Replica(Slot(1)), sequence: 0 };
+    const CALLER: Caller =
+        Caller { address: Address::Replica(leafsign_protocol::Slot(1)), sequence: 0 };
 
     fn create_request(index: u64, part: Part, offset: u64, len: u32) -> ChunkRequest {
         ChunkRequest { checkpoint: create_checkpoint(index, &[]).mark, part, offset, len }

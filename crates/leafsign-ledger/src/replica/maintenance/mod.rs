@@ -7,7 +7,7 @@ mod scrub;
 
 pub use self::checkpoints::{CheckpointEvent, Checkpoints};
 pub use self::disk_space::{DiskMonitor, FULL_BATCH_INTERVAL, is_ledger_full};
-pub use self::exports::{Chunk, ExportEvent, Exports, can_parse_anchored_records};
+pub use self::exports::{Chunk, ExportEvent, Exports};
 pub use self::scrub::{Scrub, ScrubEvent};
 
 #[cfg(test)]

@@ -5,21 +5,14 @@
 //! the leader writes a committed mark to the record every second, and a reply waits for reads of the
 //! stores that show this history.
 
-mod record_check;
-
 use std::time::Duration;
 
-pub use self::record_check::{
-    RecordCheck, RecordConflict, find_record_conflict, is_record_current,
-};
 use crate::reservations::{Record, RecordedMark, RecordedTerm};
 use crate::state::AcceptedMark;
 use crate::work::AppliedSummary;
 
 /// Period at which the leader writes a mark.
 pub const MARK_INTERVAL: Duration = Duration::from_secs(1);
-/// A replica of 0.2.0 takes a ledger without recent entries for stopped.
-pub const IDLE_ENTRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Puts the last applied entry, which is the leader's own, into `record`, and returns it.
 pub fn add_mark(record: &mut Record, summary: &AppliedSummary) -> AcceptedMark {

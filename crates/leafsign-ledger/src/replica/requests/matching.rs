@@ -7,7 +7,7 @@ use leafsign_protocol::operation::get_start_time_ms;
 use leafsign_protocol::signer::{Outcome, SignRequest, SignResult, SignerCommand};
 use leafsign_protocol::{Appended, Refusal};
 
-use crate::state::{Answer, LedgerState, Reply, SignedItem};
+use crate::state::{Answer, Reply, SignedItem};
 use crate::work::{AdminQuery, Snapshot};
 
 #[derive(Clone, Debug)]
@@ -93,31 +93,6 @@ pub fn match_reply(
         }
         _ => return None,
     }))
-}
-
-/// Returns whether `reply` confirms a change that `state` has refused (D2). The leader answers a copy
-/// from its speculative state, and before cluster version 4 no `CheckCounters` drops that answer.
-/// `command` is `None` for the operator's requests and for a built key.
-pub fn confirms_refused_change(
-    command: Option<&SignerCommand>,
-    reply: &Reply,
-    state: &LedgerState,
-) -> bool {
-    let Reply::Answer(Answer::Admin { operation_id, result: Ok(()), .. }) = reply else {
-        return false;
-    };
-    if state.header.last_refused_index.is_none()
-        || state.recent_operations.iter().any(|(id, _)| id == operation_id)
-    {
-        return false;
-    }
-    // A repeated login or key creation succeeds without a recent change.
-    match command {
-        Some(SignerCommand::Admin { request: AdminRequest::LogIn(login), .. }) => {
-            state.tokens.get(&login.token_hash).is_none()
-        }
-        _ => state.keys.iter().all(|key| key.identity.operation_id != *operation_id),
-    }
 }
 
 fn match_item(request: SignRequest, item: SignedItem) -> Option<SignResult> {

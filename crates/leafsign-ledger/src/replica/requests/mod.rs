@@ -4,8 +4,8 @@ mod matching;
 mod proposal_tracker;
 mod reply_queue;
 
-pub use self::matching::{Content, confirms_refused_change, match_reply};
+pub use self::matching::{Content, match_reply};
 pub use self::proposal_tracker::{
     Forward, PendingProposal, ProposalTracker, Proposer, compute_shortcut_counter,
 };
-pub use self::reply_queue::{Recipient, ReplyLimits, ReplyQueue, WaitingReply};
+pub use self::reply_queue::{Recipient, ReplyQueue, WaitingReply};

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use leafsign_protocol::admin::{KeySpec, TeamUpdate, TokenRole};
 use leafsign_protocol::audit::AuditRecord;
 use leafsign_protocol::decode;
-use leafsign_protocol::operator::{AdminTokenChange, CertificateId, RevokedCertificates};
+use leafsign_protocol::operator::{
+    AdminTokenChange, CertificateId, OperatorId, RevokedCertificates,
+};
 
 use super::*;
 use crate::replica::leader::revocations::STEP_TOKEN_COUNT;
@@ -52,7 +54,12 @@ fn create_admin_request(
     token_hash: TokenHash,
     request: AdminRequest,
 ) -> Request {
-    Request::Signer(Arc::new(SignerCommand::Admin { operation_id, token_hash, request }))
+    create_signer_request(SignerCommand::Admin { operation_id, token_hash, request })
+}
+
+fn create_signer_request(command: SignerCommand) -> Request {
+    let (command, certificate) = (Arc::new(command), CertificateId::default());
+    Request::Signer { command, signer_index: u64::MAX, certificate }
 }
 
 fn create_harness(decisions: impl IntoIterator<Item = Decision>) -> Harness {
@@ -65,10 +72,13 @@ fn create_harness(decisions: impl IntoIterator<Item = Decision>) -> Harness {
 fn create_operator_tokens() -> Harness {
     let mut harness = create_harness([]);
     let (token_hash, role) = (OPERATOR_TOKEN, TokenRole::Admin);
-    harness.run_request(Request::ChangeAdminTokensAs {
+    harness.run_request(Request::ChangeAdminTokens {
         operation_id: 1,
         change: AdminTokenChange::Create { token_hash, role, expires_in_seconds: None },
-        certificate: CertificateId { generation: 0, serial_number: "01".into() },
+        certificate: OperatorId {
+            id: CertificateId { generation: 0, serial_number: "01".into() },
+            issue_time_ms: 0,
+        },
     });
     for index in 0..3 * STEP_TOKEN_COUNT {
         let request = create_token_request(ADMIN_TEAM, TokenHash::from_token(&index.to_string()));
@@ -141,8 +151,11 @@ fn new_leader_answers_no_request_before_every_token_of_a_certificate_is_revoked(
 
 #[test]
 fn answers_a_revocation_of_all_tokens_once_none_is_left() {
-    let request =
-        Request::ChangeAdminTokens { operation_id: 3, change: AdminTokenChange::RevokeAll };
+    let request = Request::ChangeAdminTokens {
+        operation_id: 3,
+        change: AdminTokenChange::RevokeAll,
+        certificate: OperatorId::default(),
+    };
     let mut harness = create_operator_tokens();
     assert_eq!(harness.run_request(request.clone()), 0);
     // The origin forwards the request to the next leader.
@@ -217,7 +230,7 @@ fn ends_an_entry_whose_short_requests_have_long_decisions() {
         let request = AdminRequest::SetTeamSuspended { name: None, is_suspended: true };
         create_admin_request(operation_id, ADMIN_TOKEN, request)
     });
-    let requests = [Request::Signer(Arc::new(batch))].into_iter().chain(suspensions);
+    let requests = [create_signer_request(batch)].into_iter().chain(suspensions);
     harness.with_context(|leader, context| {
         for (counter, request) in (0..).zip(requests) {
             let proposal = Proposal { counter, timeout_ms: 1000, mark: None, request };
