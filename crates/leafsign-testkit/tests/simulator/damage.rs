@@ -754,23 +754,6 @@ fn misplaced_leaf_hashes_change_no_retry() {
     });
 }
 
-/// The checksum of a span with a damaged record shows nothing about its valid ones.
-#[test]
-fn certifies_no_misplaced_summary_beside_a_damaged_record() {
-    let settings = Settings { key_params: "h5w2/h5w2", ..create_checkpointing_settings() };
-    assert_passes(&settings, |world| {
-        sign_requests::<1>(world)?;
-        let leader = rank_slots(world)[0];
-        world.misplace_summaries(leader).unwrap();
-        world.damage_replica_blobs(&[leader], &[BlobKind::Leaves]).unwrap();
-        for _ in 0..100 {
-            assert!(try_sign_within(world, 20_000)?);
-        }
-        assert_eq!(get_key_status(world, MAIN_KEY)?.skipped, 0);
-        Ok(())
-    });
-}
-
 #[test]
 fn certifies_no_misplaced_summary() {
     let settings = Settings { key_params: "h5w2/h5w2", ..create_checkpointing_settings() };

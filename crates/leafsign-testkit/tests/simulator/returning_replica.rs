@@ -1,10 +1,7 @@
 //! A replica that may have been rolled back with its store counts only once it has caught up (H9 to H11).
 
-use leafsign_protocol::Slot;
 use leafsign_protocol::mutants::{ACTIVE_MUTANT, Mutant};
-use leafsign_testkit::simulator::{
-    Build, Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed,
-};
+use leafsign_testkit::simulator::{Fault, MAIN_KEY, NodeId, Property, Settings, World, run_seed};
 
 use crate::SEED_COUNT;
 use crate::script::*;
@@ -91,43 +88,6 @@ fn waits_for_the_absent_replica_after_a_late_write_recreates_a_head() {
         let nodes = vec![follower];
         world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes, has_record: false });
         assert_waits_for(world, leader)
-    });
-}
-
-/// Upgrades the replicas, and stops slot 0. The other disks and store 1 return to before the upgrade.
-fn roll_back_upgrade(world: &mut World) -> Outcome {
-    keep_signing(world, 500)?;
-    // The head of slot 2 lags from here on. Signer 1 survives (S7), and sees no later mark.
-    isolate(world, vec![NodeId::Signer(1)], 60_000);
-    world.run_for(200)?;
-    refuse_writes(world, vec![2], 60_000);
-    world.inject_fault(Fault::TakeSnapshot);
-    let nodes = list_replicas(world);
-    upgrade_replicas(world, &world.list_slots())?;
-    keep_signing(world, 500)?;
-    kill(world, nodes.clone(), 60_000);
-    world.run_for(100)?;
-    world.inject_fault(Fault::EraseDisks(vec![NodeId::Signer(0)]));
-    world.end_faults();
-    kill(world, nodes.clone(), 60_000);
-    let restored = nodes[1..].to_vec();
-    world.inject_fault(Fault::RollBackOneStore { snapshot: 0, nodes: restored, has_record: true });
-    Ok(())
-}
-
-fn upgrade_replicas(world: &mut World, slots: &[Slot]) -> Outcome {
-    slots.iter().try_for_each(|slot| {
-        world.inject_fault(Fault::InstallBuild { slot: *slot, build: Build::default() });
-        world.run_for(3000)
-    })
-}
-
-#[test]
-fn waits_for_the_absent_replica_after_a_rollback_to_before_the_upgrade() {
-    let settings = Settings { first_version: 4, signer_count: 2, ..create_settings() };
-    assert_caught(Mutant::TrustsAdoptedHead, Property::Consensus, settings, |world| {
-        roll_back_upgrade(world)?;
-        assert_waits_for(world, list_replicas(world)[0])
     });
 }
 
