@@ -15,7 +15,7 @@ mod sync_job;
 mod tests;
 
 pub use archive::{
-    Archive, ArchiveReader, Attribution, BindingRecord, EVENT_BLOB_KIND, HistoryHash,
+    Archive, ArchiveReader, Attribution, BindingRecord, EVENT_BLOB_KIND, HistoryHash, LostRequests,
     MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record, ScrubCursor, SearchFilter, get_whole_records_len,
     has_placeholder, is_placeholder_frame, parse_records_at, skip_records, verify_received_records,
 };

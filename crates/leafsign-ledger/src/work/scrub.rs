@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::applier::Applier;
 use super::jobs::{Job, JobOutput, JobQueueKind};
-use crate::storage::{ScrubCursor, StorageError};
+use crate::storage::{ScrubCursor, StorageError, is_placeholder_frame};
 
 impl Applier {
     /// Writes the index of the records that have no run, for a placeholder that its file does not cover.
@@ -73,6 +73,7 @@ impl Job {
                     false => archive.merge_copy(offset, &records),
                 };
                 match result {
+                    Ok(()) if is_placeholder_frame(&records) => {}
                     Ok(()) => tracing::warn!(offset, "repaired the archive from a peer's copy"),
                     Err(StorageError::InvalidArgument(cause)) => {
                         tracing::error!(offset, cause, "a peer's copy does not fit the archive")

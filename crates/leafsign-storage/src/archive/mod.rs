@@ -7,12 +7,13 @@
 //! | `checksums` | what reveals valid records that were not appended there |
 //! | `index` | the indexes on disk, and the request lookup |
 //! | `reader`, `search`, `scrub` | reads beside the appends |
-//! | `placeholders` | what stands in for records that no peer supplies |
+//! | `placeholders`, `placeholder_repair` | what stands in for records that no peer supplies |
 
 mod checksums;
 mod frame;
 mod index;
 mod migration;
+mod placeholder_repair;
 mod placeholders;
 mod reader;
 mod record;
@@ -21,6 +22,7 @@ mod search;
 mod segments;
 mod writer;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -31,8 +33,9 @@ pub use self::frame::{HistoryHash, get_whole_records_len};
 use self::index::{Catalog, RequestIndex};
 pub use self::reader::ArchiveReader;
 pub use self::record::{
-    Attribution, BindingRecord, EVENT_BLOB_KIND, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN, Record,
-    has_placeholder, is_placeholder_frame, parse_records_at, skip_records, verify_received_records,
+    Attribution, BindingRecord, EVENT_BLOB_KIND, LostRequests, MAX_ATTRIBUTION_LEN, MAX_BLOB_LEN,
+    Record, has_placeholder, is_placeholder_frame, parse_records_at, skip_records,
+    verify_received_records,
 };
 use self::record::{MAX_REQUEST_ID_LEN, encode_binding, encode_blob};
 pub use self::scrub::ScrubCursor;
@@ -140,21 +143,38 @@ impl Archive {
 
     /// Returns the latest binding with these fields, flushed or not. It fails with `DamagedRecord`
     /// if damage could hide that binding, and can be repeated after [`ArchiveReader::repair`].
+    ///
+    /// It passes [`Self::list_unknown_ranges`], so the caller must check those too.
     pub fn find_binding(
         &self,
         team_id: u32,
         key_id: u64,
         request_id: &str,
     ) -> Result<Option<BindingRecord>> {
+        self.find_binding_outside((team_id, key_id, request_id), &[])
+    }
+
+    /// Like [`Self::find_binding`], but the records that start in `ignored_ranges` neither match nor
+    /// fail the lookup. So the result does not depend on whether this replica has them.
+    pub fn find_binding_outside(
+        &self,
+        request: (u32, u64, &str),
+        ignored_ranges: &[Range<u64>],
+    ) -> Result<Option<BindingRecord>> {
         let mut index = self.index.lock();
         self.reload_stale_index(&mut index)?;
         loop {
-            let result = index.find_binding(&self.writer, (team_id, key_id, request_id));
+            let result = index.find_binding(&self.writer, request, ignored_ranges);
             // A concurrent repair may have unblocked the lookup.
             if !self.reload_stale_index(&mut index)? {
                 return result;
             }
         }
+    }
+
+    /// Returns the placeholders with [`LostRequests::Unknown`] that the last lookup has passed, in order.
+    pub fn list_unknown_ranges(&self) -> Vec<Range<u64>> {
+        self.index.lock().list_unknown_ranges()
     }
 
     /// Probes the filters for each `(team_id, key_id, request_id)`, with the cache misses
@@ -279,11 +299,11 @@ impl Archive {
         self.reader.clone()
     }
 
-    /// Returns whether `index` was built from misplaced records that a repair has replaced since.
+    /// Returns whether `index` was built from misplaced records or placeholders that a repair has replaced since.
     fn reload_stale_index(&self, index: &mut RequestIndex) -> Result<bool> {
         let catalog = &self.reader.catalog;
-        let Some(offset) = catalog.take_stale_offset() else { return Ok(false) };
-        tracing::warn!(offset, "indexing the archive again: its index lists a misplaced record");
+        let Some(offset) = index.take_stale_offset() else { return Ok(false) };
+        tracing::warn!(offset, "indexing the archive again: a record differs from its index");
         index.stop_workers();
         // A worker may have written another run since the repair.
         catalog.remove_run_file(offset)?;

@@ -3,24 +3,36 @@
 //! A placeholder holds the hash of its binding's request, which the index knows, so a retry is still
 //! refused. The damaged replica only overlays its files in memory; one that copies from it stores the
 //! placeholder. Both keep asking their peers for the records.
+//!
+//! If the index is lost too, the placeholder's requests are unknown. Lookups pass it, and the caller
+//! decides which keys can have a binding there.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use super::ArchiveReader;
-use super::frame::Frame;
+use super::frame::{ANCHORED_OVERHEAD_LEN, Frame};
 use super::index::terms::{Table, TermHasher, ZONE_LEN, mix_bits};
 use super::index::{Placeholder, Run, TailIndex, compute_binding_hash};
 use super::record::{
-    MAX_BINDING_RECORD_LEN, Record, RequestHash, encode_placeholder, parse_records_at, skip_records,
+    LostRequests, MAX_BINDING_RECORD_LEN, MAX_BLOB_LEN, MIN_PLACEHOLDER_LEN, Record, RequestHash,
+    encode_placeholder, parse_records_at, skip_records, starts_with_record,
 };
 use crate::{Result, StorageError};
 
 const SECTOR_LEN: usize = 512;
 
-/// The offsets of every binding of a range, with its request, and of some other records. Every chunk
-/// starts at one, so placeholders move no chunk's end. The last offset is the range's end.
-type RecordStarts = BTreeMap<u64, Option<RequestHash>>;
+/// The longest placeholder with unknown requests. Longer damage gets several, so each fits in a reply.
+const MAX_UNKNOWN_LEN: u64 = 1 << 20;
+
+/// What an index knows of a range of records.
+#[derive(Default)]
+struct RecordStarts {
+    /// The offsets of every binding outside `unknown_ranges`, with its request, and of some other records.
+    /// Every chunk starts at one, so placeholders move no chunk's end. The last is the range's end.
+    requests: BTreeMap<u64, Option<RequestHash>>,
+    unknown_ranges: Vec<Range<u64>>,
+}
 
 impl ArchiveReader {
     /// Overlays the consecutive damaged records at `offset` with placeholders. It leaves those
@@ -32,8 +44,19 @@ impl ArchiveReader {
     /// Returns whether it inserted one. [`Self::list_damage`] then has the next damaged record within
     /// a chunk's length, which no scan could reach before.
     pub fn insert_placeholders(&self, offset: u64) -> Result<bool> {
+        self.overlay_damage(offset, false)
+    }
+
+    /// Like [`Self::insert_placeholders`], but the records that no intact index covers get placeholders
+    /// with [`LostRequests::Unknown`].
+    pub fn insert_unknown_placeholders(&self, offset: u64) -> Result<bool> {
+        self.overlay_damage(offset, true)
+    }
+
+    fn overlay_damage(&self, offset: u64, allows_unknown: bool) -> Result<bool> {
         let (segments, mut is_inserted) = (&self.catalog.segments, false);
-        let (mut start, mut record_starts) = (self.find_record_start(offset)?, RecordStarts::new());
+        let (mut start, mut record_starts) =
+            (self.find_record_start(offset)?, RecordStarts::default());
         let runs_end =
             self.catalog.list_runs().last().map_or(0, |run| run.get_coverage().range.end);
         // The indexing verifies whole spans.
@@ -47,14 +70,18 @@ impl ArchiveReader {
                 Err(error) => return Err(error),
                 Ok(_) => break,
             };
-            if record_starts.range(start + 1..).next().is_none() {
-                record_starts = self.list_record_starts(start)?;
+            if record_starts.find_next_start(start).is_none() {
+                record_starts = match self.list_record_starts(start) {
+                    Err(StorageError::Corrupt { .. }) if allows_unknown => RecordStarts::default(),
+                    result => result?,
+                };
             }
-            let Some((&next_start, _)) = record_starts.range(start + 1..).next() else { break };
-            let end = self.find_intact_record(start + 1..next_start).unwrap_or(next_start);
-            let request = record_starts.get(&start).copied().flatten();
-            let Some(placeholder) = encode_placeholder(start..end, request) else { break };
-            segments.insert_overlay(start, placeholder);
+            let end = match record_starts.find_next_start(start) {
+                Some(next_start) => self.overlay_listed(start..next_start, &record_starts),
+                None if allows_unknown => self.overlay_unlisted(start)?,
+                None => None,
+            };
+            let Some(end) = end else { break };
             if start >= consecutive_end {
                 segments.add_unrequested(start);
             }
@@ -71,6 +98,33 @@ impl ArchiveReader {
         }
     }
 
+    /// Overlays the damaged records from the start of `range`, which ends at the next of `starts`.
+    /// Returns the placeholder's end.
+    fn overlay_listed(&self, range: Range<u64>, starts: &RecordStarts) -> Option<u64> {
+        let end = self.find_intact_record(range.start + 1..range.end).unwrap_or(range.end);
+        let placeholder = encode_placeholder(range.start..end, starts.get_requests(range.start))?;
+        self.catalog.segments.insert_overlay(range.start, placeholder);
+        Some(end)
+    }
+
+    /// Overlays the damaged bytes from `start` to the next valid record, and returns the placeholder's end.
+    fn overlay_unlisted(&self, start: u64) -> Result<Option<u64>> {
+        let (flushed_len, min_len) = (self.get_flushed_len(), MIN_PLACEHOLDER_LEN as u64);
+        // A cut leaves room for the next placeholder.
+        let search_end = flushed_len.min(start + MAX_UNKNOWN_LEN + min_len);
+        let cut = if search_end < flushed_len { start + MAX_UNKNOWN_LEN } else { flushed_len };
+        let max_record_len = (ANCHORED_OVERHEAD_LEN + 1 + MAX_BLOB_LEN) as u64;
+        let bytes = self.read_zero_filled(start..flushed_len.min(search_end + max_record_len))?;
+        let is_record = |end: &u64| starts_with_record(&bytes[(end - start) as usize..], *end);
+        let end = (start + min_len..search_end).find(is_record).unwrap_or(cut);
+        let Some(placeholder) = encode_placeholder(start..end, LostRequests::Unknown) else {
+            return Ok(None);
+        };
+        // The placeholder can move a chunk's end, so no later run fits a rebuilt one.
+        let insert = || self.catalog.segments.insert_overlay(start, placeholder);
+        self.catalog.invalidate_index(start, insert).map(|()| Some(end))
+    }
+
     /// Adds a few of the records that got a placeholder without a request to [`Self::list_damage`].
     pub fn report_unrequested_records(&self) {
         self.catalog.segments.suspect_unrequested();
@@ -79,6 +133,11 @@ impl ArchiveReader {
     /// Returns whether a placeholder starts at `offset`.
     pub fn is_placeholder(&self, offset: u64) -> bool {
         matches!(self.catalog.segments.find_placeholder_end(offset), Ok(Some(_)))
+    }
+
+    /// Returns whether a placeholder covers `offset`, so every peer has failed to supply that record.
+    pub fn is_lost(&self, offset: u64) -> bool {
+        self.is_placeholder(offset) || self.read_placeholder_suffix(offset).is_some()
     }
 
     /// Returns a placeholder for the rest of the one that has `offset` inside it. Another replica's
@@ -105,8 +164,10 @@ impl ArchiveReader {
         let record = (self.read_placeholder_suffix(range.start))
             .or_else(|| self.read_intact(range.start, self.get_flushed_len(), 0).ok())?;
         match parse_records_at(&record, range.start).next()?.ok()? {
-            (bytes, Record::Placeholder(request)) if range.start + bytes.end as u64 > range.end => {
-                encode_placeholder(range, request)
+            (bytes, Record::Placeholder(requests))
+                if range.start + bytes.end as u64 > range.end =>
+            {
+                encode_placeholder(range, requests)
             }
             _ => None,
         }
@@ -148,21 +209,21 @@ impl ArchiveReader {
         }
         let tail = TailIndex::read(&*self.catalog.segments.file_system)?;
         let Some(tail) = tail.filter(|tail| tail.range.contains(&offset)) else {
-            return Ok(RecordStarts::new());
+            return Ok(RecordStarts::default());
         };
         let TailIndex { hash_key, range, zone_starts, bindings, placeholders } = tail;
-        let mut starts = RecordStarts::from_iter(
+        let mut requests = BTreeMap::from_iter(
             zone_starts.into_iter().chain([range.end]).map(|start| (start, None)),
         );
-        starts.extend(
+        requests.extend(
             bindings.into_iter().map(|(start, hash)| (start, Some(RequestHash { hash_key, hash }))),
         );
-        add_placeholders(&mut starts, &placeholders);
+        let starts = RecordStarts::new(requests, &placeholders);
         // An overlay disables its span's checksum, which reveals misplaced or foreign records.
         let bytes = self.read_zero_filled(range.start..range.end.min(self.get_flushed_len()))?;
-        if let Some(offset) = find_contradiction(&starts, &bytes, range.start) {
+        if let Some(offset) = find_contradiction(&starts.requests, &bytes, range.start) {
             tracing::warn!(offset, "ignoring the tail index: an intact record contradicts it");
-            starts.clear();
+            return Ok(RecordStarts::default());
         }
         Ok(starts)
     }
@@ -198,7 +259,11 @@ impl ArchiveReader {
 
 /// Returns the offset of the first valid record in `bytes`, read at `base_offset`, that has one of
 /// `starts` inside it, or another request than `starts` lists. Placeholders contradict nothing.
-fn find_contradiction(starts: &RecordStarts, bytes: &[u8], base_offset: u64) -> Option<u64> {
+fn find_contradiction(
+    starts: &BTreeMap<u64, Option<RequestHash>>,
+    bytes: &[u8],
+    base_offset: u64,
+) -> Option<u64> {
     let (mut offset, mut max_len) = (base_offset, usize::MAX);
     while let rest @ [_, ..] = &bytes[(offset - base_offset) as usize..] {
         let rest = &rest[..rest.len().min(max_len)];
@@ -227,7 +292,7 @@ fn find_contradiction(starts: &RecordStarts, bytes: &[u8], base_offset: u64) -> 
 
 /// Covers at least the part of `range` that is in `run`. It reads the run's whole table of requests.
 fn list_run_starts(run: &Run, range: Range<u64>) -> Result<RecordStarts> {
-    let (mut starts, run_end) = (RecordStarts::new(), run.get_coverage().range.end);
+    let (mut starts, run_end) = (BTreeMap::new(), run.get_coverage().range.end);
     let mut zones = run.seek(Table::Zone, range.start / ZONE_LEN * ZONE_LEN, 0)?;
     let end = loop {
         let start = zones.get_entry().term.min(run_end);
@@ -246,12 +311,38 @@ fn list_run_starts(run: &Run, range: Range<u64>) -> Result<RecordStarts> {
         }
         requests.advance()?;
     }
-    add_placeholders(&mut starts, &run.footer.placeholders.0);
-    starts.retain(|start, _| *start <= end);
+    let mut starts = RecordStarts::new(starts, &run.footer.placeholders.0);
+    starts.requests.retain(|start, _| *start <= end);
     Ok(starts)
 }
 
-fn add_placeholders(starts: &mut RecordStarts, placeholders: &[Placeholder]) {
-    starts
-        .extend(placeholders.iter().map(|Placeholder { range, request }| (range.start, *request)));
+impl RecordStarts {
+    fn new(mut requests: BTreeMap<u64, Option<RequestHash>>, placeholders: &[Placeholder]) -> Self {
+        let mut unknown_ranges = Vec::new();
+        for Placeholder { range, requests: lost_requests } in placeholders {
+            match *lost_requests {
+                LostRequests::None => _ = requests.insert(range.start, None),
+                LostRequests::First(request) => _ = requests.insert(range.start, Some(request)),
+                LostRequests::Unknown => {
+                    requests.insert(range.start, None);
+                    requests.entry(range.end).or_default();
+                    unknown_ranges.push(range.clone());
+                }
+            }
+        }
+        Self { requests, unknown_ranges }
+    }
+
+    fn find_next_start(&self, offset: u64) -> Option<u64> {
+        self.requests.range(offset + 1..).next().map(|(start, _)| *start)
+    }
+
+    /// Returns the requests of the records from `offset` to the next start.
+    fn get_requests(&self, offset: u64) -> LostRequests {
+        match self.requests.get(&offset) {
+            _ if self.unknown_ranges.iter().any(|it| it.contains(&offset)) => LostRequests::Unknown,
+            Some(Some(request)) => LostRequests::First(*request),
+            _ => LostRequests::None,
+        }
+    }
 }

@@ -31,6 +31,9 @@ pub const BLOB_PREFIX_LEN: usize = HEADER_LEN + 1;
 /// The bytes that a record adds to its blob, with and without an anchor.
 pub const BLOB_OVERHEAD_LENS: [usize; 2] = [ANCHORED_OVERHEAD_LEN + 1, BLOB_PREFIX_LEN];
 
+/// The length of a placeholder without a request.
+pub const MIN_PLACEHOLDER_LEN: usize = ANCHORED_OVERHEAD_LEN + 1;
+
 const BINDING_TAG: u8 = 1;
 const BLOB_TAG: u8 = 2;
 const ATTRIBUTED_BINDING_TAG: u8 = 3;
@@ -63,8 +66,29 @@ pub enum Record<'a> {
         kind: u8,
         bytes: &'a [u8],
     },
-    /// Takes the place of damaged records: of a binding with this request, if any, and of blobs.
-    Placeholder(Option<RequestHash>),
+    /// Takes the place of damaged records.
+    Placeholder(LostRequests),
+}
+
+/// The requests of the bindings that a placeholder replaces.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum LostRequests {
+    /// All its records are blobs.
+    None,
+    /// Its first record is a binding of this request, and the others are blobs.
+    First(RequestHash),
+    /// No index lists its records, so they can bind any requests. Release 0.4.0 cannot decode it.
+    Unknown,
+}
+
+impl LostRequests {
+    /// Returns the requests of a part of the placeholder that lacks its first record.
+    pub fn skip_first(self) -> Self {
+        match self {
+            Self::None | Self::First(_) => Self::None,
+            Self::Unknown => Self::Unknown,
+        }
+    }
 }
 
 /// What an index knows of a binding's request.
@@ -133,6 +157,16 @@ pub fn is_placeholder_frame(records: &[u8]) -> bool {
     get_frame_tag(records) == Some(PLACEHOLDER_TAG)
 }
 
+/// Returns whether a valid record at `offset` starts `bytes`. For most other bytes it computes no
+/// checksum, so a search can try every offset.
+pub fn starts_with_record(bytes: &[u8], offset: u64) -> bool {
+    let max_len = match get_frame_tag(bytes) {
+        Some(BLOB_TAG | PLACEHOLDER_TAG) => ANCHORED_OVERHEAD_LEN + 1 + MAX_BLOB_LEN,
+        _ => MAX_BINDING_RECORD_LEN,
+    };
+    parse_records_at(&bytes[..bytes.len().min(max_len)], offset).next().is_some_and(|it| it.is_ok())
+}
+
 pub fn describe_damage(offset: u64, detail: impl ToString) -> StorageError {
     StorageError::DamagedRecord { offset, detail: detail.to_string() }
 }
@@ -162,11 +196,8 @@ pub fn encode_blob(output: &mut Vec<u8>, anchor: Option<Anchor>, kind: u8, bytes
 }
 
 /// Returns a placeholder that fills `range` of the archive, unless that is too short.
-pub fn encode_placeholder(
-    range: std::ops::Range<u64>,
-    request: Option<RequestHash>,
-) -> Option<Vec<u8>> {
-    let (mut output, mut payload) = (Vec::new(), leafsign_protocol::encode(&request).to_vec());
+pub fn encode_placeholder(range: std::ops::Range<u64>, requests: LostRequests) -> Option<Vec<u8>> {
+    let (mut output, mut payload) = (Vec::new(), leafsign_protocol::encode(&requests).to_vec());
     let anchor = Anchor { offset: range.start, history_hash: Default::default() };
     let payload_len = range.count().checked_sub(ANCHORED_OVERHEAD_LEN);
     payload.resize(payload_len.filter(|len| *len >= payload.len())?, 0);
@@ -175,13 +206,14 @@ pub fn encode_placeholder(
 }
 
 /// Returns the valid `records` at `offset` from `start` on, where a record of the archive starts.
-/// A placeholder around `start` is shortened, and loses its request: only its first record can be a binding.
+/// A placeholder around `start` is shortened.
 pub fn skip_records(records: &[u8], offset: u64, start: u64) -> Cow<'_, [u8]> {
     let index = (start - offset) as usize;
     let first = parse_records_at(records, offset).flatten().find(|(range, _)| range.end > index);
-    if let Some((range, Record::Placeholder(_))) = first
+    if let Some((range, Record::Placeholder(requests))) = first
         && range.start < index
-        && let Some(placeholder) = encode_placeholder(start..offset + range.end as u64, None)
+        && let Some(placeholder) =
+            encode_placeholder(start..offset + range.end as u64, requests.skip_first())
     {
         return [&placeholder, &records[range.end..]].concat().into();
     }

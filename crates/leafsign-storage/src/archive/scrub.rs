@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use super::ArchiveReader;
 use super::frame::{ANCHORED_OVERHEAD_LEN, get_whole_records_len, is_anchored_frame};
+use super::index::Placeholder;
 use super::index::terms::ZONE_LEN;
 use super::record::{
-    MAX_BLOB_LEN, Record, encode_placeholder, find_missing_anchor, is_placeholder_frame,
-    parse_records_at, verify_received_records,
+    LostRequests, MAX_BLOB_LEN, Record, encode_placeholder, find_missing_anchor,
+    is_placeholder_frame, parse_records_at, verify_received_records,
 };
 use crate::error::ensure_argument;
 use crate::{Result, StorageError};
@@ -103,6 +104,14 @@ impl ArchiveReader {
         let (end, flushed_len) = (offset + records.len() as u64, self.get_flushed_len());
         ensure_argument!(end <= flushed_len, "the copy ends at {end}, beyond {flushed_len}");
         verify_received_records(records, offset)?;
+        if is_placeholder_frame(records) {
+            return self.split_at_peer_placeholder(offset, records);
+        }
+        if let Ok(Some(local)) = Placeholder::read(segments, offset)
+            && local.requests == LostRequests::Unknown
+        {
+            return self.fill_unknown_placeholder(local, records);
+        }
         for range in self.catalog.checksums.repair_spans(offset, records)? {
             self.catalog.conflicts.remove_range(range);
         }
@@ -121,8 +130,13 @@ impl ArchiveReader {
             let result = segments.read_unverified(start, range.len());
             if start >= placeholder.0
                 && result.as_ref().is_ok_and(|local| *local != records[range.clone()])
-                && let Ok(Some(end)) = segments.find_placeholder_end(start)
+                && let Ok(Some(local)) = Placeholder::read(segments, start)
             {
+                if local.requests == LostRequests::Unknown {
+                    // This makes that placeholder the next suspect.
+                    return self.repair(offset, &records[..range.start]);
+                }
+                let end = local.range.end;
                 let (filled_end, suffix) = split_placeholder(start..end, &records[range.start..]);
                 let is_overlay = segments.has_overlay(start..end);
                 placeholder_suffixes.extend(suffix.map(|suffix| (filled_end, suffix, is_overlay)));
@@ -190,10 +204,7 @@ impl ArchiveReader {
             segments.repair_at(offset + range.start as u64, &records[range])?;
         }
         for (start, suffix, is_overlay) in placeholder_suffixes {
-            match is_overlay {
-                true => segments.insert_overlay(start, suffix),
-                false => segments.repair_at(start, &suffix)?,
-            }
+            self.write_placeholder(start, suffix, is_overlay)?;
         }
         drop(guard);
         segments.sync()?;
@@ -355,8 +366,10 @@ fn split_placeholder(range: std::ops::Range<u64>, records: &[u8]) -> (u64, Optio
     for (bytes, record) in parse_records_at(records, range.start).flatten() {
         match record {
             _ if end >= range.end => break,
-            Record::Placeholder(None)
-                if let Some(suffix) = encode_placeholder(end..range.end, None) =>
+            Record::Placeholder(LostRequests::None | LostRequests::Unknown)
+                if end > range.start
+                    && let Some(suffix) =
+                        encode_placeholder(end..range.end, LostRequests::None) =>
             {
                 return (end, Some(suffix));
             }

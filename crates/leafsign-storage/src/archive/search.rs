@@ -12,7 +12,7 @@ use super::index::terms::{
     END_TERM, Entry, Table, TermHasher, WINDOW_LEN, ZONE_LEN, compute_id_term, compute_leaf_terms,
 };
 use super::index::{Placeholder, Run};
-use super::record::{BindingRecord, Record, describe_damage, parse_records_at};
+use super::record::{BindingRecord, LostRequests, Record, describe_damage, parse_records_at};
 use super::segments::{PLACEHOLDER_DETAIL, Segments};
 use crate::Result;
 use crate::error::ensure_argument;
@@ -230,9 +230,9 @@ impl Search<'_> {
 
     /// Fails if a record that `run` lists only as a placeholder could match.
     fn check_placeholders(&self, run: &Run) -> Result<()> {
-        let may_match = |Placeholder { range, request }: &&Placeholder| {
+        let may_match = |Placeholder { range, requests }: &&Placeholder| {
             (self.position..self.range.end).contains(&range.start)
-                && (request.is_some() || !self.needs_binding())
+                && (*requests != LostRequests::None || !self.needs_binding())
         };
         let Some(Placeholder { range, .. }) = run.footer.placeholders.0.iter().find(may_match)
         else {
@@ -308,8 +308,8 @@ impl Search<'_> {
         }
         let mut error = None;
         let flow = self.segments.scan_records(starts, |range, record| {
-            if let Record::Placeholder(request) = record {
-                if range.start < position || (request.is_none() && needs_binding) {
+            if let Record::Placeholder(requests) = record {
+                if range.start < position || (requests == LostRequests::None && needs_binding) {
                     first_term = None;
                     return ControlFlow::Continue(());
                 }

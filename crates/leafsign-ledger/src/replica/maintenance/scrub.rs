@@ -11,7 +11,7 @@ use bytes::Bytes;
 use leafsign_protocol::operator::{OperatorReply, OperatorReplyFrame};
 use leafsign_protocol::{Slot, TreeId};
 
-use crate::storage::{ScrubCursor, is_placeholder_frame};
+use crate::storage::ScrubCursor;
 use crate::timing::{SCRUB_INTERVAL, SCRUB_PERIOD, STEP_TIMEOUT};
 
 /// Bytes per step, unless a pass would then take longer than [`SCRUB_PERIOD`].
@@ -220,9 +220,7 @@ impl Scrub {
     ) -> Option<ScrubEvent> {
         let Step::Requesting { generation, offset, .. } = self.step else { return None };
         let (records, is_verified) = match frame.result {
-            Ok(OperatorReply::Archive(records)) if !is_placeholder_frame(&records) => {
-                (records, true)
-            }
+            Ok(OperatorReply::Archive(records)) => (records, true),
             Ok(OperatorReply::Chunk(records)) => (records, false),
             _ => return self.request_records(now, generation, sources),
         };
@@ -348,8 +346,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the peer's intact blob is not copied")]
-    fn known_issue_repairs_the_later_records_of_a_placeholder() {
+    fn repairs_the_later_records_of_a_placeholder() {
         let [(archive, blob_offset), (peer, _)] = [2, 1].map(create_damaged_archive);
         let (reader, expected) = (archive.create_reader(), peer.read_blob(blob_offset).unwrap());
         reader.scrub(&mut ScrubCursor::default(), usize::MAX).unwrap();
@@ -367,7 +364,6 @@ mod tests {
                 event = report_damage(&mut scrub, reader.list_damage().unwrap());
             }
         }
-        let is_repaired = reader.read_blob(blob_offset).is_ok_and(|blob| blob == expected);
-        assert!(is_repaired, "known issue: the peer's intact blob is not copied");
+        assert_eq!(reader.read_blob(blob_offset).unwrap(), expected);
     }
 }

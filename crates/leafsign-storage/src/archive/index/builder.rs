@@ -128,8 +128,8 @@ impl Builder<'_> {
                         entries.add_binding(&self.hasher, range.start, &binding)
                     }
                     Record::Blob { .. } => {}
-                    Record::Placeholder(request) => {
-                        entries.placeholders.push(Placeholder { range: range.clone(), request })
+                    Record::Placeholder(requests) => {
+                        entries.placeholders.push(Placeholder { range: range.clone(), requests })
                     }
                 }
                 last_range = range;

@@ -181,6 +181,10 @@ impl Catalog {
         });
     }
 
+    pub fn get_repair_count(&self) -> u64 {
+        self.state.lock().repair_count
+    }
+
     /// Wakes the workers, after a read has marked a run as damaged.
     pub fn notify_workers(&self) {
         self.update_state(|_| ());

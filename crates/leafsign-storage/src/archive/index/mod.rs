@@ -37,7 +37,7 @@ use self::filter::Filter;
 use self::memtable::Memtable;
 use self::offset_cache::OffsetCache;
 pub use self::placeholders::Placeholder;
-use self::placeholders::PlaceholderIndex;
+use self::placeholders::{PlaceholderIndex, read_repaired_binding};
 use self::recent::{CHUNKS_PER_GENERATION, RecentFilter};
 pub use self::run::{Run, parse_file_name, remove_other_files};
 pub use self::tail::TailIndex;
@@ -159,15 +159,17 @@ impl RequestIndex {
         self.workers.drain(..).for_each(|worker| _ = worker.join());
     }
 
+    /// Returns the latest binding of `request` that does not start in one of `ignored_ranges`.
     pub fn find_binding(
         &mut self,
         writer: &Writer,
         request: Request,
+        ignored_ranges: &[Range<u64>],
     ) -> Result<Option<BindingRecord>> {
         self.index_missing_records(writer)?;
         // Each attempt can find another damaged run.
         for _ in 0..self.runs.len() {
-            match self.find_indexed_binding(writer, request) {
+            match self.find_indexed_binding(writer, request, ignored_ranges) {
                 Err(error @ StorageError::Corrupt { .. }) => {
                     tracing::warn!(%error, "a lookup waits for the rebuild of an archive index");
                     self.catalog.wait_for_rebuilds()?;
@@ -175,7 +177,7 @@ impl RequestIndex {
                 result => return result,
             }
         }
-        self.find_indexed_binding(writer, request)
+        self.find_indexed_binding(writer, request, ignored_ranges)
     }
 
     pub fn prefetch_requests<'a>(&mut self, requests: impl IntoIterator<Item = Request<'a>>) {
@@ -254,6 +256,16 @@ impl RequestIndex {
         ranges
     }
 
+    pub fn list_unknown_ranges(&self) -> Vec<Range<u64>> {
+        self.placeholders.list_unknown_ranges()
+    }
+
+    /// Returns the offset from which the records must be indexed again.
+    pub fn take_stale_offset(&mut self) -> Option<u64> {
+        let replaced_offset = self.placeholders.find_replaced_offset(&self.catalog);
+        self.catalog.take_stale_offset().into_iter().chain(replaced_offset).min()
+    }
+
     /// Returns `None` while a damaged record stops the indexing, as the earlier file knows more.
     pub fn create_tail_index(&self, writer: &Writer) -> Option<TailIndex> {
         let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
@@ -323,8 +335,8 @@ impl RequestIndex {
             match &record {
                 Record::Binding(binding) => self.insert_record(range, Some(binding)),
                 Record::Blob { .. } => self.insert_record(range, None),
-                Record::Placeholder(request) => {
-                    let placeholder = [Placeholder { range: range.clone(), request: *request }];
+                Record::Placeholder(requests) => {
+                    let placeholder = [Placeholder { range: range.clone(), requests: *requests }];
                     self.catalog.segments.add_placeholder_suspect(range.start);
                     self.placeholders.insert_placeholders(&placeholder);
                     self.open_memtable.placeholders.extend(placeholder);
@@ -371,19 +383,27 @@ impl RequestIndex {
         &mut self,
         writer: &Writer,
         request: Request,
+        ignored_ranges: &[Range<u64>],
     ) -> Result<Option<BindingRecord>> {
         self.update_view();
-        let repaired = self.placeholders.find_binding(&self.catalog.segments, request)?;
-        let listed = self.find_listed_binding(writer, request)?;
-        Ok(repaired.into_iter().chain(listed).max_by_key(|binding| binding.wall_time_ms))
+        let is_visible = |offset: &u64| !ignored_ranges.iter().any(|range| range.contains(offset));
+        let (listed_offset, listed) =
+            self.find_listed_binding(writer, request, is_visible)?.unzip();
+        match self.placeholders.find_offset(request).filter(is_visible) {
+            Some(offset) if Some(offset) > listed_offset => {
+                Ok(read_repaired_binding(&self.catalog.segments, offset, request)?.or(listed))
+            }
+            _ => Ok(listed),
+        }
     }
 
-    /// Returns the latest binding of `request` that was not indexed as a placeholder.
+    /// Returns the latest visible binding of `request` that was not indexed as a placeholder, with its offset.
     fn find_listed_binding(
         &mut self,
         writer: &Writer,
         request: Request,
-    ) -> Result<Option<BindingRecord>> {
+        is_visible: impl Fn(&u64) -> bool,
+    ) -> Result<Option<(u64, BindingRecord)>> {
         let (team_id, key_id, request_id) = request;
         if let Some(lookup_count) = self.retired_keys.get_mut(&key_id) {
             *lookup_count = lookup_count.saturating_add(1);
@@ -396,37 +416,44 @@ impl RequestIndex {
             return Ok(None);
         }
         // The indexes below report any damage.
-        if let Some(offset) = self.offset_cache.find_offset(hash)
+        if let Some(offset) = self.offset_cache.find_offset(hash).filter(&is_visible)
             && let Ok(Some(binding)) = read_binding(writer, offset)
             && get_request(&binding) == request
         {
-            return Ok(Some(binding));
+            return Ok(Some((offset, binding)));
         }
-        let Some((offset, binding)) = self.search_indexes(writer, term, request)? else {
-            return Ok(None);
-        };
-        self.offset_cache.insert_offset(hash, offset);
-        Ok(Some(binding))
+        let mut has_ignored_offset = false;
+        let found = self.search_indexes(writer, term, request, |offset| {
+            has_ignored_offset |= !is_visible(offset);
+            is_visible(offset)
+        })?;
+        // The cache holds only the latest binding of a request.
+        if let Some((offset, _)) = found.as_ref().filter(|_| !has_ignored_offset) {
+            self.offset_cache.insert_offset(hash, *offset);
+        }
+        Ok(found)
     }
 
-    /// Returns the latest binding of `request`, with its offset.
+    /// Returns the latest visible binding of `request`, with its offset.
     fn search_indexes(
         &mut self,
         writer: &Writer,
         term: u64,
         request @ (_, key_id, _): Request,
+        mut is_visible: impl FnMut(&u64) -> bool,
     ) -> Result<Option<(u64, BindingRecord)>> {
         let hash = mix_bits(term, key_id);
         let search_end = self.recent_filter.get_search_end(hash);
         let memtables = self.closed_memtables.iter().chain([&self.open_memtable]);
         for memtable in memtables.rev().filter(|memtable| memtable.range.start < search_end) {
-            let offsets = Vec::from_iter(memtable.find_offsets(hash));
+            let offsets = Vec::from_iter(memtable.find_offsets(hash).filter(&mut is_visible));
             if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
                 return Ok(Some(found));
             }
         }
         for index in (0..self.count_searched_runs(hash)).rev() {
-            let offsets = self.find_run_offsets(index, term, key_id)?;
+            let mut offsets = self.find_run_offsets(index, term, key_id)?;
+            offsets.retain(&mut is_visible);
             if let Some(found) = self.find_latest_match(writer, &offsets, hash, request)? {
                 return Ok(Some(found));
             }

@@ -3,6 +3,7 @@ mod migration;
 mod misplacement;
 mod placeholders;
 mod search;
+mod unknown_requests;
 
 use fastrand::Rng;
 use proptest::prelude::*;

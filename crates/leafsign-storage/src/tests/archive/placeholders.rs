@@ -8,10 +8,10 @@ use super::*;
 use crate::{SearchFilter, StorageError};
 
 /// The last few have no run.
-const BINDING_COUNT: u64 = 303;
+pub const BINDING_COUNT: u64 = 303;
 
 /// Scrubs, and gives every damaged record a placeholder.
-fn insert_placeholders(archive: &Archive) {
+pub fn insert_placeholders(archive: &Archive) {
     let reader = archive.create_reader();
     scrub_once(&reader);
     for offset in reader.list_damage().unwrap() {
@@ -20,7 +20,7 @@ fn insert_placeholders(archive: &Archive) {
 }
 
 /// The copy has another hash key. Returns it after a restart.
-fn copy_archive(source: &Archive) -> (MemoryFileSystem, Archive) {
+pub fn copy_archive(source: &Archive) -> (MemoryFileSystem, Archive) {
     let disk = MemoryFileSystem::new();
     let options = StorageOptions { hash_seed: [9; 16], ..create_options() };
     let mut copy = Archive::open(share_disk(&disk), &options, 0).unwrap();
@@ -32,7 +32,7 @@ fn copy_archive(source: &Archive) -> (MemoryFileSystem, Archive) {
 }
 
 /// Returns the numbers whose lookup fails, and asserts that every other one is exact.
-fn list_refused_numbers(archive: &Archive) -> Vec<u64> {
+pub fn list_refused_numbers(archive: &Archive) -> Vec<u64> {
     let is_refused = |&number: &u64| match find_number(archive, number) {
         Err(StorageError::DamagedRecord { .. }) => true,
         result => {
@@ -45,7 +45,7 @@ fn list_refused_numbers(archive: &Archive) -> Vec<u64> {
 }
 
 /// Returns the numbers of the bindings whose bytes differ between two streams.
-fn list_damaged_numbers(intact: &[u8], damaged: &[u8]) -> Vec<u64> {
+pub fn list_damaged_numbers(intact: &[u8], damaged: &[u8]) -> Vec<u64> {
     let records = parse_records_at(intact, 0).map(Result::unwrap);
     let numbers = records.filter_map(|(range, record)| match record {
         Record::Binding(binding) if intact[range.clone()] != damaged[range] => {

@@ -1,0 +1,174 @@
+//! Records that are lost together with their index.
+
+use std::ops::Range;
+
+use super::damage::{repair_all, scrub_once};
+use super::misplacement::count_matches;
+use super::placeholders::{
+    BINDING_COUNT, copy_archive, insert_placeholders, list_damaged_numbers, list_refused_numbers,
+};
+use super::*;
+use crate::SearchFilter;
+
+fn damage_range(disk: &MemoryFileSystem, range: Range<u64>) {
+    for offset in range {
+        let name = Archive::format_segment_name(offset / SEGMENT_LEN);
+        disk.flip_bit(&name, 8 * (SEGMENT_HEADER_LEN + offset % SEGMENT_LEN));
+    }
+}
+
+fn remove_indexes(disk: &MemoryFileSystem) {
+    list_files(disk, "archive-index").iter().for_each(|name| disk.remove_file(name).unwrap());
+}
+
+fn insert_unknown_placeholders(archive: &mut Archive) {
+    let reader = archive.create_reader();
+    scrub_once(&reader);
+    for offset in reader.list_damage().unwrap() {
+        reader.insert_unknown_placeholders(offset).unwrap();
+    }
+    archive.flush().unwrap();
+}
+
+/// Returns the numbers of the bindings that no lookup finds, and asserts that the others are exact.
+fn list_hidden_numbers(archive: &Archive) -> Vec<u64> {
+    let is_hidden = |&number: &u64| {
+        let binding = find_number(archive, number).unwrap();
+        binding.inspect(|it| assert_eq!(*it, create_binding(number, number))).is_none()
+    };
+    (0..BINDING_COUNT).filter(is_hidden).collect()
+}
+
+/// Repairs from `peer`, which may have placeholders, until a pass changes nothing.
+fn merge_from(archive: &Archive, peer: &Archive) {
+    let (reader, peer) = (archive.create_reader(), peer.create_reader());
+    let read_state = || (read_stream(&reader), reader.list_damage().unwrap());
+    loop {
+        // A lookup indexes the repaired records.
+        _ = find_number(archive, 0);
+        scrub_once(&reader);
+        let state = read_state();
+        for &offset in &state.1 {
+            let records = peer.read_placeholder_suffix(offset);
+            let records = records.unwrap_or_else(|| peer.read_copy(offset..archive.len()).unwrap());
+            reader.repair(offset, &records).unwrap();
+        }
+        if read_state() == state {
+            return;
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn hides_only_the_damaged_bindings_until_a_peer_supplies_them(
+        seed: u64,
+        damage_len in prop_oneof![1..2u64, 1..5000u64],
+        is_index_open: bool,
+    ) {
+        let (disk, len) = create_filled_disk(BINDING_COUNT);
+        let peer = open_archive(&disk.deep_copy(), len).unwrap().create_reader();
+        let (intact, start) = (read_stream(&peer), Rng::with_seed(seed).u64(..len - 2000));
+        let range = start..len.min(start + damage_len);
+        let mut damaged = intact.clone();
+        range.clone().for_each(|offset| damaged[offset as usize] ^= 1);
+        let open_source = is_index_open.then(|| open_archive(&disk, len).unwrap());
+        damage_range(&disk, range.clone());
+        for name in list_files(&disk, "archive-index") {
+            let file = disk.open_file(&name).unwrap().unwrap();
+            file.write_at(0, &vec![0; file.get_len().unwrap() as usize]).unwrap();
+        }
+        let mut source = open_source.unwrap_or_else(|| open_archive(&disk, len).unwrap());
+        insert_unknown_placeholders(&mut source);
+        insert_unknown_placeholders(&mut source);
+        source.create_sync_job().unwrap().run().unwrap();
+        let mut restarted = open_archive(&disk.deep_copy(), len).unwrap();
+        insert_unknown_placeholders(&mut restarted);
+        let (_, copy) = copy_archive(&source);
+
+        for archive in [source, restarted, copy] {
+            prop_assert_eq!(list_hidden_numbers(&archive), list_damaged_numbers(&intact, &damaged));
+            let ranges = archive.list_unknown_ranges();
+            prop_assert!(range.clone().all(|offset| ranges.iter().any(|it| it.contains(&offset))));
+            let filter = SearchFilter { team_id: Some(0), ..SearchFilter::default() };
+            prop_assert!(is_corrupt(count_matches(&archive, &filter)));
+            repair_all(&archive, &peer);
+            prop_assert!(read_stream(&archive.create_reader()) == intact);
+            check_bindings(&archive, BINDING_COUNT, 1);
+            prop_assert_eq!(archive.list_unknown_ranges(), []);
+        }
+    }
+
+    /// Only the bindings that both have lost remain, and the peer's index still names them.
+    #[test]
+    fn narrows_a_placeholder_to_the_records_that_the_peer_lacks_too(seed: u64, is_stored: bool) {
+        let (disk, len) = create_filled_disk(BINDING_COUNT);
+        let (peer_disk, mut rng) = (disk.deep_copy(), Rng::with_seed(seed));
+        let start = rng.u64(..len - 1000);
+        let peer_offset = start + rng.u64(..1000);
+        damage_range(&disk, start..start + 1000);
+        remove_indexes(&disk);
+        damage_range(&peer_disk, peer_offset..peer_offset + 1);
+        let [mut archive, peer] = [&disk, &peer_disk].map(|disk| open_archive(disk, len).unwrap());
+        insert_placeholders(&peer);
+        insert_unknown_placeholders(&mut archive);
+        let archive = if is_stored { copy_archive(&archive).1 } else { archive };
+        merge_from(&archive, &peer);
+        prop_assert_eq!(list_refused_numbers(&archive), list_refused_numbers(&peer));
+        prop_assert_eq!(archive.list_unknown_ranges(), []);
+    }
+}
+
+#[test]
+fn repairs_a_record_across_the_cut_between_two_placeholders() {
+    let disk = MemoryFileSystem::new();
+    let options = StorageOptions { archive_segment_len: 4 << 20, ..create_options() };
+    let open = |disk, len| Archive::open(share_disk(disk), &options, len).unwrap();
+    let len = fill_archive(&mut open(&disk, 0), 0..20_000);
+    let peer_disk = disk.deep_copy();
+    remove_indexes(&disk);
+    let file = disk.open_file(FIRST_SEGMENT).unwrap().unwrap();
+    file.write_at(SEGMENT_HEADER_LEN + 1000, &vec![0; 1_200_000]).unwrap();
+    let (mut archive, peer) = (open(&disk, len), open(&peer_disk, len));
+    assert!(archive.create_reader().insert_unknown_placeholders(1000).unwrap());
+    archive.flush().unwrap();
+    assert_eq!(archive.list_unknown_ranges().len(), 2);
+    merge_from(&archive, &peer);
+    assert!(read_stream(&archive.create_reader()) == read_stream(&peer.create_reader()));
+    check_bindings(&archive, 20_000, 7);
+}
+
+#[test]
+fn lookup_outside_a_range_is_equal_with_and_without_its_records() {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    let intact = open_archive(&disk.deep_copy(), len).unwrap();
+    damage_range(&disk, 20..21);
+    let unindexed_disk = disk.deep_copy();
+    remove_indexes(&unindexed_disk);
+    let [indexed, mut unindexed] =
+        [&disk, &unindexed_disk].map(|it| open_archive(it, len).unwrap());
+    insert_placeholders(&indexed);
+    insert_unknown_placeholders(&mut unindexed);
+    let ranges = unindexed.list_unknown_ranges();
+    let (lost, next) = (create_binding(0, 0), create_binding(0, 1000));
+    let request = (lost.team_id, lost.key_id, lost.request_id.as_str());
+    for mut archive in [intact, indexed, unindexed] {
+        assert_eq!(archive.find_binding_outside(request, &ranges).unwrap(), None);
+        archive.append_binding(&next).unwrap();
+        assert_eq!(archive.find_binding_outside(request, &ranges).unwrap().as_ref(), Some(&next));
+    }
+}
+
+#[test]
+fn finds_the_binding_that_replaces_a_stored_placeholder() {
+    let (disk, len) = create_filled_disk(BINDING_COUNT);
+    damage_range(&disk, 20..21);
+    let source = open_archive(&disk, len).unwrap();
+    insert_placeholders(&source);
+    let (_, mut copy) = copy_archive(&source);
+    assert!(is_corrupt(find_number(&copy, 0)));
+    copy.append_binding(&create_binding(0, 1000)).unwrap();
+    assert_eq!(find_number(&copy, 0).unwrap(), Some(create_binding(0, 1000)));
+}
