@@ -1,4 +1,4 @@
-//! Tests on the data directories that release 0.1.0 wrote; see `leafsign/tests/golden/v1/README.md`.
+//! Tests on the data directories that release 0.1.0 wrote; see `leafsign/tests/golden/README.md`.
 
 use std::process::Command;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::storage::{
 };
 
 const FIXTURES_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../leafsign/tests/golden/v1/fixtures.tar.xz");
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../leafsign/tests/golden/0.1.0.tar.xz");
 const ARCHIVE_HEADER_LEN: usize = 16;
 
 /// Returns the files of `directory` within the fixtures.

@@ -1,11 +1,10 @@
-//! The upgrade from release 0.1.0, on data that it wrote; see `tests/golden/v1/README.md`.
+//! The upgrade from release 0.1.0, on data that it wrote; see `tests/golden/README.md`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use leafsign_client::{Client, ClientConfig};
 use leafsign_ledger::storage::{OsFileSystem, RaftLog, StorageOptions};
 use leafsign_protocol::{LogPosition, decode, encode};
@@ -14,11 +13,12 @@ use leafsign_testkit::cluster::{
 };
 use serde::Deserialize;
 use serde_json::Value;
+use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
 use crate::operations_dev::{create_command, start_dev};
 
-const FIXTURES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1/fixtures.tar.xz");
+const FIXTURES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/0.1.0.tar.xz");
 const RECOVER_RESTORED: &str =
     "recover --restored --no-earlier-restore --receipt-output new.json --yes --json";
 
@@ -46,7 +46,7 @@ struct AnsweredRequest {
     request_id: String,
     message: String,
     leaf_index: u64,
-    signature: String,
+    signature_sha256: String,
     #[serde(default)]
     is_lost: bool,
 }
@@ -310,8 +310,8 @@ impl Fixture {
             let reply = reply.unwrap_or_else(|error| panic!("{key} {request_id}: {error}"));
             assert!(reply.replayed, "{key} {request_id} spent another leaf");
             assert_eq!(
-                BASE64_STANDARD.encode(reply.bytes),
-                request.signature,
+                hex::encode(Sha256::digest(reply.bytes)),
+                request.signature_sha256,
                 "{key} {request_id}"
             );
         }
