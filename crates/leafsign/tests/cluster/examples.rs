@@ -1,8 +1,5 @@
 //! Runs the files in `examples/`, and a generated client.
 
-use std::path::Path;
-
-use leafsign_testkit::cluster::{ClusterBuilder, Release};
 use sha2::{Digest, Sha256};
 
 use crate::networks::{CREATE_CERTIFICATE, Intermediary};
@@ -54,39 +51,6 @@ fn generate_client(fixture: &Fixture) {
         "curl --fail --noproxy '*' --cacert {ca_path:?} --remote-name {url}/openapi.json
         openapi-python-client generate --fail-on-warning --path openapi.json --meta none --output-path generated"
     ));
-}
-
-/// Returns the status with which a signer of release 0.3.0 answers a generated client's retry.
-/// An empty `scheme` selects the client's default.
-fn retry_on_signer_of_release_0_3(scheme: &str) -> u16 {
-    const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/generated_retry.py");
-    let mut cluster = ClusterBuilder::new(Release::V0_3.get_binary()).signer_count(2).start();
-    cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    cluster.get_signer(0).restart();
-    cluster.wait_until_ready();
-    let urls = [0, 1].map(|index| cluster.get_signer(index).get_endpoint()).join(" ");
-    let arguments =
-        format!("{urls} {:?} {} {scheme}", cluster.get_ca_path(), cluster.admin_token());
-    let fixture = Fixture::new(cluster);
-    generate_client(&fixture);
-    fixture
-        .run_shell(&format!("PYTHONPATH=. python3 '{SCRIPT}' {arguments}"))
-        .trim()
-        .parse()
-        .unwrap()
-}
-
-#[test]
-fn release_0_3_refuses_the_retry_of_a_generated_client_with_the_operation_scheme() {
-    assert_eq!(retry_on_signer_of_release_0_3("Leafsign-Operation"), 401);
-}
-
-#[test]
-#[should_panic(expected = "known issue: release 0.3.0 runs the retry as a new call")]
-fn known_issue_release_0_3_refuses_the_retry_of_a_default_generated_client() {
-    let status = retry_on_signer_of_release_0_3("");
-    assert_ne!(status, 409, "known issue: release 0.3.0 runs the retry as a new call");
-    assert_eq!(status, 401);
 }
 
 #[test]

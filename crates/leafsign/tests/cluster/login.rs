@@ -2,12 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::Path;
 use std::process::Command;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64_URL;
-use leafsign_testkit::cluster::{ClusterBuilder, PortBlock, Process, wait_until};
+use leafsign_testkit::cluster::{PortBlock, Process, wait_until};
 use serde_json::{Value, json};
 
 use crate::signing_fixture::{Fixture, create_builder};
@@ -273,36 +272,4 @@ fn reads_real_key_set_forms_from_an_issuer_with_a_self_signed_certificate() {
         fixture.run_shell(&format!("{} # {form}", format_sign_command(id_token.as_str().unwrap())));
     }
     assert_eq!(fixture.run_json("token list boot")["tokens"].as_array().unwrap().len(), 4);
-}
-
-#[test]
-fn an_upgrade_disables_a_stored_rule_without_an_owner_and_adds_the_backup_certificate() {
-    let previous = leafsign_testkit::cluster::Release::V0_2.get_binary().display().to_string();
-    let mut fixture = Fixture::start_with(ClusterBuilder::new(&previous), "h5w4");
-    let (provider, config) = (Provider::new(&fixture), fixture.load_config());
-    fixture.write_file(
-        "job.toml",
-        format!("endpoints = {:?}\nca_file = {:?}", config.endpoints, config.ca_file),
-    );
-    fixture.run_shell(&format!(
-        "echo a > a; leafsign team create boot --key key
-        {previous} login-rule create main --team boot --issuer {} --claim ref=main",
-        provider.issuer
-    ));
-    // This release's CLI signs on the previous one's cluster.
-    let sign =
-        format_sign_command(&provider.issue_token(&fixture, "leafsign", "other/fork", "main"));
-    fixture.run_shell(&sign);
-
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    for node in fixture.cluster.list_nodes() {
-        node.restart();
-        fixture.cluster.wait_until_ready();
-    }
-    fixture.assert_failure(&sign, 1, "names no owner");
-    fixture.run_shell(
-        "leafsign login-rule list 2>&1 | grep 'rule main admits no login'
-        cd $(dirname $LEAFSIGN_CONFIG); leafsign cluster init spec.toml --output-directory .
-        leafsign cluster backup --operator-config backup-operator.toml --output-directory backup",
-    );
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leafsign_testkit::cluster::{Node, Release, wait_until};
+use leafsign_testkit::cluster::{Node, wait_until};
 
 use crate::recovery_fixture::RecordedCluster;
 use crate::signing_fixture::create_builder;
@@ -29,15 +29,6 @@ fn serves_with_foreign_mark(builder: ClusterBuilder<'_>) -> bool {
 #[test]
 fn signer_ignores_the_mark_of_another_cluster() {
     assert!(serves_with_foreign_mark(create_builder()));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a mark that release 0.3.0 saved in another cluster seals")]
-fn known_issue_signer_ignores_the_mark_of_another_cluster_of_release_0_3() {
-    assert!(
-        serves_with_foreign_mark(ClusterBuilder::new(Release::V0_3.get_binary())),
-        "known issue: a mark that release 0.3.0 saved in another cluster seals the ledger"
-    );
 }
 
 #[test]

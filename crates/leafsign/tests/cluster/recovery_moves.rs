@@ -1,11 +1,10 @@
 //! Moves to other reservation stores: whole, interrupted, and followed by a restore on the old ones.
 
-use std::path::Path;
 use std::time::Duration;
 
 use http::{Method, StatusCode};
 use leafsign_protocol::operator::{HeadStatus, StoreState};
-use leafsign_testkit::cluster::{ClusterBuilder, Node, Release, expect_failure, wait_until};
+use leafsign_testkit::cluster::{Node, wait_until};
 use leafsign_testkit::s3::{FaultProxy, StoreFault};
 
 use crate::operations::read_metric;
@@ -49,40 +48,6 @@ fn moves_to_other_stores_under_load_and_retires_the_old_one() {
     restore_with_stores(&recorded, &urls);
     recorded.recover_restored();
     recorded.assert_restored(1);
-}
-
-#[test]
-fn refill_of_data_of_release_0_3_retires_the_stores_that_it_leaves() {
-    let [old_parent, new_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let builder = ClusterBuilder::new(Release::V0_3.get_binary());
-    let mut cluster = builder.reservation_stores(list_directory_stores(old_parent.path())).start();
-    cluster.run_command(["key", "create", "key", "--params", "h10w2"]);
-    cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    let restart_replicas = |parent: &Path, change_data: fn(&Node, &str)| {
-        cluster.ledgers.iter().for_each(Node::kill);
-        for ledger in &cluster.ledgers {
-            change_data(ledger, "old");
-            ledger.edit_config([("reservation_stores", list_directory_stores(parent).into())]);
-            ledger.start();
-        }
-    };
-    let moved_parent = new_parent.path().join("unavailable");
-    std::fs::rename(&old_parent, &moved_parent).unwrap();
-    std::fs::write(&old_parent, "").unwrap();
-    restart_replicas(new_parent.path(), Node::copy_data);
-    cluster.run_command(["cluster", "refill-stores", "--stores-lost"]);
-
-    std::fs::remove_file(&old_parent).unwrap();
-    std::fs::rename(&moved_parent, &old_parent).unwrap();
-    wait_until("an old record names the new stores", || {
-        let record = std::fs::read(old_parent.path().join("0/record")).unwrap();
-        String::from_utf8_lossy(&record).contains(new_parent.path().to_str()?).then_some(())
-    });
-    cluster.signers.iter().for_each(Node::kill);
-    restart_replicas(old_parent.path(), Node::restore_data);
-    let mut restore = cluster.create_command("recover --restored --stores-intact --yes".split(' '));
-    let output = expect_failure(&mut restore, 1);
-    assert!(output.contains("moved to other stores"), "{output}");
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! A rolling upgrade under load, to a build with another policy and the next cluster version.
 
-mod faults;
 mod next_release;
 mod previous_release;
 

@@ -1,15 +1,14 @@
-//! Upgrades from the real binaries of earlier releases, returns to them, and restores of their data.
+//! The rolling upgrade from the real binary of release 0.4.0, a return to it, and restores of its data.
 
-use std::collections::BTreeSet;
-use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::{Client, Signature};
-use leafsign_ledger::state::{CLUSTER_VERSION, HEADS_VERSION};
+use leafsign_ledger::state::CLUSTER_VERSION;
 use leafsign_testkit::cluster::{
-    Cluster, ClusterBuilder, Node, Release, expect_failure, wait_until,
+    Cluster, ClusterBuilder, Node, expect_failure, get_previous_binary, wait_until,
 };
 use parking_lot::Mutex;
 
@@ -33,220 +32,37 @@ impl Drop for StopOnDrop<'_> {
 }
 
 #[test]
-fn upgrades_0_2_under_load_without_a_failure_and_restores_its_data() {
-    check_upgrade_and_restores(Release::V0_2);
-}
-
-#[test]
-fn upgrades_0_3_under_load_without_a_failure_and_restores_its_data() {
-    check_upgrade_and_restores(Release::V0_3);
-}
-
-#[test]
-fn return_to_0_2_just_after_the_version_rises_keeps_the_data() {
-    check_return_after_version_rises(Release::V0_2);
-}
-
-#[test]
-fn return_to_0_3_just_after_the_version_rises_keeps_the_data() {
-    check_return_after_version_rises(Release::V0_3);
-}
-
-#[test]
-fn replica_of_0_3_that_needs_a_catch_up_exits_with_the_version_error() {
-    let mut fixture = upgrade_and_sign();
-    fixture.cluster.ledgers.iter().for_each(|node| restart_node(&fixture.cluster, node));
-    fixture.cluster.set_binary(&Release::V0_3.get_binary());
-    let node = fixture.cluster.get_ledger(2);
-    node.kill();
-    for replace_data in [Node::wipe_data, |node: &Node| node.restore_data("previous")] {
-        replace_data(node);
-        node.start();
-        assert_exits_with_version_error(node);
-    }
-
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    fixture.cluster.get_ledger(2).start();
-    fixture.cluster.wait_until_ready();
-    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
-}
-
-#[test]
-fn replica_of_0_3_coordinates_no_restore_beside_an_upgraded_one() {
-    let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
-    // Every commit then needs ledger-0, whose later entries prove the commit of the kept round.
-    fixture.cluster.get_ledger(2).kill();
-    let kept_signatures = sign_round(&fixture, &signatures, "kept");
-    sign_round(&fixture, &signatures, "later");
-    fixture.cluster.list_nodes().for_each(Node::kill);
-    fixture.cluster.get_ledger(0).start();
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    let cluster = &fixture.cluster;
-    cluster.ledgers[1..].iter().for_each(Node::wipe_data);
-    cluster.ledgers[1..].iter().chain(&cluster.signers).for_each(Node::start);
-    let arguments = ["recover", "--restored", "--stores-intact", "--yes"];
-    let error = expect_failure(&mut cluster.create_command(arguments), 1);
-    assert!(error.contains("restart ledger-0 on this release"), "{error}");
-
-    cluster.ledgers[1..].iter().for_each(Node::kill);
-    cluster.get_ledger(1).wipe_data();
-    fixture.cluster.set_binary(&Release::V0_3.get_binary());
-    fixture.cluster.get_ledger(1).start();
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    let cluster = &fixture.cluster;
-    let error = expect_failure(&mut cluster.create_command(arguments), 1);
-    assert!(error.contains("restart ledger-0 on this release"), "{error}");
-
-    cluster.ledgers[..2].iter().for_each(Node::kill);
-    cluster.ledgers.iter().for_each(Node::start);
-    cluster.run_command(arguments);
-    cluster.wait_until_ready();
-    assert_eq!(sign_round(&fixture, &signatures, "kept"), kept_signatures);
-}
-
-#[test]
-fn backup_by_0_3_fails_with_the_cluster_version() {
-    let mut cluster = upgrade_and_sign().cluster;
-    cluster.set_binary(&Release::V0_3.get_binary());
-    let mut command = cluster.create_command("cluster backup --output-directory old".split(' '));
-    let error = expect_failure(&mut command, 1);
-    assert!(error.contains("cluster version 4") && !error.contains("damaged"), "{error}");
-}
-
-/// Upgrades replicas of 0.3.0, whose disks it copies to `previous`, and saves a checkpoint with records of version 4.
-fn upgrade_and_sign() -> Fixture {
-    let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
-    sign_round(&fixture, &signatures, "copied");
-    fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("previous"));
-    fixture.cluster.wait_until_ready();
-    sign_round(&fixture, &signatures, "before");
-    fixture.cluster.upgrade_replicas(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    wait_until("the cluster version rises", || {
-        (list_cluster_versions(&fixture.cluster) == [CLUSTER_VERSION; 3]).then_some(())
-    });
-    sign_round(&fixture, &signatures, "after");
-    fixture.cluster.run_command("cluster backup --output-directory backup".split(' '));
-    fixture
-}
-
-#[test]
-fn release_0_3_can_return_until_the_version_rises() {
-    let (mut fixture, signatures) = (start_release(Release::V0_3, ""), Signatures::default());
-    let binaries = [env!("CARGO_BIN_EXE_leafsign").into(), Release::V0_3.get_binary()];
-    for (binary, step) in binaries.iter().zip(["upgrade", "return"]) {
-        fixture.cluster.set_binary(binary);
-        let cluster = &fixture.cluster;
-        for node in cluster.list_nodes().skip(1) {
-            restart_node(cluster, node);
-            sign_round(&fixture, &signatures, &format!("{step}-{}", node.name));
-        }
-        assert_eq!(list_cluster_versions(cluster), [HEADS_VERSION; 3]);
-    }
-    assert_retries_unchanged(&fixture, &signatures);
-    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
-}
-
-#[test]
-fn upgraded_signers_sign_for_an_expected_key_before_the_version_rises() {
-    let mut fixture = start_release(Release::V0_3, "");
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    fixture.cluster.signers.iter().for_each(|signer| restart_node(&fixture.cluster, signer));
-    // The client names the public key that the first reply has shown.
-    for request_id in ["first", "second"] {
-        sign_request(&fixture, &fixture.client, request_id);
-    }
-}
-
-/// A snapshot can undo a signature that no store has seen. Only replicas of 0.2.0 take part in this one.
-#[test]
-#[should_panic(expected = "known issue: a majority of 0.2.0 signs without a store write")]
-fn known_issue_partly_upgraded_cluster_signs_only_after_a_store_write() {
-    let mut fixture = start_release(Release::V0_2, "");
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    let cluster = &fixture.cluster;
-    let upgraded = cluster.get_ledger((cluster.wait_for_leader() + 1) % 3);
-    restart_node(cluster, upgraded);
-    upgraded.pause();
-    let read_stores = || {
-        let directories = cluster.reservation_stores.iter().map(|url| &url["file://".len()..]);
-        let entries = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
-        BTreeSet::from_iter(entries.map(|entry| std::fs::read(entry.unwrap().path()).ok()))
-    };
-    // Most signatures overlap a background write of the record, for which they do not wait.
-    for index in 0..1000 {
-        let contents = read_stores();
-        sign_request(&fixture, &fixture.client, &index.to_string());
-        assert!(
-            read_stores() != contents,
-            "known issue: a majority of 0.2.0 signs without a store write"
-        );
-    }
-}
-
-fn check_return_after_version_rises(release: Release) {
-    // Only the log may name the new version, so no checkpoint is due during the test.
-    let mut fixture = start_release(release, "timing.checkpoint_interval_ms = 600000");
-    let signatures = Signatures::default();
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    restart_nodes_under_load(&fixture, &signatures);
-
-    fixture.cluster.set_binary(&release.get_binary());
-    fixture.cluster.ledgers.iter().for_each(Node::kill);
-    fixture.cluster.ledgers.iter().for_each(Node::start);
-    fixture.cluster.ledgers.iter().for_each(assert_exits_with_version_error);
-
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    fixture.cluster.ledgers.iter().for_each(Node::start);
-    fixture.cluster.wait_until_ready();
-    assert_retries_unchanged(&fixture, &signatures);
-    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
-}
-
-fn check_upgrade_and_restores(release: Release) {
-    let mut fixture = start_release(release, "");
-    let signatures = Signatures::default();
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn upgrades_under_load_without_a_failure_and_restores_the_old_data() {
+    let (mut fixture, signatures) = (start_previous_release(""), Signatures::default());
     let cluster = &fixture.cluster;
     let kept_signatures = sign_round(&fixture, &signatures, "kept");
-    // 0.2.0 answers a suspension once the stores hold a later mark, so no restore voids that round.
-    for command in
-        ["team create other", "team suspend other", "cluster backup --output-directory backup"]
-    {
-        cluster.run_command(command.split(' '));
-    }
+    cluster.run_command("cluster backup --output-directory backup".split(' '));
     cluster.signers.iter().chain(&cluster.ledgers).for_each(|node| node.copy_data("previous"));
     cluster.wait_until_ready();
 
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
-    restart_nodes_under_load(&fixture, &signatures);
+    fixture.cluster.set_binary(get_current_binary());
+    upgrade_under_load(&fixture, &signatures);
     for node in fixture.cluster.list_nodes() {
         assert!(!node.read_log().contains("ignoring a frame"), "{} got a new message", node.name);
     }
     assert_retries_unchanged(&fixture, &signatures);
 
-    if release == Release::V0_2 {
-        // A release without heads must not sign again, whatever its operator answers.
-        fixture.cluster.set_binary(&release.get_binary());
-        restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
-        for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
-            let arguments = format!("recover --timeout 3 {answer}");
-            expect_failure(&mut fixture.cluster.create_command(arguments.split(' ')), 1);
-        }
+    // The stores now stop the old release, whatever its operator answers.
+    fixture.cluster.set_binary(&get_previous_binary());
+    restart_all_nodes(&fixture.cluster, |node| node.restore_data("previous"));
+    for answer in ["--nothing-lost", "--restored --stores-intact --yes"] {
+        let arguments = format!("recover --timeout 3 {answer}");
+        expect_failure(&mut fixture.cluster.create_command(arguments.split(' ')), 1);
     }
 
-    fixture.cluster.set_binary(Path::new(env!("CARGO_BIN_EXE_leafsign")));
+    fixture.cluster.set_binary(get_current_binary());
     let cluster = &fixture.cluster;
     let restore_backup = |node: &Node| {
         node.wipe_data();
         if node.name == "ledger-1" {
-            let directory = node.data_dir.to_str().unwrap();
-            cluster.run_command([
-                "cluster",
-                "restore",
-                "--backup",
-                "backup",
-                "--data-dir",
-                directory,
-            ]);
+            cluster
+                .run_command("cluster restore --backup backup --data-dir data/ledger-1".split(' '));
         }
     };
     let restore_disk: &dyn Fn(&Node) = &|node| node.restore_data("previous");
@@ -267,12 +83,176 @@ fn check_upgrade_and_restores(release: Release) {
     }
 }
 
-/// Starts a cluster of `release` that has the key `key`.
-fn start_release(release: Release, ledger_toml: &str) -> Fixture {
-    let builder = ClusterBuilder::new(release.get_binary()).signer_toml("threads = 1");
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn returns_under_load_until_the_version_rises() {
+    // The old build must also read the checkpoints that this one saves.
+    let mut fixture = start_previous_release("timing.checkpoint_interval_ms = 300");
+    let signatures = Signatures::default();
+    for binary in [get_current_binary(), &get_previous_binary()] {
+        fixture.cluster.set_binary(binary);
+        let cluster = &fixture.cluster;
+        restart_nodes_under_load(&fixture, &signatures, cluster.list_nodes().skip(1), || {
+            // An upgraded replica leads at least once.
+            while binary == get_current_binary() && cluster.wait_for_leader() == 0 {
+                restart_on_previous_release(cluster.get_ledger(0));
+                cluster.wait_until_ready();
+            }
+            cluster.ledgers.iter().for_each(Node::wait_for_checkpoint);
+        });
+        assert_eq!(list_cluster_versions(cluster), [CLUSTER_VERSION - 1; 3]);
+    }
+    assert_retries_unchanged(&fixture, &signatures);
+    fixture.cluster.ledgers.iter().for_each(assert_no_damage);
+    fixture.cluster.run_command("cluster backup --output-directory backup".split(' '));
+    fixture.cluster.run_command("cluster verify-backup --backup backup".split(' '));
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn partly_upgraded_cluster_resumes_after_a_crash_of_all_replicas() {
+    let (mut fixture, signatures) = (start_previous_release(""), Signatures::default());
+    for upgraded_count in 1..=2 {
+        fixture.cluster.set_binary(get_current_binary());
+        let cluster = &fixture.cluster;
+        restart_node(cluster, cluster.get_ledger(upgraded_count - 1));
+        sign_round(&fixture, &signatures, &format!("upgraded-{upgraded_count}"));
+        cluster.ledgers.iter().for_each(Node::kill);
+        cluster.ledgers[..upgraded_count].iter().for_each(Node::start);
+        cluster.ledgers[upgraded_count..].iter().for_each(start_previous_replica);
+        cluster.wait_until_ready();
+        assert_retries_unchanged(&fixture, &signatures);
+    }
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn return_just_after_the_version_rises_is_refused_and_keeps_the_data() {
+    // Only the log may name the new version, so no checkpoint is due during the test.
+    let mut fixture = start_previous_release("timing.checkpoint_interval_ms = 600000");
+    let signatures = Signatures::default();
+    fixture.cluster.set_binary(get_current_binary());
+    upgrade_under_load(&fixture, &signatures);
+
+    let ledgers = &fixture.cluster.ledgers;
+    ledgers.iter().for_each(Node::kill);
+    ledgers.iter().for_each(start_previous_replica);
+    ledgers.iter().for_each(assert_exits_with_version_error);
+
+    ledgers.iter().for_each(Node::start);
+    fixture.cluster.wait_until_ready();
+    assert_retries_unchanged(&fixture, &signatures);
+    ledgers.iter().for_each(assert_no_damage);
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn old_replica_refuses_the_new_checkpoint_and_a_catch_up() {
+    let (fixture, signatures) = upgrade_replicas();
+    let cluster = &fixture.cluster;
+    cluster.ledgers.iter().for_each(Node::wait_for_checkpoint);
+    cluster.ledgers.iter().for_each(|node| restart_node(cluster, node));
+    let node = cluster.get_ledger(2);
+    node.kill();
+    let keep_data = |_: &Node| {};
+    for replace_data in [keep_data, Node::wipe_data, |node: &Node| node.restore_data("previous")] {
+        replace_data(node);
+        start_previous_replica(node);
+        assert_exits_with_version_error(node);
+    }
+
+    node.start();
+    cluster.wait_until_ready();
+    assert_retries_unchanged(&fixture, &signatures);
+    cluster.ledgers.iter().for_each(assert_no_damage);
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn old_signers_and_commands_outlast_the_upgrade_of_the_replicas() {
+    let (mut fixture, signatures) = upgrade_replicas();
+    assert_retries_unchanged(&fixture, &signatures);
+    fixture.cluster.set_binary(&get_previous_binary());
+    fixture.write_file("file", "content");
+    fixture.run_shell(
+        "leafsign key create later --params h5w2/h5w2; leafsign team create boot --key later
+        leafsign token create boot; leafsign sign --key later file; leafsign key list
+        leafsign audit export --output audit.jsonl; leafsign audit verify audit.jsonl
+        leafsign cluster status --wait",
+    );
+    // It could neither parse nor verify the new formats.
+    let error = fixture.find_error("leafsign cluster backup --output-directory old").unwrap();
+    let expected = format!("cluster version {CLUSTER_VERSION}");
+    assert!(error.contains(&expected) && !error.contains("damaged"), "{error}");
+}
+
+#[test]
+#[ignore = "needs release 0.4.0: run .ci/run, or set LEAFSIGN_PREVIOUS_BINARY"]
+fn upgraded_signers_and_commands_work_before_any_replica_is_upgraded() {
+    let mut fixture = start_previous_release("");
+    fixture.cluster.set_binary(get_current_binary());
+    fixture.cluster.signers.iter().for_each(|signer| restart_node(&fixture.cluster, signer));
+    // The client names the public key that the first reply has shown.
+    for request_id in ["first", "second"] {
+        sign_request(&fixture, &fixture.client, request_id);
+    }
+    fixture.run_shell(
+        "leafsign key create later --params h5w2/h5w2; leafsign team create boot --key later
+        leafsign token create boot; leafsign key list; leafsign cluster status --wait
+        leafsign cluster backup --output-directory backup; leafsign cluster verify-backup --backup backup",
+    );
+}
+
+fn get_current_binary() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_leafsign"))
+}
+
+/// Starts a cluster of the previous release that has the key `key`.
+fn start_previous_release(ledger_toml: &str) -> Fixture {
+    let builder = ClusterBuilder::new(get_previous_binary()).signer_toml("threads = 1");
     let fixture = Fixture::new(builder.ledger_toml(ledger_toml).start());
     fixture.cluster.run_command("key create key --params h10w2/h10w2 --max-rate 10000".split(' '));
     fixture
+}
+
+fn start_previous_replica(node: &Node) {
+    let mut command = Command::new(get_previous_binary());
+    node.spawn(command.args(["ledger", "--config"]).arg(&node.config_path));
+}
+
+fn restart_on_previous_release(node: &Node) {
+    assert!(node.terminate().success(), "{} did not exit cleanly", node.name);
+    start_previous_replica(node);
+}
+
+/// Upgrades only the replicas, whose earlier disks it copies to `previous`.
+fn upgrade_replicas() -> (Fixture, Signatures) {
+    let mut fixture = start_previous_release("timing.checkpoint_interval_ms = 1000");
+    let signatures = Signatures::default();
+    sign_round(&fixture, &signatures, "copied");
+    fixture.cluster.ledgers.iter().for_each(|node| node.copy_data("previous"));
+    fixture.cluster.wait_until_ready();
+    sign_round(&fixture, &signatures, "before");
+    fixture.cluster.upgrade_replicas(get_current_binary());
+    wait_for_current_version(&fixture.cluster);
+    sign_round(&fixture, &signatures, "after");
+    (fixture, signatures)
+}
+
+fn wait_for_current_version(cluster: &Cluster) {
+    wait_until("the cluster version rises", || {
+        (list_cluster_versions(cluster) == [CLUSTER_VERSION; 3]).then_some(())
+    });
+}
+
+/// Follows the manual: replicas first, one at a time, and then the signers.
+fn upgrade_under_load(fixture: &Fixture, signatures: &Signatures) {
+    let cluster = &fixture.cluster;
+    // Each build leads the other: the leader is the second to restart.
+    let leader = cluster.wait_for_leader();
+    let replicas = [leader + 1, leader, leader + 2].map(|slot| cluster.get_ledger(slot % 3));
+    let nodes = replicas.into_iter().chain(&cluster.signers);
+    restart_nodes_under_load(fixture, signatures, nodes, || wait_for_current_version(cluster));
 }
 
 fn assert_retries_unchanged(fixture: &Fixture, signatures: &Signatures) {
@@ -288,15 +268,14 @@ fn assert_retries_unchanged(fixture: &Fixture, signatures: &Signatures) {
 }
 
 fn assert_exits_with_version_error(node: &Node) {
-    const SIGABRT: i32 = 6;
     let status = wait_until("the older build exits", || {
         assert_no_damage(node);
         node.get_exit_status()
     });
     assert_no_damage(node);
-    // Release 0.3.0 sometimes aborts while it exits, after it has printed the error.
-    assert!(status.code() == Some(1) || status.signal() == Some(SIGABRT), "{status}");
-    assert!(node.read_log().contains("but this build supports up to"));
+    assert_eq!(status.code(), Some(1));
+    let log = node.read_log();
+    assert!(log.lines().last().unwrap().contains("but this build supports up to"), "{log}");
 }
 
 fn assert_no_damage(node: &Node) {
@@ -314,15 +293,21 @@ fn restart_node(cluster: &Cluster, node: &Node) {
     cluster.wait_until_ready();
 }
 
-/// Follows the manual: replicas first, one at a time, and then the signers.
-fn restart_nodes_under_load(fixture: &Fixture, signatures: &Signatures) {
+/// Restarts `nodes` one at a time, and then calls `finish`. No request may fail meanwhile.
+fn restart_nodes_under_load<'a>(
+    fixture: &Fixture,
+    signatures: &Signatures,
+    nodes: impl Iterator<Item = &'a Node>,
+    finish: impl FnOnce(),
+) {
+    let prefix = &format!("load-{}", signatures.lock().len());
     let (cluster, is_stopped) = (&fixture.cluster, &AtomicBool::new(false));
     std::thread::scope(|scope| {
         let _stop = StopOnDrop(is_stopped);
         let run_load = |thread_index: usize| {
             let client = cluster.create_client();
             for index in (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
-                let request_id = format!("load-{thread_index}-{index}");
+                let request_id = format!("{prefix}-{thread_index}-{index}");
                 let signature = sign_request(fixture, &client, &request_id);
                 signatures.lock().push((request_id, signature));
             }
@@ -336,16 +321,11 @@ fn restart_nodes_under_load(fixture: &Fixture, signatures: &Signatures) {
                 (signatures.lock().len() >= expected_count).then_some(())
             });
         };
-        // Each build leads the other: the leader is the second to restart.
-        let leader = cluster.wait_for_leader();
-        let replicas = [leader + 1, leader, leader + 2].map(|slot| cluster.get_ledger(slot % 3));
-        for node in replicas.into_iter().chain(&cluster.signers) {
+        for node in nodes {
             wait_for_load();
             restart_node(cluster, node);
         }
-        wait_until("the cluster version rises", || {
-            (list_cluster_versions(cluster) == [CLUSTER_VERSION; 3]).then_some(())
-        });
+        finish();
         wait_for_load();
     });
 }
