@@ -215,7 +215,7 @@ pub enum ReplicaMessage {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     /// The heartbeat's `counter`.
     pub counter: u64,
@@ -240,11 +240,12 @@ pub struct HeartbeatReply {
     pub revocations: Appended<Vec<RevokedCertificates>>,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Readiness {
     /// The replica votes, and has applied an entry recently.
     Ready,
     /// The replica is joining, catching up, shutting down or out of contact with a majority.
+    #[default]
     NotReady,
     /// The ledger is sealed; the text gives the cause, the missing nodes and the next command.
     Sealed(String),

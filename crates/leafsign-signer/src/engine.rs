@@ -14,6 +14,7 @@ use leafsign_process::SystemClock;
 use leafsign_protocol::admin::{AdminReply, AdminRequest};
 use leafsign_protocol::http::Problem;
 use leafsign_protocol::operation::CallIdentity;
+use leafsign_protocol::operator::RevokedCertificates;
 use leafsign_protocol::signer::{ReplicaFrame, ReplicaMessage, SignRequest};
 use leafsign_protocol::{SessionId, Slot, TokenHash};
 use leafsign_transport::{Credentials, Link};
@@ -235,11 +236,23 @@ impl Engine {
         match leafsign_protocol::decode::<ReplicaFrame>(frame) {
             Ok(frame) => {
                 if let ReplicaMessage::Heartbeat(reply) = &frame.message {
-                    reply.revocations.0.iter().for_each(|it| self.credentials.add_revocations(it));
+                    self.enforce_revocations(&reply.revocations.0);
                 }
                 self.handle_input(Input::Frame { slot, frame })
             }
             Err(error) => tracing::warn!(%slot, %error, "ignoring a frame"),
+        }
+    }
+
+    /// Runs before the core counts the reply with `revocations`, which may complete the majority
+    /// after which it uses every connected replica.
+    fn enforce_revocations(&self, revocations: &[RevokedCertificates]) {
+        if revocations.is_empty() {
+            return;
+        }
+        revocations.iter().for_each(|revoked| self.credentials.add_revocations(revoked));
+        for link in self.links.iter().filter(|link| link.close_if_revoked()) {
+            self.handle_input(Input::LinkReset(link.get_slot()));
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leafsign_protocol::links::Path;
+use rustls::pki_types::CertificateDer;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
@@ -110,6 +111,11 @@ impl Connection {
         poll_fn(|context| self.streams[0].1.poll_input(context)).await
     }
 
+    pub fn get_peer_certificate(&self) -> &CertificateDer<'static> {
+        let certificates = self.streams[0].1.tls.get_ref().1.peer_certificates();
+        &certificates.expect("links use mutual TLS")[0]
+    }
+
     pub fn export_pairing_token(&self) -> PairingToken {
         self.streams[0].1.export_pairing_token()
     }
@@ -136,8 +142,7 @@ impl Connection {
         mut on_frame: impl FnMut(Bytes),
         on_silence: impl Fn(bool),
     ) -> io::Error {
-        let certificates = self.streams[0].1.tls.get_ref().1.peer_certificates();
-        let certificate = certificates.expect("links use mutual TLS")[0].clone();
+        let certificate = self.get_peer_certificate().clone();
         let (mut timer, mut was_silent) = (pin!(sleep(Duration::ZERO)), false);
         let mut last_path = self.session.get_path();
         let exchange = poll_fn(|context| -> Poll<io::Result<Infallible>> {

@@ -231,6 +231,13 @@ impl Credentials {
         added.merge_into(&mut self.logged_revocations.lock());
     }
 
+    /// Returns whether `peer` is revoked, also by a logged revocation that TLS does not enforce yet.
+    pub(crate) fn is_revoked(&self, peer: &CertificateInfo) -> bool {
+        let (enforced, logged) = (self.get_revocations(), self.logged_revocations.lock().clone());
+        let logged = logged.iter().filter(|logged| logged.authority == enforced.authority);
+        logged.chain([&*enforced]).any(|revoked| peer.is_revoked(revoked))
+    }
+
     /// Returns the revocations in force.
     pub fn get_revocations(&self) -> Arc<RevokedCertificates> {
         self.get_snapshot().revocations.clone()

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +26,7 @@ use crate::endpoint::Endpoint;
 use crate::queue::SendQueue;
 use crate::session::ACK_TIMEOUT;
 use crate::socket::{Route, connect_link};
-use crate::{ConnectionStatus, Credentials, Role, versions};
+use crate::{CertificateInfo, ConnectionStatus, Credentials, Role, versions};
 
 /// Between attempts while one is unanswered, since TCP waits 1 s to resend a SYN; after a TLS or
 /// framing error, which an immediate retry would only repeat; and after a failed name lookup.
@@ -48,6 +49,10 @@ struct Shared {
     credentials: Arc<Credentials>,
     /// The queue of the current connection.
     queue: Mutex<Option<Arc<SendQueue>>>,
+    /// The replica's certificate on the current connection.
+    certificate: Mutex<Option<CertificateInfo>>,
+    /// Whether that certificate is revoked, so that the connection's remaining frames are dropped.
+    is_revoked: AtomicBool,
     last_error: Mutex<Option<String>>,
 }
 
@@ -77,6 +82,8 @@ impl Link {
             slot,
             credentials,
             queue: Mutex::default(),
+            certificate: Mutex::default(),
+            is_revoked: AtomicBool::new(false),
             last_error: Mutex::default(),
         });
         let task =
@@ -90,6 +97,12 @@ impl Link {
         if let Some(queue) = &*self.shared.queue.lock() {
             queue.push_frame(frame, priority);
         }
+    }
+
+    /// Ends the connection at once if [`Credentials::add_revocations`] has revoked the replica's
+    /// certificate, and returns whether it has. TLS alone needs up to two seconds for that.
+    pub fn close_if_revoked(&self) -> bool {
+        self.shared.close_if_revoked()
     }
 
     /// Returns the status of the current connection, or `None` while the link is down.
@@ -154,13 +167,21 @@ impl Shared {
     async fn maintain_connection(self: Arc<Self>, on_frame: impl Fn(Bytes), on_reset: impl Fn()) {
         let peer = Role::Replica(self.slot);
         let mut replacement = None;
+        let on_frame = |frame| {
+            if !self.is_revoked.load(Ordering::Acquire) {
+                on_frame(frame);
+            }
+        };
         for number in 1.. {
             let connection: Connection = match replacement.take() {
                 Some(connection) => connection,
                 None => self.dial_until_connected().await,
             };
             let queue = connection.create_queue(&self.credentials, number);
+            *self.certificate.lock() =
+                CertificateInfo::parse(connection.get_peer_certificate()).ok();
             *self.queue.lock() = Some(queue.clone());
+            self.close_if_revoked();
             tracing::debug!(%peer, "link is up");
             on_reset();
             let (silence, is_silent) = watch::channel(false);
@@ -179,6 +200,17 @@ impl Shared {
                 }
             }
         }
+    }
+
+    fn close_if_revoked(&self) -> bool {
+        // The lock orders concurrent calls, so that `is_revoked` describes the latest certificate.
+        let certificate = self.certificate.lock();
+        let is_revoked = certificate.as_ref().is_some_and(|it| self.credentials.is_revoked(it));
+        self.is_revoked.store(is_revoked, Ordering::Release);
+        if is_revoked && let Some(queue) = &*self.queue.lock() {
+            queue.close("the ledger has revoked the peer's certificate".into());
+        }
+        is_revoked
     }
 
     /// Returns a new connection that was established while the current one stayed silent.

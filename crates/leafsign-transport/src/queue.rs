@@ -94,6 +94,15 @@ impl SendQueue {
         waker.into_iter().for_each(Waker::wake);
     }
 
+    /// Ends the connection with `cause`, without sending the frames that are still queued here.
+    pub fn close(&self, cause: String) {
+        let mut state = self.state.lock();
+        state.failure = Some(cause);
+        let waker = state.waker.take();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+
     /// Moves the frames to `session`, and takes its status. The next frame wakes `waker`.
     pub fn exchange(&self, session: &mut Session, waker: Option<&Waker>) -> io::Result<bool> {
         let mut state = self.state.lock();

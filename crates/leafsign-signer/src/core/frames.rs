@@ -23,6 +23,7 @@ impl Core {
         self.replicas.record_frame(context.time, slot, &frame);
         match frame.message {
             ReplicaMessage::Heartbeat(reply) => self.handle_heartbeat_reply(slot, reply, context),
+            _ if !self.replicas.has_current_revocations() => {}
             ReplicaMessage::Applied { sequence, mark, outcome } => {
                 self.handle_applied(slot, sequence, mark, outcome, context);
             }
@@ -61,12 +62,15 @@ impl Core {
         let Some(heartbeat) = self.replicas.record_reply(now, slot, &reply) else {
             return;
         };
+        self.set_readiness(slot, reply.readiness);
+        if !self.replicas.has_current_revocations() {
+            return;
+        }
         self.submissions.record_backlog(slot, self.replicas.get_backlog_delay(slot));
         if let Some(mark) = reply.mark {
             self.evidence.raise_mark(context.time.wall_ms, mark, heartbeat.mark);
         }
         self.evidence.saved.last_restore = self.evidence.saved.last_restore.max(reply.last_restore);
-        self.set_readiness(slot, reply.readiness);
         if self.replicas.get_home() == Some(slot) {
             self.session.handle_hint(now, reply.is_session_open);
         }

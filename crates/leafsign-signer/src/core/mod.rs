@@ -431,7 +431,7 @@ impl Core {
             self.config.max_pause.as_millis()
         )));
         self.session = Session::new(SessionId(context.generate_id(&self.session.id)));
-        self.replicas.discard_outstanding_replies();
+        self.replicas.discard_replies();
         // The original may also have answered these calls, so they get no further copy (I11).
         let problem =
             create_unavailable_problem("this signer was paused, so the outcome is unknown");
@@ -495,12 +495,13 @@ impl Core {
     fn send_heartbeats(&mut self, context: &mut Context<'_>) {
         let now = context.time.monotonic;
         self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
-        let is_serving = self.service == Service::Serving;
+        let accepts_jobs =
+            self.service == Service::Serving && self.replicas.has_current_revocations();
         let heartbeat = SignerHeartbeat {
             counter: self.replicas.record_heartbeat(now, self.evidence.saved.mark),
             evidence: self.get_evidence(context.time),
             jobs: self.tree_jobs.list_job_ids(),
-            job_capacity: if is_serving { self.tree_jobs.get_capacity() } else { 0 },
+            job_capacity: if accepts_jobs { self.tree_jobs.get_capacity() } else { 0 },
             key_creations: self.submissions.list_key_creations(),
             release: leafsign_protocol::RELEASE.into(),
             has_continuous_uptime: leafsign_protocol::Appended(self.session.has_opened()),

@@ -1,6 +1,6 @@
 //! The health of each replica as heartbeats show it, and the choice of the home replica.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use leafsign_flow::{LinkBacklog, RoundTripEstimator};
@@ -26,6 +26,8 @@ const HEARTBEAT_HISTORY_COUNT: usize = 32;
 pub(super) struct Replicas {
     replicas: Vec<Replica>,
     home: Option<Slot>,
+    /// Those that have answered a heartbeat since the process started or had a clock gap.
+    replied_slots: BTreeSet<Slot>,
     heartbeats: VecDeque<SentHeartbeat>,
     next_counter: u64,
 }
@@ -121,6 +123,7 @@ impl Replicas {
         Self {
             replicas: vec![replica; replica_count.into()],
             home: None,
+            replied_slots: BTreeSet::new(),
             heartbeats: VecDeque::new(),
             next_counter: first_counter,
         }
@@ -162,8 +165,15 @@ impl Replicas {
         (0..self.replicas.len() as u8).map(Slot)
     }
 
+    /// Returns whether a majority has reported its revocations, which each first reply on a
+    /// connection does. Until then no replica is used: the signer's own files may be older than a
+    /// revocation, and any majority includes a replica that has logged it.
+    pub fn has_current_revocations(&self) -> bool {
+        2 * self.replied_slots.len() > self.replicas.len()
+    }
+
     pub fn is_ready(&self, slot: Slot) -> bool {
-        self.get_replica(slot).readiness == Readiness::Ready
+        self.get_replica(slot).readiness == Readiness::Ready && self.has_current_revocations()
     }
 
     pub fn is_lagging(&self, slot: Slot) -> bool {
@@ -186,7 +196,7 @@ impl Replicas {
 
     /// Returns the ledger's explanation if no replica is ready and one reports that it is sealed.
     pub fn get_seal_reason(&self) -> Option<&str> {
-        if self.home.is_some() {
+        if self.home.is_some() || !self.has_current_revocations() {
             return None;
         }
         self.replicas.iter().find_map(|replica| match &replica.readiness {
@@ -264,6 +274,7 @@ impl Replicas {
             return None;
         }
         replica.first_unanswered_counter = counter + 1;
+        self.replied_slots.insert(slot);
         (replica.is_lagging, replica.role) = (reply.is_lagging, reply.role.0);
         (replica.is_suspected, replica.is_clock_lag_reported) = (false, false);
         replica.round_trip.record_sample(now.saturating_sub(heartbeat.sent_at));
@@ -288,8 +299,9 @@ impl Replicas {
         }
     }
 
-    /// Makes the replies to all heartbeats sent so far unknown.
-    pub fn discard_outstanding_replies(&mut self) {
+    /// Makes the replies to all heartbeats sent so far unknown, and the earlier ones outdated.
+    pub fn discard_replies(&mut self) {
+        self.replied_slots.clear();
         self.heartbeats.clear();
         self.replicas.iter_mut().for_each(|replica| replica.reply_due_at = None);
     }

@@ -131,10 +131,18 @@ impl Harness {
     }
 
     fn start_with_options(height: u8, faulty_leaf: Option<usize>, queue_capacity: u64) -> Self {
+        let mut harness = Self::create(height, faulty_leaf, queue_capacity);
+        harness.advance_ms(90);
+        harness.open_session();
+        harness
+    }
+
+    /// Returns a signer that has sent no heartbeat yet.
+    pub fn create(height: u8, faulty_leaf: Option<usize>, queue_capacity: u64) -> Self {
         let (material, leaf_hashes) = create_tree(height, faulty_leaf);
         let time = Time { wall_ms: 1_000_000_000, monotonic: Duration::from_secs(100) };
         let config = CoreConfig { queue_capacity, ..CoreConfig::new("signer", 3, 1) };
-        let mut harness = Self {
+        Self {
             core: Core::new(config, SavedState::default(), SessionId(1), time),
             time,
             replicas: [1, 30, 60].map(|round_trip_ms| ScriptedReplica {
@@ -159,10 +167,7 @@ impl Harness {
             warnings: Vec::new(),
             heartbeat_replies: Vec::new(),
             random_counter: 1,
-        };
-        harness.advance_ms(90);
-        harness.open_session();
-        harness
+        }
     }
 
     pub fn handle_input(&mut self, input: Input) {

@@ -62,7 +62,7 @@ fn resumed_snapshot_repeats_no_session_id() {
         let mut resumed = snapshot.clone();
         resumed.time.wall_ms += age_ms;
         resumed.handle_input(Input::Timeout);
-        resumed.advance_ms(5);
+        resumed.advance_ms(35);
         resumed.open_session()
     });
     assert_ne!(first, second);
@@ -122,7 +122,7 @@ fn sends_no_further_copy_after_a_clock_gap() {
     harness.take_batch();
     harness.time.wall_ms += 20_000;
     harness.handle_input(Input::Timeout);
-    harness.advance_ms(5);
+    harness.advance_ms(35);
     assert_eq!(harness.sent.len(), 1);
     harness.open_session();
     assert!(harness.sent.is_empty());

@@ -8,4 +8,5 @@ mod identities;
 mod overload;
 mod queues;
 mod safety;
+mod startup;
 mod trees;

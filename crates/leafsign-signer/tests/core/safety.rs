@@ -86,7 +86,7 @@ fn a_gap_in_either_clock_replaces_the_session_and_discards_replies() {
 
         harness.bind(&batch);
         assert!(harness.sign_all().is_empty());
-        harness.advance_ms(5);
+        harness.advance_ms(35);
         assert_ne!(harness.open_session(), batch.session_id);
     }
 }

@@ -2,10 +2,18 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use leafsign_protocol::signer::{
+    HeartbeatReply, Readiness, ReplicaFrame, ReplicaMessage, SignerMessage,
+};
+use leafsign_protocol::{Address, Priority, decode, encode};
 use leafsign_testkit::cluster::{
     Cluster, ClusterBuilder, Node, Release, copy_directory, expect_success, wait_until,
 };
+use leafsign_transport::{Credentials, Server, TlsFiles};
 
 use crate::signing_fixture::create_builder;
 
@@ -374,9 +382,55 @@ fn signer_refuses_a_replica_that_only_the_ledger_has_revoked() {
     cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
 }
 
+/// Serves as ledger-2 with its files, calls itself ready, and counts the signer's frames.
+struct ReadyReplicaStub {
+    heartbeat_count: Arc<AtomicUsize>,
+    other_frame_count: Arc<AtomicUsize>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl ReadyReplicaStub {
+    fn start(cluster: &Cluster) -> Self {
+        let directory = cluster.directory().join("ledger-2");
+        let files = TlsFiles {
+            ca_file: directory.join("ca.pem"),
+            certificate_file: directory.join("certificate.pem"),
+            key_file: directory.join("private.key"),
+        };
+        let (heartbeat_count, other_frame_count) =
+            <(Arc<AtomicUsize>, Arc<AtomicUsize>)>::default();
+        let (heartbeats, other_frames) = (heartbeat_count.clone(), other_frame_count.clone());
+        let (runtime, address) =
+            (tokio::runtime::Runtime::new().unwrap(), cluster.get_ledger(2).address);
+        runtime.spawn(async move {
+            let (sender, mut frames) = tokio::sync::mpsc::unbounded_channel();
+            let on_frame = move |from, frame| _ = sender.send((from, frame));
+            let server =
+                Server::bind(address, Credentials::load(&files).unwrap(), on_frame).unwrap();
+            while let Some((from, frame)) = frames.recv().await {
+                let Address::Signer(_) = from else { continue };
+                let Ok(SignerMessage::Heartbeat(heartbeat)) = decode(&frame) else {
+                    other_frames.fetch_add(1, Relaxed);
+                    continue;
+                };
+                let reply = HeartbeatReply {
+                    counter: heartbeat.counter,
+                    readiness: Readiness::Ready,
+                    ..HeartbeatReply::default()
+                };
+                let wall_time_ms = heartbeat.evidence.wall_time_ms;
+                let frame =
+                    ReplicaFrame { wall_time_ms, message: ReplicaMessage::Heartbeat(reply) };
+                server.send(from, encode(&frame), Priority::Control);
+                heartbeats.fetch_add(1, Relaxed);
+            }
+        });
+        Self { heartbeat_count, other_frame_count, _runtime: runtime }
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: a signer with old files trusts a revoked replica")]
-fn known_issue_signer_refuses_a_revoked_replica_before_it_reaches_another() {
+fn signer_refuses_a_revoked_replica_before_it_reaches_another() {
     let cluster = create_builder().signer_count(1).start();
     let signer = cluster.get_signer(0);
     signer.kill();
@@ -384,14 +438,21 @@ fn known_issue_signer_refuses_a_revoked_replica_before_it_reaches_another() {
     wait_until("the revocation is logged", || {
         has_refused_replica(cluster.get_ledger(1)).then_some(())
     });
-    cluster.ledgers[..2].iter().for_each(Node::kill);
+    cluster.ledgers[..2].iter().for_each(|replica| replica.pause());
+    cluster.get_ledger(2).kill();
+    let stub = ReadyReplicaStub::start(&cluster);
     signer.start();
-    let is_refused = wait_until("the signer connects to ledger-2, or refuses it", || {
-        let status = cluster.get_statuses().pop()??;
-        let is_refused = has_refused_replica(signer);
-        (is_refused || status.signers.iter().any(|it| it.is_connected)).then_some(is_refused)
+    wait_until("the revoked replica has answered 10 heartbeats", || {
+        (stub.heartbeat_count.load(Relaxed) >= 10).then_some(())
     });
-    assert!(is_refused, "known issue: a signer with old files trusts a revoked replica");
+    assert_eq!(stub.other_frame_count.load(Relaxed), 0, "the signer trusts the revoked replica");
+
+    // This reply completes a majority, of which only the revoked replica is ready.
+    cluster.get_ledger(1).resume();
+    wait_until("the signer refuses ledger-2", || has_refused_replica(signer).then_some(()));
+    cluster.get_ledger(0).resume();
+    cluster.run_command(["key", "create", "key", "--params", "h5w8"]);
+    assert_eq!(stub.other_frame_count.load(Relaxed), 0, "the signer trusts the revoked replica");
 }
 
 #[test]
