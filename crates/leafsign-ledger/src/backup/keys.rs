@@ -10,12 +10,15 @@ pub struct StoredKey {
     pub summary_offsets: Vec<u64>,
 }
 
-/// Returns the fingerprint of the key-encryption key, and the keys.
-pub fn list_keys(state: &[u8]) -> Result<(Option<[u8; 32]>, Vec<StoredKey>), ReplicaError> {
-    let state = match migration::is_version_1(state) {
-        true => migration::decode_state(state)?,
-        false => LedgerState::decode(state, CLUSTER_VERSION)?,
-    };
+/// Decodes a checkpoint's state of any release, for its keys and its audit log.
+pub fn decode_state(state: &[u8]) -> Result<LedgerState, ReplicaError> {
+    match migration::is_version_1(state) {
+        true => migration::decode_state(state),
+        false => LedgerState::decode(state, CLUSTER_VERSION),
+    }
+}
+
+pub fn list_keys(state: &LedgerState) -> Vec<StoredKey> {
     let describe_key = |key: &Key| StoredKey {
         name: key.identity.name.to_string(),
         wrapped: key.identity.clone(),
@@ -24,8 +27,5 @@ pub fn list_keys(state: &[u8]) -> Result<(Option<[u8; 32]>, Vec<StoredKey>), Rep
             None => key.trees.get(&0).map_or(Vec::new(), |tree| tree.slice_offsets.to_vec()),
         },
     };
-    Ok((
-        state.header.key_fingerprint,
-        state.list_keys().map(|(_, key)| describe_key(key)).collect(),
-    ))
+    state.list_keys().map(|(_, key)| describe_key(key)).collect()
 }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use leafsign_protocol::audit::AuditHead;
 use leafsign_protocol::operator::Checkpoint;
 
 use super::checkpoint::decode_checkpoint;
-use super::keys::list_keys;
+use super::keys::{decode_state, list_keys};
 use super::{Backup, Generation, Result, VERSION_1_ARCHIVE, VERSION_1_CHECKPOINT, refuse};
 use crate::disk::{Metadata, is_restored_file, write_checkpoint, write_metadata};
 use crate::storage::{
@@ -28,6 +29,8 @@ pub struct Verification {
     /// Each replaces records that the ledger had lost.
     pub placeholder_count: u64,
     pub key_count: usize,
+    /// How the records contradict the state's audit chain. Each is valid, but some were lost or overwritten.
+    pub audit_chain_failure: Option<String>,
 }
 
 impl Backup {
@@ -122,14 +125,15 @@ impl Backup {
         })
     }
 
-    /// Verifies the state and every record of `generation`. Given `key_encryption_key`, it also
+    /// Verifies the state, every record and the audit chain of `generation`. Given `key_encryption_key`, it also
     /// checks that every key unwraps to the seed of its public key. It signs nothing.
     pub fn verify_generation(
         &self,
         generation: &Generation,
         key_encryption_key: Option<&KeyEncryptionKey>,
     ) -> Result<Verification> {
-        let (fingerprint, keys) = list_keys(&self.read_checkpoint(generation)?.state)?;
+        let state = decode_state(&self.read_checkpoint(generation)?.state)?;
+        let (fingerprint, keys) = (state.header.key_fingerprint, list_keys(&state));
         if key_encryption_key.is_some_and(|key| Some(key.get_fingerprint()) != fingerprint) {
             return Err(ReplicaError::WrongKeyEncryptionKey);
         }
@@ -140,25 +144,30 @@ impl Backup {
             binding_count: 0,
             placeholder_count: 0,
             key_count: keys.len(),
+            audit_chain_failure: None,
         };
+        let mut audit_head = AuditHead::default();
         self.read_records(generation, |records, offset| {
             for item in parse_records_at(records, offset) {
                 verification.record_count += 1;
-                match item? {
-                    (_, Record::Binding(_)) => verification.binding_count += 1,
-                    (range, Record::Placeholder(_)) => {
+                let (range, record) = item?;
+                match &record {
+                    Record::Binding(_) => verification.binding_count += 1,
+                    Record::Placeholder(_) => {
                         verification.placeholder_count += 1;
                         let range = offset + range.start as u64..offset + range.end as u64;
                         summaries.extract_if(range, |_, _| true).for_each(drop);
                     }
-                    (range, Record::Blob { bytes, .. }) => {
+                    Record::Blob { bytes, .. } => {
                         let summary = summaries.entry(offset + range.start as u64);
                         summary.and_modify(|summary| summary.extend_from_slice(bytes));
                     }
                 }
+                state.extend_audit_chain(&mut audit_head, record);
             }
             Ok(())
         })?;
+        verification.audit_chain_failure = state.verify_audit_chain(audit_head).err();
         let Some(key_encryption_key) = key_encryption_key else { return Ok(verification) };
         for key in &keys {
             let parts = key.summary_offsets.iter().map(|offset| summaries.get(offset).cloned());

@@ -102,6 +102,7 @@ fn restores_verifies_and_continues_version_1() {
     assert_eq!(restore_generation(&disk, None).unwrap(), STREAM.len() as u64);
     let verification = verify_latest(&disk, &key).unwrap();
     assert_eq!((verification.binding_count, verification.key_count), (41, 2));
+    assert_eq!(verification.audit_chain_failure, None);
 
     add_generation(&disk, STREAM.len(), 0).unwrap();
     assert_eq!(verify_latest(&disk, &key).unwrap(), verification);
@@ -120,9 +121,26 @@ fn verification_rejects_wrong_key_encryption_key() {
 }
 
 #[test]
+fn verification_reports_each_binding_that_another_has_overwritten() {
+    let bindings = parse_records_at(STREAM, 0).map(|item| item.unwrap());
+    let ranges =
+        Vec::from_iter(bindings.filter(|it| matches!(it.1, Record::Binding(_))).map(|it| it.0));
+    let pairs = Vec::from_iter(ranges.windows(2).filter(|pair| pair[0].len() == pair[1].len()));
+    assert!(pairs.len() > 20);
+    for pair in pairs {
+        let disk = create_version_1_disk();
+        let file = disk.open_file("archive").unwrap().unwrap();
+        file.write_at(16 + pair[1].start as u64, &STREAM[pair[0].clone()]).unwrap();
+        let verification = verify_latest(&disk, &create_key_encryption_key()).unwrap();
+        assert_eq!(verification.binding_count, 41);
+        assert!(verification.audit_chain_failure.unwrap().contains("hash chain differs"));
+    }
+}
+
+#[test]
 fn verification_rejects_summary_of_another_key() {
     let checkpoint = decode_checkpoint(VERSION_1_FILES[1].1.to_vec()).unwrap().unwrap();
-    for key in keys::list_keys(&checkpoint.state).unwrap().1 {
+    for key in keys::list_keys(&keys::decode_state(&checkpoint.state).unwrap()) {
         let offset = key.summary_offsets[0] as usize;
         let (_, record) =
             parse_records_at(&STREAM[offset..], offset as u64).next().unwrap().unwrap();

@@ -6,6 +6,7 @@
 //! with the original, so other threads can read or encode one while applying goes on.
 
 mod apply;
+mod audit_chain;
 mod check;
 mod chunked_vec;
 mod decision;

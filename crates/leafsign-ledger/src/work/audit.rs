@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 use leafsign_protocol::admin::AdminReply;
 use leafsign_protocol::audit::{AuditPage, AuditQuery, AuditRecord, CredentialId};
 use leafsign_protocol::limits::{DEFAULT_AUDIT_PAGE_ITEM_COUNT, MAX_AUDIT_PAGE_ITEM_COUNT};
-use leafsign_protocol::{KeyId, Refusal, TeamId, TokenHash, decode};
+use leafsign_protocol::{Refusal, TeamId, TokenHash};
 
 use super::snapshot::Snapshot;
-use crate::state::{ADMIN_TEAM_ID, BlobKind, create_audit_record};
+use crate::state::{ADMIN_TEAM_ID, BlobKind};
 use crate::storage::{ArchiveReader, EVENT_BLOB_KIND, Record, SearchFilter, StorageError};
 
 /// Bounds the work of one page: this many bytes of the archive, or 512 scattered reads.
@@ -41,7 +41,7 @@ impl Snapshot {
             .clamp(1, MAX_AUDIT_PAGE_ITEM_COUNT);
         let mut byte_count = 0;
         let mut add_record = |record: Record<'_>| {
-            let Some(record) = self.convert_record(record) else {
+            let Some(record) = self.state.convert_to_audit_record(record) else {
                 return ControlFlow::Continue(());
             };
             byte_count += estimate_bytes(&record);
@@ -99,18 +99,6 @@ impl Snapshot {
             _ => None,
         };
         Ok((caller_id, filter))
-    }
-
-    fn convert_record(&self, record: Record<'_>) -> Option<AuditRecord> {
-        match record {
-            Record::Binding(binding) => {
-                let key_name = &self.state.find_key_by_id(KeyId(binding.key_id))?.identity.name;
-                let team_name = &self.state.teams.get(TeamId(binding.team_id)).name;
-                Some(create_audit_record(binding, team_name, key_name))
-            }
-            Record::Blob { bytes, .. } => decode(bytes).ok(),
-            Record::Placeholder(_) => unreachable!("a search fails at a placeholder"),
-        }
     }
 }
 

@@ -25,10 +25,15 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
     let key = args.key_encryption_key_file.as_deref().map(read_key_encryption_key).transpose()?;
     let (location, backup, generation) = args.source.open_backup()?;
     let number = generation.number;
-    let Verification { record_count, binding_count, placeholder_count, key_count } = (backup
-        .verify_generation(&generation, key.as_ref()))
-    .map_err(|error| suggest_generation(&backup, error))
-    .with_context(|| format!("generation {number} of {location} fails verification"))?;
+    let Verification {
+        record_count,
+        binding_count,
+        placeholder_count,
+        key_count,
+        audit_chain_failure,
+    } = (backup.verify_generation(&generation, key.as_ref()))
+        .map_err(|error| suggest_generation(&backup, error))
+        .with_context(|| format!("generation {number} of {location} fails verification"))?;
     let errors = backup.verify_other_objects(&generation).with_context(|| location.to_string())?;
     if let Some(error) = errors.first() {
         bail!(
@@ -42,6 +47,12 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         "generation {number} of {location} can be restored, but has {placeholder_count} placeholders \
          for records that the ledger had lost"
     );
+    if let Some(cause) = audit_chain_failure {
+        bail!(
+            "generation {number} of {location} can be restored, but records in it were overwritten: \
+             {cause}. Later generations share those records, so start a backup in a new location"
+        );
+    }
 
     let generations = Vec::from_iter(
         backup
@@ -55,6 +66,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         "record_count": record_count,
         "binding_count": binding_count,
         "key_count": key_count,
+        "audit_chain_verified": true,
         "keys_verified": key.is_some(),
         "generations": Vec::from_iter(generations.iter().map(|(generation, is_complete)| {
             serde_json::json!({
@@ -80,7 +92,7 @@ pub fn run(args: Args, options: &GlobalOptions) -> anyhow::Result<()> {
         };
         format!(
             "{}\ngeneration {number} is intact: {record_count} records, {binding_count} of them \
-             bindings\n{keys}",
+             bindings\nthe audit log's hash chain matches the state\n{keys}",
             format_table_with_header(["GENERATION", "TIME", "ARCHIVE BYTES", "OBJECTS"], rows)
                 .trim_end()
         )
