@@ -3,14 +3,15 @@
 //! The system's resolver waits 5 s for a silent name server before it asks the next one, which
 //! exceeds the timeout of an attempt to connect. So each name has at most one lookup, on a thread of
 //! its own, and a later attempt gets the result. While lookups are slow or fail, the name keeps its
-//! last addresses.
+//! last addresses. The answer that it has none ends that, since another server may have them now.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use dns_lookup::{AddrInfoHints, LookupErrorKind, SockType};
 use futures_util::StreamExt;
 use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
@@ -28,7 +29,7 @@ static NAMES: Mutex<BTreeMap<String, watch::Sender<NameState>>> = Mutex::new(BTr
 
 #[derive(Clone)]
 struct NameState {
-    /// The last addresses, or the last error while there never were any.
+    /// The last addresses, or the last error while the name has none.
     result: Result<Vec<SocketAddr>, String>,
     started_at: Instant,
     /// `None` while the lookup runs.
@@ -40,7 +41,7 @@ pub async fn resolve_host(host: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = host.parse::<IpAddr>() {
         return Ok(vec![(address, 0).into()]);
     }
-    resolve_with(host, |host| (host, 0).to_socket_addrs().map(Vec::from_iter)).await
+    resolve_with(host, look_up_host).await
 }
 
 /// Like [`resolve_host`], for `host:port`.
@@ -85,7 +86,21 @@ pub async fn hedge_request<T, E, F: Future<Output = Result<T, E>>>(
     }
 }
 
+/// An error of the kind [`io::ErrorKind::NotFound`] is the answer that the name has no address.
 type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
+
+/// The standard library reports "no such name" and a failed name server with one kind of error.
+fn look_up_host(host: &str) -> io::Result<Vec<SocketAddr>> {
+    let hints = AddrInfoHints { socktype: SockType::Stream.into(), ..AddrInfoHints::default() };
+    let entries = dns_lookup::getaddrinfo(Some(host), None, Some(hints)).map_err(|error| {
+        let kind = match error.kind() {
+            LookupErrorKind::NoName | LookupErrorKind::NoData => io::ErrorKind::NotFound,
+            _ => io::ErrorKind::Other,
+        };
+        io::Error::new(kind, io::Error::from(error))
+    })?;
+    entries.map(|entry| Ok(entry?.sockaddr)).collect()
+}
 
 async fn resolve_with(host: &str, look_up: Lookup) -> io::Result<Vec<SocketAddr>> {
     let mut receiver = start_lookup(host, look_up)?;
@@ -117,10 +132,11 @@ fn start_lookup(host: &str, look_up: Lookup) -> io::Result<watch::Receiver<NameS
         watch::channel(NameState { result, started_at: Instant::now(), finished_at: None });
     let (name, thread_sender) = (host.to_owned(), sender.clone());
     std::thread::Builder::new().name("lookup".into()).spawn(move || {
-        let result = look_up(&name).map_err(|error| error.to_string());
+        let result = look_up(&name);
+        let is_answer = result.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound);
         thread_sender.send_modify(|state| {
-            if result.is_ok() || state.result.is_err() {
-                state.result = result;
+            if is_answer || state.result.is_err() {
+                state.result = result.map_err(|error| error.to_string());
             }
             state.finished_at = Some(Instant::now());
         });
@@ -179,7 +195,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn name_keeps_its_addresses_until_a_lookup_returns_others() {
+    async fn name_keeps_its_addresses_until_a_lookup_returns_others_or_none() {
         let fail: Lookup = |_| Err(io::Error::other("no answer"));
         let resolve_port = async |look_up| {
             sleep(LOOKUP_INTERVAL).await;
@@ -191,5 +207,9 @@ mod tests {
         assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 1).into()])).await.unwrap(), 1);
         assert_eq!(resolve_port(fail).await.unwrap(), 1);
         assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 2).into()])).await.unwrap(), 2);
+        let deny: Lookup = |_| Err(io::Error::new(io::ErrorKind::NotFound, "no such name"));
+        assert_eq!(resolve_port(deny).await.unwrap_err().to_string(), "no such name");
+        assert_eq!(resolve_port(fail).await.unwrap_err().to_string(), "no answer");
+        assert_eq!(resolve_port(|_| Ok(vec![([127, 0, 0, 1], 3).into()])).await.unwrap(), 3);
     }
 }

@@ -21,13 +21,19 @@ pub(crate) struct PoolGuard<'a, P> {
     pool: Option<Arc<P>>,
 }
 
-impl<P> PoolSlot<P> {
-    pub fn new() -> Self {
+impl<P> Default for PoolSlot<P> {
+    fn default() -> Self {
         Self(Mutex::new(None))
     }
+}
 
+impl<P> PoolSlot<P> {
     pub fn get_pool(&self, create_pool: impl FnOnce() -> P) -> Arc<P> {
         self.0.lock().get_or_insert_with(|| Arc::new(create_pool())).clone()
+    }
+
+    pub fn discard_pool(&self) {
+        *self.0.lock() = None;
     }
 
     /// Call this before a request on `pool`. Requests in progress keep a discarded pool open.

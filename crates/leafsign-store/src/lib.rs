@@ -2,11 +2,13 @@
 //!
 //! An object is opaque bytes here. [`StoreUrl`] lists the forms of a URL.
 
+mod backend;
 mod bucket;
 mod certificates;
 mod connections;
 mod directory;
 mod error;
+mod identity;
 mod object;
 mod postgres;
 mod probe;
@@ -18,6 +20,7 @@ pub use object_store;
 pub use self::bucket::{compute_content_etag, is_object_absent, open_bucket};
 pub use self::certificates::list_certificate_expiry_times;
 pub use self::error::{StoreError, describe_error};
+pub use self::identity::ObjectOwner;
 pub use self::object::{ObjectName, Versioned, WriteOutcome};
 pub use self::store::ReservationStore;
 pub use self::store_url::StoreUrl;

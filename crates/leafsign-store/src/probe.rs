@@ -67,7 +67,9 @@ async fn write_probe(
     write().await
 }
 
-async fn run_request<T>(request: impl Future<Output = BackendResult<T>>) -> BackendResult<T> {
+pub(crate) async fn run_request<T>(
+    request: impl Future<Output = BackendResult<T>>,
+) -> BackendResult<T> {
     let result = tokio::time::timeout(PROBE_REQUEST_TIMEOUT, request).await;
     result.map_err(|_| format!("no answer within {PROBE_REQUEST_TIMEOUT:.1?}"))?
 }

@@ -103,13 +103,12 @@ impl PostgresServer {
         }
     }
 
-    /// Kills the server if it runs, and starts it on the same data and port.
+    /// Kills the server if it runs, and starts it on the same data at [`Self::address`].
     pub fn restart(&self) {
         self.kill();
         let mut command = self.create_server_command("postgres");
-        command
-            .args(["-h", "127.0.0.1", "-p", &self.address.port().to_string(), "-k"])
-            .arg(self.get_path(""));
+        let [host, port] = [self.address.ip().to_string(), self.address.port().to_string()];
+        command.args(["-h", &host, "-p", &port, "-k"]).arg(self.get_path(""));
         command.args([
             "-c",
             "ssl=on",

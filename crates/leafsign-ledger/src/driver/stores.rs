@@ -1,21 +1,30 @@
 //! Carries out the replica's requests to the reservation stores.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use aws_lc_rs::hmac;
 use crossbeam_channel::Sender;
-use leafsign_store::{ObjectName, ReservationStore, StoreError, WriteOutcome};
+use leafsign_store::{
+    ObjectName, ObjectOwner, ReservationStore, StoreError, StoreUrl, WriteOutcome,
+};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 use crate::replica::Input;
-use crate::reservations::{StoreOperation, StoreRequest, StoreResponse, StoreResult};
+use crate::reservations::{
+    Content, StoreOperation, StoreRequest, StoreResponse, StoreResult, compute_store_id,
+    compute_store_ids,
+};
+use crate::timing::STORE_TIMEOUT;
 use crate::{ReplicaConfig, ReplicaError};
 
 pub struct StoreClients {
     /// By URL. The log can name stores that the configuration does not.
     clients: BTreeMap<Arc<str>, Arc<Client>>,
+    configured_ids: BTreeSet<u64>,
+    record_key: hmac::Key,
     duplicate_head_writes: bool,
     inputs: Sender<Input>,
     runtime: Handle,
@@ -27,15 +36,42 @@ struct Client {
     conditions_check: OnceCell<()>,
 }
 
+/// Tells the objects of one store from those of any other.
+struct StoreIdentity {
+    store_id: u64,
+    record_key: hmac::Key,
+    /// The stores that the URL can lead to by mistake, or `None` for all. A host name can lead to any
+    /// server. A directory with the objects of an unconfigured store is a copy, and counts as empty.
+    confusable_ids: Option<BTreeSet<u64>>,
+}
+
+impl StoreIdentity {
+    fn find_owner(&self, name: ObjectName, bytes: &[u8]) -> ObjectOwner {
+        let store_id = match Content::decode(name, bytes, &self.record_key) {
+            Content::Record(record) => record.store_id,
+            Content::Head(head) => head.store_id,
+            Content::Redirect(redirect) => redirect.store_id,
+            Content::Missing | Content::Foreign(_) => return ObjectOwner::Unknown,
+        };
+        let is_confusable = self.confusable_ids.as_ref().is_none_or(|ids| ids.contains(&store_id));
+        match store_id != self.store_id && is_confusable {
+            true => ObjectOwner::OtherStore,
+            false => ObjectOwner::ThisStore,
+        }
+    }
+}
+
 impl StoreClients {
     pub fn open(config: &ReplicaConfig, inputs: Sender<Input>) -> Result<Self, ReplicaError> {
+        let layout = config.get_store_layout();
         let mut clients = Self {
             clients: BTreeMap::new(),
+            configured_ids: compute_store_ids(&layout.record_urls),
+            record_key: config.key_encryption_key.get_record_key().clone(),
             duplicate_head_writes: config.duplicate_head_writes,
             inputs,
             runtime: Handle::current(),
         };
-        let layout = config.get_store_layout();
         for url in &layout.record_urls {
             let result = clients.open_client(&url.as_str().into()).and_then(|client| {
                 if layout.head_urls.contains(url) { client.store.can_hold_heads() } else { Ok(()) }
@@ -78,8 +114,15 @@ impl StoreClients {
             return Ok(client.clone());
         }
         let _runtime = self.runtime.enter();
-        let client =
-            Client { store: ReservationStore::open(url)?, conditions_check: OnceCell::new() };
+        let is_directory = StoreUrl::parse(url)?.get_directory().is_some();
+        let identity = StoreIdentity {
+            store_id: compute_store_id(url),
+            record_key: self.record_key.clone(),
+            confusable_ids: is_directory.then(|| self.configured_ids.clone()),
+        };
+        let find_owner = move |name, bytes: &[u8]| identity.find_owner(name, bytes);
+        let store = ReservationStore::open_with_identity(url, find_owner)?;
+        let client = Client { store, conditions_check: OnceCell::new() };
         Ok(self.clients.entry(url.clone()).or_insert(client.into()).clone())
     }
 }
@@ -87,6 +130,18 @@ impl StoreClients {
 impl Client {
     async fn run_request(&self, request: StoreRequest) -> Result<StoreResult, String> {
         let StoreRequest { address, timeout, operation, .. } = request;
+        // The probe writes, so it must not run on another cluster's server.
+        if !self.conditions_check.initialized() && matches!(operation, StoreOperation::Read) {
+            let read = self.store.find_unauthentic_object(address.name);
+            match tokio::time::timeout(STORE_TIMEOUT, read).await {
+                Ok(Ok(None)) => {}
+                Ok(Ok(Some(object))) => {
+                    return Ok(StoreResult::Read(Some((object.bytes, object.version))));
+                }
+                Ok(Err(error)) => return convert_error(error),
+                Err(_) => return Err(format!("no answer within {STORE_TIMEOUT:.1?}")),
+            }
+        }
         let check = self.conditions_check.get_or_try_init(|| self.store.check_conditions());
         if let Err(error) = check.await {
             return convert_error(error);

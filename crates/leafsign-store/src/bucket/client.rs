@@ -11,7 +11,7 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use super::aws_profile::AwsProfile;
 use super::credentials::{BackgroundCredentials, FileCredentials};
-use super::http::{Connector, Timeout};
+use super::http::{Connections, Connector, Timeout};
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::{StoreError, describe_error};
 use crate::store_url::{Bucket, Location, Provider, StoreUrl};
@@ -27,13 +27,16 @@ pub fn open_bucket(url: &str) -> Result<(Arc<dyn ObjectStore>, Path), StoreError
     let Location::Bucket(bucket) = &url.location else {
         return Err(create_error("it is not a bucket; use s3://, gs:// or az://".into()));
     };
-    let client = create_client(bucket, Timeout::Stall, RetryConfig::default());
+    let client = create_client(bucket, Timeout::Stall, RetryConfig::default(), Arc::default());
     Ok((client.map_err(create_error)?, bucket.prefix.clone()))
 }
 
 /// Returns a client with a short timeout and one retry, since its caller has timers of its own.
-pub(super) fn create_reservation_client(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
-    create_client(bucket, Timeout::Request, create_single_retry_config())
+pub(super) fn create_reservation_client(
+    bucket: &Bucket,
+    connections: Arc<Connections>,
+) -> Result<Arc<dyn ObjectStore>, String> {
+    create_client(bucket, Timeout::Request, create_single_retry_config(), connections)
 }
 
 /// The URL's parameters override the provider's environment variables.
@@ -41,9 +44,11 @@ fn create_client(
     bucket: &Bucket,
     timeout: Timeout,
     retry_config: RetryConfig,
+    connections: Arc<Connections>,
 ) -> Result<Arc<dyn ObjectStore>, String> {
     let ca_file = bucket.get_parameter("ca_file").map(String::from);
-    let create_connector = |timeout| Connector { ca_file: ca_file.clone(), timeout };
+    let create_connector =
+        |timeout, connections| Connector { ca_file: ca_file.clone(), timeout, connections };
     // The three builders have these methods in common, but no trait.
     macro_rules! build_client {
         ($builder:expr, $credentials:expr, $key:ident, $endpoint_key:ident,
@@ -64,7 +69,7 @@ fn create_client(
                 None => {
                     let paths: &[Option<String>] = &[$(builder.get_config_value(&$key::$file_key)),*];
                     let source = (builder.clone().with_retry(create_single_retry_config()))
-                        .with_http_connector(create_connector(Timeout::Stall));
+                        .with_http_connector(create_connector(Timeout::Stall, Arc::default()));
                     let provider = FileCredentials::create_provider(
                         paths.iter().flatten().cloned().collect(),
                         move || Ok(source.clone().build()?.credentials().clone()),
@@ -74,7 +79,7 @@ fn create_client(
                 }
             };
             builder = (builder.with_credentials(credentials).with_retry(retry_config))
-                .with_http_connector(create_connector(timeout));
+                .with_http_connector(create_connector(timeout, connections));
             Arc::new(builder.build().map_err(|error| describe_error(&error))?)
         }};
     }

@@ -42,7 +42,21 @@ pub(super) struct Connector {
     /// Trusted in addition to the system's certificates.
     pub ca_file: Option<String>,
     pub timeout: Timeout,
+    pub connections: Arc<Connections>,
 }
+
+/// The connections to a bucket's server, and what their responses have shown.
+#[derive(Debug, Default)]
+pub(super) struct Connections {
+    /// The error is that of building the client.
+    pool: PoolSlot<Result<reqwest::Client, String>>,
+    address_rotation: Arc<AddressRotation>,
+    is_minio: AtomicBool,
+}
+
+/// The extension of a request that must not use a kept connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct NewConnection;
 
 #[derive(Debug)]
 struct Service {
@@ -52,9 +66,7 @@ struct Service {
     /// Read for each pool, so that a renewed certificate needs no restart.
     ca_file: Option<String>,
     timeout: Timeout,
-    /// The error is that of building the client.
-    pool: PoolSlot<Result<reqwest::Client, String>>,
-    address_rotation: Arc<AddressRotation>,
+    connections: Arc<Connections>,
     uploader: Uploader,
 }
 
@@ -64,6 +76,29 @@ struct Service {
 struct AddressRotation {
     first_index: AtomicUsize,
     is_unanswered: AtomicBool,
+}
+
+impl Connections {
+    /// The next pool starts at the host name's next address.
+    pub fn discard_pool(&self) {
+        self.address_rotation.is_unanswered.store(true, Ordering::Relaxed);
+        self.pool.discard_pool();
+    }
+
+    /// Returns whether a response has had one of MinIO's headers.
+    pub fn is_minio(&self) -> bool {
+        self.is_minio.load(Ordering::Relaxed)
+    }
+
+    fn record_response(&self, headers: &http::HeaderMap) {
+        self.address_rotation.is_unanswered.store(false, Ordering::Relaxed);
+        let server = headers.get(http::header::SERVER).and_then(|value| value.to_str().ok());
+        if server.is_some_and(|server| server.to_lowercase().contains("minio"))
+            || headers.keys().any(|name| name.as_str().starts_with("x-minio-"))
+        {
+            self.is_minio.store(true, Ordering::Relaxed);
+        }
+    }
 }
 
 impl AddressRotation {
@@ -110,8 +145,7 @@ impl Connector {
             certificates,
             ca_file: self.ca_file.clone(),
             timeout: self.timeout,
-            pool: PoolSlot::new(),
-            address_rotation: Arc::default(),
+            connections: self.connections.clone(),
             uploader: Uploader::new(),
         };
         service.create_client(HTTPS_PORT)?;
@@ -125,6 +159,9 @@ impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let port = request.uri().port_u16().unwrap_or(HTTPS_PORT);
         let create_client = || self.create_client(port).map_err(|error| describe_error(&*error));
+        if request.extensions().get::<NewConnection>().is_some() {
+            return self.send_request(&create_client(), request).await;
+        }
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         // A copy makes the handshake, so that its delay or failure does not affect `request`.
         if request.method().is_safe()
@@ -137,13 +174,14 @@ impl HttpService for Service {
                 async move { _ = limit_duration(REQUEST_TIMEOUT, client.call(copy)).await },
             );
         }
-        let pool = self.pool.get_pool(|| {
-            self.address_rotation.start_pool();
+        let connections = &self.connections;
+        let pool = connections.pool.get_pool(|| {
+            connections.address_rotation.start_pool();
             create_client()
         });
-        let guard = self.pool.guard_pool(pool.clone());
+        let guard = connections.pool.guard_pool(pool.clone());
         let response = self.send_request(&pool, request).await?;
-        self.address_rotation.is_unanswered.store(false, Ordering::Relaxed);
+        connections.record_response(response.headers());
         guard.keep_pool();
         Ok(response)
     }
@@ -187,7 +225,7 @@ impl Service {
         // Compression would change the length and weaken the ETag.
         let mut builder = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
-            .dns_resolver(self.address_rotation.clone())
+            .dns_resolver(self.connections.address_rotation.clone())
             .https_only(!is_enabled(&self.options, ClientConfigKey::AllowHttp))
             .user_agent(get_option(ClientConfigKey::UserAgent).unwrap_or("leafsign".into()))
             .connect_timeout(STALL_TIMEOUT)

@@ -18,8 +18,13 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 pub use self::client::open_bucket;
+use self::http::{Connections, NewConnection};
+use crate::backend::Route;
 use crate::error::find_response;
-use crate::object::{BackendResult, Object, PROBE_NAME, Versioned, WriteOutcome, generate_id};
+use crate::identity::{IdentityCheck, ObjectOwner};
+use crate::object::{
+    BackendResult, Object, ObjectName, PROBE_NAME, Versioned, WriteOutcome, generate_id,
+};
 use crate::store_url::{Bucket, Provider};
 
 /// An object that exists only where a server has created it despite `If-Match`.
@@ -29,12 +34,16 @@ pub(crate) struct BucketClient {
     store: Arc<dyn ObjectStore>,
     provider: Provider,
     prefix: Path,
-    /// `false` identifies MinIO.
+    connections: Arc<Connections>,
+    identity: Arc<IdentityCheck>,
+    /// See [`Self::probe_existence_check`].
     checks_existence: OnceCell<bool>,
 }
 
 struct BucketObject {
     client: Arc<BucketClient>,
+    /// `None` for the probe.
+    name: Option<ObjectName>,
     path: Path,
     /// Returned only after the store has confirmed its ETag, so any earlier copy is safe here.
     cache: Mutex<Option<CachedCopy>>,
@@ -47,18 +56,64 @@ struct CachedCopy {
 }
 
 impl BucketClient {
-    pub fn new(bucket: &Bucket) -> Result<Arc<Self>, String> {
+    pub fn new(bucket: &Bucket, identity: &Arc<IdentityCheck>) -> Result<Arc<Self>, String> {
+        let connections = Arc::<Connections>::default();
         Ok(Arc::new(Self {
-            store: client::create_reservation_client(bucket)?,
+            store: client::create_reservation_client(bucket, connections.clone())?,
+            connections,
+            identity: identity.clone(),
             provider: bucket.provider,
             prefix: bucket.prefix.clone(),
             checks_existence: OnceCell::new_with((bucket.provider != Provider::S3).then_some(true)),
         }))
     }
 
-    pub fn create_object(self: &Arc<Self>, name: &str) -> Arc<dyn Object> {
-        let path = self.prefix.clone().join(name);
-        Arc::new(BucketObject { client: self.clone(), path, cache: Mutex::new(None) })
+    /// `None` names the probe.
+    pub fn create_object(self: &Arc<Self>, name: Option<ObjectName>) -> Arc<dyn Object> {
+        let path = self.prefix.clone().join(name.map_or(PROBE_NAME.into(), |it| it.to_string()));
+        Arc::new(BucketObject { client: self.clone(), name, path, cache: Mutex::new(None) })
+    }
+
+    pub async fn inspect_object(
+        &self,
+        name: ObjectName,
+        route: Route,
+    ) -> BackendResult<Option<Versioned>> {
+        let mut options = GetOptions::default();
+        if route == Route::NewConnection {
+            options.extensions.insert(NewConnection);
+        }
+        match self.store.get_opts(&self.prefix.clone().join(name.to_string()), options).await {
+            Err(error) if is_object_absent(&error) => Ok(None),
+            result => {
+                let response = result?;
+                let (etag, generation) =
+                    (response.meta.e_tag.clone(), response.meta.version.clone());
+                Ok(Some(self.create_copy(response.bytes().await?, etag, generation)?.object))
+            }
+        }
+    }
+
+    pub fn discard_connections(&self) {
+        self.connections.discard_pool();
+    }
+
+    fn create_copy(
+        &self,
+        bytes: Bytes,
+        etag: Option<String>,
+        generation: Option<String>,
+    ) -> BackendResult<CachedCopy> {
+        let version = if self.provider == Provider::Google { generation } else { etag.clone() };
+        let (etag, version) = etag.zip(version).ok_or("the response has no ETag or generation")?;
+        Ok(CachedCopy { etag, object: Versioned { bytes, version } })
+    }
+
+    /// Returns whether the server is MinIO, by its headers, or by the fault of its release 2025.01.
+    /// A role that may not write the probe's object may not write a barrier either.
+    fn needs_barrier(&self) -> bool {
+        let checks_existence = self.checks_existence.get();
+        checks_existence.is_some_and(|checks| !checks || self.connections.is_minio())
     }
 
     /// Returns whether the server refuses `If-Match` on an absent object; MinIO 2025.01 applies it.
@@ -69,8 +124,13 @@ impl BucketClient {
             return Ok(false);
         }
         match self.store.get_opts(&path, GetOptions::default()).await {
-            Err(error) if is_object_absent(&error) => Ok(true),
-            result => result.map(|_| false),
+            Err(error) if is_object_absent(&error) => {}
+            result => return result.map(|_| false),
+        }
+        // A gateway replaces the header `Server`, but not the `X-Minio-Error-Code` of this response.
+        match self.store.get_opts(&path, GetOptions { head: true, ..GetOptions::default() }).await {
+            Err(error) if is_transient(&error) => Err(error),
+            _ => Ok(true),
         }
     }
 
@@ -107,7 +167,7 @@ impl Object for BucketObject {
     ) -> BackendResult<WriteOutcome> {
         let client = &self.client;
         // The additional reads would hide from the probe that the server ignores a condition.
-        let is_probe = self.path.filename() == Some(PROBE_NAME);
+        let is_probe = self.name.is_none();
         let probe = client.checks_existence.get_or_try_init(|| client.probe_existence_check());
         let checks_existence = match probe.await {
             // The policy of release 0.2.0 names only `record` and `probe`. The next write asks again.
@@ -174,17 +234,15 @@ impl BucketObject {
         etag: Option<String>,
         generation: Option<String>,
     ) -> BackendResult<Versioned> {
-        let version =
-            if self.client.provider == Provider::Google { generation } else { etag.clone() };
-        let (etag, version) = etag.zip(version).ok_or("the response has no ETag or generation")?;
-        if self.client.checks_existence.get() == Some(&false)
-            && self.path.filename() != Some(PROBE_NAME)
-        {
-            self.write_barrier(&etag).await?;
+        let (client, copy) = (&self.client, self.client.create_copy(bytes, etag, generation)?);
+        // Any other object may be in another store, which must not be written to.
+        let is_own =
+            |name| client.identity.find_owner(name, &copy.object.bytes) == ObjectOwner::ThisStore;
+        if client.needs_barrier() && self.name.is_some_and(is_own) {
+            self.write_barrier(&copy.etag).await?;
         }
-        let object = Versioned { bytes, version };
-        *self.cache.lock() = Some(CachedCopy { etag, object: object.clone() });
-        Ok(object)
+        *self.cache.lock() = Some(copy.clone());
+        Ok(copy.object)
     }
 }
 
@@ -206,6 +264,12 @@ fn is_failed_condition(error: &Error, expects_version: bool) -> bool {
     matches!(status.map(u16::from), Some(304 | 412))
         || has_error_code(error, "BlobAlreadyExists")
         || expects_version && is_object_absent(error)
+}
+
+/// Returns whether the request got no response, or one that asks for a retry.
+fn is_transient(error: &Error) -> bool {
+    let status = find_response(error).and_then(RetryError::status).map(u16::from);
+    matches!(status, None | Some(408 | 429 | 500 | 502..))
 }
 
 fn has_error_code(error: &Error, code: &str) -> bool {

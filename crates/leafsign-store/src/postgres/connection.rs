@@ -1,4 +1,4 @@
-//! One connection to a server whose durability is checked, and its SQL.
+//! One connection to a server whose identity and durability are checked, and its SQL.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use tokio_postgres::{Client, Statement};
 use super::config::ConnectConfig;
 use crate::connections::REQUEST_TIMEOUT;
 use crate::error::describe_error;
-use crate::object::{BackendResult, Versioned, WriteOutcome, generate_version};
+use crate::identity::IdentityCheck;
+use crate::object::{BackendResult, ObjectName, Versioned, WriteOutcome, generate_version};
 use crate::store_url::Database;
 
 /// The default of the parameter `connect_timeout`; it covers eight round trips between continents.
@@ -43,8 +44,15 @@ struct AbortOnDrop(AbortHandle);
 
 impl Connection {
     /// Connects, checks the server's durability, and creates the table if it is missing.
-    pub async fn open(database: &Database) -> BackendResult<Self> {
-        race_addresses(database, Self::connect).await
+    /// An address whose server holds another store's record counts as failed.
+    pub async fn open(database: &Database, identity: &IdentityCheck) -> BackendResult<Self> {
+        let connect = |config| async move {
+            let connection = Self::connect(config).await?;
+            let record = connection.read_row(&ObjectName::Record.to_string(), None).await?;
+            identity.check_object(ObjectName::Record, record.as_ref())?;
+            Ok(connection)
+        };
+        race_addresses(database, connect).await
     }
 
     /// Logs in and out, so that the expiry of the server's current certificate is known.

@@ -16,10 +16,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::connection::Connection;
+use crate::backend::Route;
 use crate::certificates::claim_certificate_check;
 use crate::connections::{PoolSlot, REQUEST_TIMEOUT};
 use crate::error::describe_error;
-use crate::object::{BackendResult, Object, Versioned, WriteOutcome};
+use crate::identity::IdentityCheck;
+use crate::object::{BackendResult, Object, ObjectName, PROBE_NAME, Versioned, WriteOutcome};
 use crate::store_url::Database;
 
 /// The result of an attempt to connect, once it has ended.
@@ -29,6 +31,7 @@ type Pool = Mutex<HashMap<String, ConnectAttempt>>;
 
 pub(crate) struct DatabaseClient {
     database: Database,
+    identity: Arc<IdentityCheck>,
     pool: PoolSlot<Pool>,
 }
 
@@ -40,12 +43,38 @@ struct RowObject {
 }
 
 impl DatabaseClient {
-    pub fn new(database: &Database) -> Arc<Self> {
-        Arc::new(Self { database: database.clone(), pool: PoolSlot::new() })
+    pub fn new(database: &Database, identity: &Arc<IdentityCheck>) -> Arc<Self> {
+        Arc::new(Self {
+            database: database.clone(),
+            identity: identity.clone(),
+            pool: PoolSlot::default(),
+        })
     }
 
     pub fn create_object(self: &Arc<Self>, name: &str) -> Arc<dyn Object> {
         Arc::new(RowObject { client: self.clone(), name: name.into(), cache: Mutex::new(None) })
+    }
+
+    pub async fn inspect_object(
+        &self,
+        name: ObjectName,
+        route: Route,
+    ) -> BackendResult<Option<Versioned>> {
+        let request = |connection: Arc<Connection>| async move {
+            connection.read_row(&name.to_string(), None).await
+        };
+        match route {
+            Route::Object(route_name) => self.run_request(&route_name.to_string(), request).await,
+            Route::Probe => self.run_request(PROBE_NAME, request).await,
+            Route::NewConnection => {
+                let connection = Connection::open(&self.database, &self.identity).await?;
+                limit_duration(request(connection.into())).await
+            }
+        }
+    }
+
+    pub fn discard_connections(&self) {
+        self.pool.discard_pool();
     }
 
     /// Runs `request` on the connection of the object `name`. Any failure discards the connections,
@@ -60,8 +89,7 @@ impl DatabaseClient {
         let connection = attempt.wait_for(Option::is_some).await?.clone();
         let connection = connection.expect("the attempt has ended")?;
         let guard = self.pool.guard_pool(pool);
-        let result = tokio::time::timeout(REQUEST_TIMEOUT, request(connection)).await;
-        let value = result.map_err(|_| format!("timed out after {REQUEST_TIMEOUT:?}"))??;
+        let value = limit_duration(request(connection)).await?;
         guard.keep_pool();
         if claim_certificate_check(&self.database.host, self.database.port) {
             let database = self.database.clone();
@@ -81,8 +109,9 @@ impl DatabaseClient {
             return attempt.clone();
         }
         let ((sender, attempt), database) = (watch::channel(None), self.database.clone());
+        let identity = self.identity.clone();
         tokio::spawn(async move {
-            let result = Connection::open(&database).await;
+            let result = Connection::open(&database, &identity).await;
             sender
                 .send_replace(Some(result.map(Arc::new).map_err(|error| describe_error(&*error))));
         });
@@ -117,4 +146,9 @@ impl Object for RowObject {
         }
         Ok(outcome)
     }
+}
+
+async fn limit_duration<T>(request: impl Future<Output = BackendResult<T>>) -> BackendResult<T> {
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
+    result.map_err(|_| format!("timed out after {REQUEST_TIMEOUT:?}"))?
 }

@@ -1,9 +1,10 @@
-//! Stores whose host name has a silent first address.
+//! Stores whose host name has a silent first address, or no longer exists.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
-use leafsign_testkit::cluster::expect_success;
+use leafsign_testkit::cluster::{WAIT_TIMEOUT, expect_success};
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use leafsign_testkit::postgres::PostgresServer;
 use leafsign_testkit::s3::{
@@ -12,7 +13,10 @@ use leafsign_testkit::s3::{
 use tokio::net::TcpStream;
 
 use crate::bucket_access::URL_VARIABLE;
-use crate::{HEAD, open_store};
+use crate::{HEAD, assert_read_error, open_store};
+
+/// Set in a child process, to the file that it sees as /etc/hosts.
+const HOSTS_VARIABLE: &str = "LEAFSIGN_TEST_HOSTS_FILE";
 
 #[tokio::test]
 async fn reaches_a_store_at_the_second_address_of_its_name() {
@@ -51,4 +55,33 @@ async fn reaches_a_store_at_the_second_address_of_its_name() {
         assert!(expect_success(command.env("no_proxy", "store.test")).contains("1 passed"));
         assert!(silent_server.get_connection_count() > 0, "the first address was not tried");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn name_that_no_longer_exists_has_no_address() {
+    if let Ok(url) = std::env::var(URL_VARIABLE) {
+        assert_eq!(open_store(&url).read(HEAD).await, Ok(None));
+        std::fs::write(std::env::var(HOSTS_VARIABLE).unwrap(), "").unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let start_time = Instant::now();
+        // A lookup that takes long leaves the last addresses to its first callers.
+        while open_store(&url).read(HEAD).await.is_ok() {
+            assert!(start_time.elapsed() < WAIT_TIMEOUT, "the name has kept its address");
+        }
+        return assert_read_error(&open_store(&url), "failed to lookup address").await;
+    }
+    let server = PostgresServer::start();
+    let url = server.create_store("store").replace("@127.0.0.1", "@store.test");
+    let [hosts_path, sources_path] = ["hosts", "nsswitch.conf"].map(|name| server.get_path(name));
+    std::fs::write(&hosts_path, "127.0.0.1 store.test\n").unwrap();
+    // No name server is asked.
+    std::fs::write(&sources_path, "hosts: files\n").unwrap();
+    let script =
+        r#"mount --bind "$0" /etc/hosts; mount --bind "$1" /etc/nsswitch.conf; shift; exec "$@""#;
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-ec", script]).args([&hosts_path, &sources_path]);
+    command.arg(std::env::current_exe().unwrap());
+    command.args(["--exact", std::thread::current().name().unwrap()]);
+    command.env(URL_VARIABLE, url).env(HOSTS_VARIABLE, hosts_path);
+    assert!(expect_success(&mut command).contains("1 passed"));
 }

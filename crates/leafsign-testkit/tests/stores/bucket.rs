@@ -1,12 +1,14 @@
 //! The bucket store, on an S3 server with and without faults.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use http::header::{IF_MATCH, IF_NONE_MATCH};
-use http::{Method, StatusCode};
+use bytes::Bytes;
+use http::header::{IF_MATCH, IF_NONE_MATCH, SERVER};
+use http::{Method, Request, Response, StatusCode};
 use leafsign_store::object_store::ObjectStoreExt;
-use leafsign_store::{ObjectName, StoreError, open_bucket};
+use leafsign_store::{ObjectName, StoreError, is_object_absent, open_bucket};
 use leafsign_testkit::firewall::Firewall;
 use leafsign_testkit::mock_server::{ANY_LOOPBACK_PORT, MockServer};
 use leafsign_testkit::s3::{
@@ -217,8 +219,8 @@ async fn write_is_one_request_on_a_server_that_refuses_if_match_on_an_absent_obj
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let response = client.get(format!("http://{}/_requests", mock.server.address)).send().await;
     let counts: serde_json::Value = response.unwrap().json().await.unwrap();
-    // One read and one write are for the absent probe.
-    assert_eq!(counts, serde_json::json!({ "read_count": 1, "write_count": 11 }));
+    // One read and one write are for the absent probe, and one read precedes the creation.
+    assert_eq!(counts, serde_json::json!({ "read_count": 2, "write_count": 11 }));
     contract::check_compare_and_swap(&format_url("swap")).await;
     contract::check_concurrent_writers(&format_url("writers"), 20).await;
 }
@@ -259,4 +261,49 @@ async fn open_bucket_returns_the_client_and_the_prefix() {
     let (client, prefix) = open_bucket(&url).unwrap();
     client.put(&prefix.join("record"), "bytes".into()).await.unwrap();
     assert_eq!(open_store(&url).read(ObjectName::Record).await.unwrap().unwrap().bytes, "bytes");
+}
+
+/// Forwards to MinIO, but refuses `If-Match` on an absent object, as its later releases do.
+fn start_fixed_minio(proxy_address: SocketAddr, server_header: &'static str) -> MockServer {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    MockServer::serve_http(ANY_LOOPBACK_PORT, move |request: Request<Bytes>| {
+        let (client, (parts, body)) = (client.clone(), request.into_parts());
+        async move {
+            let url = format!("http://{proxy_address}{}", parts.uri);
+            let mut request = client.request(parts.method, &url).body(body);
+            if parts.headers.contains_key(IF_MATCH)
+                && client.get(&url).send().await?.status() == StatusCode::NOT_FOUND
+            {
+                request = client.get(&url);
+            } else {
+                request = request.headers(parts.headers);
+            }
+            let reply = request.send().await?;
+            let mut response = Response::builder().status(reply.status());
+            *response.headers_mut().unwrap() = reply.headers().clone();
+            response.headers_mut().unwrap().insert(SERVER, server_header.parse()?);
+            Ok(response.body(reply.bytes().await?)?)
+        }
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn minio_that_refuses_if_match_on_an_absent_object_gets_a_second_write() {
+    let server = S3Server::start();
+    let proxy = FaultProxy::start(&server);
+    // The second one stands for a gateway in front of MinIO.
+    for server_header in ["MinIO", "nginx"] {
+        let minio = start_fixed_minio(proxy.address, server_header);
+        let url = format_store_url(minio.address, &server.get_credentials_path(), server_header);
+        let (store, mut head) = (open_store(&url), None);
+        let (client, prefix) = open_bucket(&server.get_store_url(server_header)).unwrap();
+        for text in ["first", "second"] {
+            let written = write_object(&store, HEAD, text, head.as_ref()).await;
+            let barrier = client.get(&prefix.clone().join("head-1-barrier")).await;
+            assert_eq!(barrier.unwrap().bytes().await.unwrap(), written.version);
+            head = Some(written);
+        }
+        let absent_probe = client.get(&prefix.join("probe-absent")).await;
+        assert!(absent_probe.is_err_and(|error| is_object_absent(&error)));
+    }
 }

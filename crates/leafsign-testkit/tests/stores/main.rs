@@ -7,6 +7,7 @@ mod contract;
 mod denials;
 mod directory;
 mod google;
+mod identity;
 mod postgres;
 mod power_loss;
 mod unsaved_writes;

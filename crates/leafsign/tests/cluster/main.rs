@@ -44,6 +44,7 @@ mod roles;
 mod rolling_upgrade;
 mod signing;
 mod signing_fixture;
+mod store_addresses;
 mod store_certificates;
 mod token_ids;
 mod upgrade;

@@ -6,7 +6,7 @@ use std::path::Path;
 use leafsign_bench::check::LeafChecker;
 use leafsign_client::Signature;
 use leafsign_protocol::Epoch;
-use leafsign_testkit::cluster::{ClusterBuilder, Node, wait_until};
+use leafsign_testkit::cluster::{Cluster, ClusterBuilder, Node, wait_until};
 
 use crate::signing_fixture::{Fixture, create_builder};
 
@@ -42,7 +42,13 @@ impl RecordedCluster {
     }
 
     pub fn start_with(builder: ClusterBuilder<'_>) -> Self {
-        let fixture = Fixture::start_with_key(builder, "--params h10w4/h10w4 --max-rate 100");
+        Self::from_cluster(builder.start())
+    }
+
+    /// Creates the key in a running `cluster`, and signs one round.
+    pub fn from_cluster(cluster: Cluster) -> Self {
+        let fixture = Fixture::new(cluster);
+        fixture.run_json("key create key --params h10w4/h10w4 --max-rate 100");
         let public_key = fixture.get_public_key("key");
         let mut cluster = Self {
             fixture,

@@ -1,0 +1,103 @@
+//! Store servers that restart on each other's addresses, before their names follow.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use leafsign_testkit::postgres::PostgresServer;
+
+use crate::recovery_fixture::RecordedCluster;
+use crate::signing_fixture::create_builder;
+
+const NAME_UPDATE_DELAY: Duration = Duration::from_secs(5);
+
+/// Servers that share a port, a password and a file of trusted certificates.
+struct NamedServers(Vec<PostgresServer>);
+
+impl NamedServers {
+    fn start(server_count: u8) -> Self {
+        let mut servers = Vec::from_iter((0..server_count).map(|_| PostgresServer::start()));
+        let read_certificate =
+            |server: &PostgresServer| std::fs::read_to_string(server.get_path("server.crt"));
+        let certificates: String = servers.iter().map(|it| read_certificate(it).unwrap()).collect();
+        std::fs::write(servers[0].get_path("all.crt"), certificates).unwrap();
+        let port = servers[0].address.port();
+        for (number, server) in (2..).zip(&mut servers) {
+            server.create_store("store");
+            server.address = SocketAddr::from((Ipv4Addr::new(127, 0, 0, number), port));
+            server.restart();
+        }
+        Self(servers)
+    }
+
+    /// The first three servers are the stores.
+    fn start_cluster(&self) -> RecordedCluster {
+        let url = self.0[0].get_store_url("store").replace("server.crt", "all.crt");
+        let address = self.0[0].address.ip().to_string();
+        let urls = (0..3).map(|index| url.replace(&address, &format!("store-{index}.test")));
+        let mut cluster = create_builder().reservation_stores(urls.collect()).create_files();
+        cluster.ledgers.iter_mut().for_each(|node| node.set_hosts(&self.format_hosts()));
+        cluster.bootstrap();
+        RecordedCluster::from_cluster(cluster)
+    }
+
+    fn exchange_addresses(&mut self, indexes: [usize; 2]) {
+        let [first, second] = self.0.get_disjoint_mut(indexes).unwrap();
+        first.kill();
+        second.kill();
+        std::mem::swap(&mut first.address, &mut second.address);
+        first.restart();
+        second.restart();
+    }
+
+    fn update_names(&self, recorded: &mut RecordedCluster) {
+        let replicas = recorded.fixture.cluster.ledgers.iter_mut();
+        replicas.for_each(|node| node.set_hosts(&self.format_hosts()));
+    }
+
+    fn format_hosts(&self) -> String {
+        let lines = self.0.iter().enumerate();
+        lines.map(|(index, it)| format!("{} store-{index}.test\n", it.address.ip())).collect()
+    }
+
+    fn list_rows(&self, index: usize) -> String {
+        self.0[index].run_sql("store", &["SELECT name, version FROM leafsign_objects ORDER BY 1"])
+    }
+}
+
+#[test]
+fn resumes_after_two_stores_exchange_addresses() {
+    let mut servers = NamedServers::start(3);
+    let mut recorded = servers.start_cluster();
+    let epoch = recorded.get_epoch();
+    servers.exchange_addresses([0, 1]);
+    let rows = [0, 1].map(|index| servers.list_rows(index));
+    // A new process also probes each store.
+    recorded.fixture.cluster.get_ledger(0).restart();
+    let (start_time, mut statuses) = (Instant::now(), String::new());
+    while start_time.elapsed() < NAME_UPDATE_DELAY {
+        statuses += &recorded.run_shell("leafsign cluster status || true");
+    }
+    let later_rows = [0, 1].map(|index| servers.list_rows(index));
+    let status = recorded.run_shell("leafsign cluster status || true");
+    for text in ["sealed", "--stores-lost", "refill-stores", "no record"] {
+        assert!(!statuses.contains(text), "a status contains {text:?}; the last is:\n{status}");
+    }
+    assert_eq!(later_rows, rows, "a replica wrote to the wrong store");
+    recorded.wait_for_status("unavailable", "another store");
+    servers.update_names(&mut recorded);
+    recorded.assert_resumed(epoch);
+    recorded.run_shell("leafsign cluster status --wait");
+}
+
+/// A server that never was a store looks like an emptied one, and keeps its connections open.
+#[test]
+fn resumes_after_a_store_exchanges_addresses_with_an_empty_server() {
+    let mut servers = NamedServers::start(4);
+    let mut recorded = servers.start_cluster();
+    servers.exchange_addresses([0, 3]);
+    recorded.wait_for_status("degraded", "has no record");
+    servers.update_names(&mut recorded);
+    recorded.run_shell("leafsign cluster status --wait --timeout 30");
+    recorded.assert_nothing_lost();
+    assert_eq!(servers.list_rows(3), "");
+}
