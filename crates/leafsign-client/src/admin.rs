@@ -110,14 +110,6 @@ impl Client {
         let body = CreateTokenBody { expires_in_seconds, secret: Some(hex::encode(secret)), role };
         let request = create_json_request(Method::POST, path, &body);
         let exchange = self.send_identified(request, ADMIN_TIME, decode_json).await?;
-        // A signer of release 0.3.0 cannot repeat a lost reply, but only this call knows `secret`.
-        if matches!(exchange.result, Err(Error::Unavailable { .. }))
-            && exchange.has_refused_attempt()
-            && let Ok(tokens) = self.list_tokens(team).await
-            && let Some(status) = tokens.iter().find(|status| status.id == id)
-        {
-            return Ok(NewToken { id, token, expires_at_ms: status.expires_at_ms });
-        }
         exchange.result.map_err(|mut error| {
             if let Error::Unavailable { cause, .. } = &mut error {
                 *cause += &format!(

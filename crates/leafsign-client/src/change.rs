@@ -17,36 +17,24 @@ impl Client {
     pub(crate) async fn send_identified<T>(
         &self,
         mut request: Request,
-        mut extra_time: Duration,
+        extra_time: Duration,
         decode_reply: ReplyDecoder<T>,
     ) -> Result<Exchange<T>, Error> {
         let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let ledger_time_ms = match self.get_json("/v1/time".into(), Duration::ZERO).await {
-            Ok(LedgerTime { time_ms }) => Some(time_ms),
-            // A signer of release 0.3.0 lacks the route, and ignores the identity.
-            Err(Error::Refused(problem)) if problem.code == ErrorCode::NotFound => None,
-            Err(error) => return Err(error),
-        };
-        let started_at_ms = ledger_time_ms.unwrap_or(local_time.as_millis() as u64);
+        let LedgerTime { time_ms: started_at_ms } =
+            self.get_json("/v1/time".into(), Duration::ZERO).await?;
         let nonce = format!("{:032x}", derive_id(&(rand::random::<u128>(), local_time)));
         let identity = HeaderValue::try_from(CallIdentity { started_at_ms, nonce }.to_string());
         request.headers.insert(OPERATION_HEADER, identity.expect("the identity is visible ASCII"));
-        if ledger_time_ms.is_some() {
-            // Another signer may still run release 0.3.0, and must not apply an attempt.
-            let credentials = &self.authorization.as_bytes()["Bearer".len()..];
-            let value = HeaderValue::try_from([OPERATION_SCHEME.as_bytes(), credentials].concat());
-            request
-                .headers
-                .insert(header::AUTHORIZATION, value.expect("the token is visible ASCII"));
-        } else {
-            // Each attempt would start the work anew, so one attempt gets all of the time.
-            extra_time += std::mem::take(&mut request.max_processing_time);
-        }
+        // With this scheme a signer refuses an attempt whose identity a gateway has removed.
+        let credentials = &self.authorization.as_bytes()["Bearer".len()..];
+        let value = HeaderValue::try_from([OPERATION_SCHEME.as_bytes(), credentials].concat());
+        request.headers.insert(header::AUTHORIZATION, value.expect("the token is visible ASCII"));
         let start = Instant::now();
         let mut exchange = self.send_with_retries(request, extra_time, decode_reply).await;
         // A token that has ended can get 401 even for a change that it has made.
         if let Err(Error::Refused(problem)) = &exchange.result
-            && (ledger_time_ms.is_none() || problem.code == ErrorCode::Unauthenticated)
+            && problem.code == ErrorCode::Unauthenticated
             && exchange.has_ambiguous_attempt()
         {
             exchange.result = Err(Error::Unavailable {

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http::{Response, header};
 use leafsign_protocol::ErrorCode;
-use leafsign_protocol::http::{OPERATION_SCHEME, Problem, UNKNOWN_SCHEME_DETAIL};
+use leafsign_protocol::http::Problem;
 
 use crate::connection::Request;
 use crate::endpoints::EndpointPool;
@@ -21,8 +21,6 @@ use crate::{Client, Error};
 
 const MAX_RETRY_AFTER_SECONDS: u64 = 86_400;
 const GATEWAY_NOTE: &str = " from a gateway or proxy, not from a signer";
-const EARLIER_RELEASE_NOTE: &str =
-    " from a signer that is not upgraded yet, or whose gateway removes the Authorization header";
 
 /// One transmission of a request to one endpoint.
 #[derive(Clone, Copy, Debug)]
@@ -59,8 +57,6 @@ struct RunningCall<'a, T> {
     pool: &'a EndpointPool,
     call: Call,
     decode_reply: ReplyDecoder<T>,
-    /// Whether only an upgraded signer accepts the request.
-    uses_operation_scheme: bool,
     attempts: Vec<Attempt>,
     /// By attempt index.
     progresses: Vec<Progress>,
@@ -82,13 +78,6 @@ impl<T> Exchange<T> {
             AttemptOutcome::ConnectionLost | AttemptOutcome::Abandoned => true,
         })
     }
-
-    /// Returns whether a signer has answered an attempt with a 4xx status.
-    pub fn has_refused_attempt(&self) -> bool {
-        self.attempts.iter().any(|attempt| {
-            matches!(attempt.outcome, AttemptOutcome::Replied { status: 400..500, code: Some(_) })
-        })
-    }
 }
 
 impl Client {
@@ -108,7 +97,7 @@ impl Client {
             max_processing_time: request.max_processing_time,
             avoided_endpoint: self.avoided_endpoint,
         };
-        let mut call = RunningCall::new(pool, options, &request, decode_reply);
+        let mut call = RunningCall::new(pool, options, decode_reply);
         let mut replies = FuturesUnordered::new();
         let result = loop {
             call.record_progress();
@@ -160,17 +149,10 @@ impl Client {
 }
 
 impl<'a, T> RunningCall<'a, T> {
-    fn new(
-        pool: &'a EndpointPool,
-        options: CallOptions,
-        request: &Request,
-        decode_reply: ReplyDecoder<T>,
-    ) -> Self {
-        let authorization = request.headers[header::AUTHORIZATION].as_bytes();
+    fn new(pool: &'a EndpointPool, options: CallOptions, decode_reply: ReplyDecoder<T>) -> Self {
         Self {
             pool,
             decode_reply,
-            uses_operation_scheme: authorization.starts_with(OPERATION_SCHEME.as_bytes()),
             call: pool.policy.lock().start_call(pool.get_time(), options),
             attempts: Vec::new(),
             progresses: Vec::new(),
@@ -249,13 +231,6 @@ impl<'a, T> RunningCall<'a, T> {
             (Some(_), 500..) => Reply::ServerError { retry_after },
             (Some(_), 429) if code != Some(ErrorCode::QuotaExceeded) => {
                 Reply::RateLimited { retry_after }
-            }
-            (Some(problem), 401)
-                if problem.detail == UNKNOWN_SCHEME_DETAIL && self.uses_operation_scheme =>
-            {
-                self.failed_endpoints.insert(endpoint_index);
-                self.last_cause.get_or_insert(cause + EARLIER_RELEASE_NOTE);
-                return (Reply::ServerError { retry_after }, None);
             }
             (Some(problem), _) => {
                 return (Reply::Definite, Some(Err(Error::Refused(problem.clone()))));

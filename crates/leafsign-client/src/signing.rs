@@ -75,7 +75,6 @@ impl Client {
             self.send_upload(key, request, Duration::ZERO, decode_json).await;
         let mut body: SignatureBody =
             result.map_err(|error| check_refusal_is_final(error, &attempts))?;
-        // A signer of release 0.2.0 sends no public key, so `get_public_key` fetches it.
         if let Some(public_key) = body.public_key.take().and_then(|text| hex::decode(text).ok()) {
             self.public_keys.lock().entry(key.into()).or_insert(public_key.into());
         }

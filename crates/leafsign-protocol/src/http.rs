@@ -25,11 +25,11 @@ pub const ANNOTATIONS_HEADER: &str = "leafsign-annotations";
 /// The header of a change that holds its [`CallIdentity`](crate::operation::CallIdentity).
 pub const OPERATION_HEADER: &str = "leafsign-operation";
 
-/// An `Authorization` scheme that equals `Bearer`, but requires [`OPERATION_HEADER`]. Signers up to
-/// release 0.3.0, which ignore that header, refuse it with [`UNKNOWN_SCHEME_DETAIL`].
+/// An `Authorization` scheme that equals `Bearer`, but requires [`OPERATION_HEADER`]. So a change is not
+/// applied twice if a gateway removes that header.
 pub const OPERATION_SCHEME: &str = "Leafsign-Operation";
 
-/// The `detail` of the 401 for a request without a known `Authorization` scheme, in every release.
+/// The `detail` of the 401 for a request without a known `Authorization` scheme.
 pub const UNKNOWN_SCHEME_DETAIL: &str = "send the header `Authorization: Bearer TOKEN`";
 
 /// The ledger's clock, as a signer knows it.

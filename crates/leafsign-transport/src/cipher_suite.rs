@@ -35,7 +35,8 @@ static SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     }
 });
 
-/// Returns the suites in order of preference. Delete the second once `MIN_WIRE_VERSION` is 4.
+/// Returns the suites in order of preference. Every supported wire version has the first. With the
+/// second, a handshake with release 0.2.0 or earlier gets far enough to report the version mismatch.
 pub(crate) fn list_cipher_suites() -> Vec<SupportedCipherSuite> {
     vec![SupportedCipherSuite::Tls13(&SUITE), TLS13_AES_256_GCM_SHA384]
 }

@@ -78,12 +78,7 @@ impl Connection {
         let datagram_len = MAX_DATAGRAM_LEN.min(socket2::SockRef::from(socket).tcp_mss()? as usize);
         let max_packet_len = datagram_len.saturating_sub(OVERHEAD_LEN);
         Ok(Self {
-            session: Session::new(
-                wire_version,
-                addresses.is_some(),
-                get_max_frame_len(peer),
-                max_packet_len,
-            ),
+            session: Session::new(addresses.is_some(), get_max_frame_len(peer), max_packet_len),
             liveness: Liveness::default(),
             start_time: Instant::now(),
             port: endpoint.open_port(opener),

@@ -6,13 +6,13 @@ use std::time::Duration;
 use crate::session::{IDLE_INTERVAL, KEEPALIVE_INTERVAL};
 
 /// A connection without progress for this long is silent, and its client dials a replacement.
-const SILENCE_THRESHOLD: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
+const NO_PROGRESS_THRESHOLD: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
 /// A silent connection is closed once its peer has been heard for this long. Its heartbeats would
 /// otherwise prevent a failover, while its log does not arrive.
-const STALL_TIMEOUT: Duration = SILENCE_THRESHOLD.saturating_mul(2);
+const STALL_TIMEOUT: Duration = NO_PROGRESS_THRESHOLD.saturating_mul(2);
 /// A connection whose peer is not heard may only be slow, so it is closed only once even an unused
 /// stream was due a keepalive.
-const SILENCE_TIMEOUT: Duration = IDLE_INTERVAL;
+const IDLE_TIMEOUT: Duration = IDLE_INTERVAL;
 
 #[derive(Default)]
 pub(crate) struct Liveness {
@@ -29,13 +29,13 @@ impl Liveness {
         progress_time: Duration,
         receive_time: Duration,
     ) -> io::Result<(bool, Duration)> {
-        let silence_time = progress_time + SILENCE_THRESHOLD;
-        if now < silence_time {
+        let threshold_time = progress_time + NO_PROGRESS_THRESHOLD;
+        if now < threshold_time {
             self.stall_start_time = None;
-            return Ok((false, silence_time));
+            return Ok((false, threshold_time));
         }
         let create_error = |message| io::Error::new(io::ErrorKind::TimedOut, message);
-        if receive_time >= silence_time
+        if receive_time >= threshold_time
             && receive_time >= *self.stall_start_time.get_or_insert(receive_time) + STALL_TIMEOUT
         {
             let duration = now - progress_time;
@@ -43,10 +43,10 @@ impl Liveness {
                 "the peer is heard, but no data has passed for {duration:.1?}; check the path's MTU"
             )));
         }
-        if now >= receive_time + SILENCE_TIMEOUT {
-            return Err(create_error(format!("the peer sent nothing for {SILENCE_TIMEOUT:?}")));
+        if now >= receive_time + IDLE_TIMEOUT {
+            return Err(create_error(format!("the peer sent nothing for {IDLE_TIMEOUT:?}")));
         }
-        Ok((true, receive_time + SILENCE_TIMEOUT))
+        Ok((true, receive_time + IDLE_TIMEOUT))
     }
 }
 

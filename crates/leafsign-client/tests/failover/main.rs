@@ -226,7 +226,7 @@ async fn reports_signers_explanation_at_deadline() {
 #[tokio::test]
 async fn key_creation_gives_up_on_unavailable_cluster() {
     let mocks = MockSigners::start(1, |request| match request.method {
-        Method::GET => Action::Refuse(ErrorCode::NotFound),
+        Method::GET => reply_with_json(serde_json::json!({ "time_ms": 1234 })),
         _ => Action::Refuse(ErrorCode::Unavailable),
     })
     .await;

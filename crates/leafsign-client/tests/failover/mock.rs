@@ -22,7 +22,6 @@ pub struct Received {
     pub path: String,
     pub request_id: Option<String>,
     pub operation: Option<http::HeaderValue>,
-    pub authorization: Option<http::HeaderValue>,
     pub body: Bytes,
     pub time: Instant,
     /// Earlier requests to any mock with the same method and path.
@@ -34,8 +33,6 @@ pub enum Action {
     ReplyAfter(Duration, Vec<u8>),
     /// With `Retry-After: 1`.
     Refuse(ErrorCode),
-    /// The 401 of release 0.3.0 for an `Authorization` scheme other than `Bearer`.
-    RefuseScheme,
     /// A web page with this status.
     ReplyAsGateway(u16),
     /// A load balancer's 504.
@@ -129,7 +126,6 @@ async fn serve_signer(
                     path,
                     request_id,
                     operation: parts.headers.get("leafsign-operation").cloned(),
-                    authorization: parts.headers.get("authorization").cloned(),
                     body,
                     time: Instant::now(),
                     repeat_count,
@@ -161,11 +157,6 @@ async fn run_action(action: Action) -> Result<Response<Full<Bytes>>, &'static st
             let problem = Problem::new(code, format!("{code:?}"));
             let builder = Response::builder().status(problem.status).header("retry-after", "1");
             Ok(builder.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
-        }
-        Action::RefuseScheme => {
-            let detail = "send the header `Authorization: Bearer TOKEN`";
-            let body = serde_json::to_vec(&Problem::new(ErrorCode::Unauthenticated, detail));
-            Ok(Response::builder().status(401).body(body.unwrap().into()).unwrap())
         }
         Action::ReplyAsGateway(status) => {
             let builder = Response::builder().status(status).header("content-type", "text/html");

@@ -22,7 +22,7 @@ const MAX_GROUP_COUNT: u8 = 4;
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Client {
     Team(TeamId),
-    /// A token that the ledger accepted, without naming its team, as release 0.3.0 does.
+    /// A token whose team is unknown, or irrelevant.
     Token(TokenHash),
     /// Tokens that the ledger has not accepted recently: their connection, and the index of their group.
     Connection(u64, u8),

@@ -26,15 +26,8 @@ impl Binding {
         _: &MarkRaised,
     ) -> Option<Result<Self, Refusal>> {
         let message_digest = request.message_digest;
-        // The copy may have been sent to a ledger below cluster version 4.
-        let convert_to_wire_4 = || SignRequest {
-            expected_key: request.expected_key.convert_to_wire_4(),
-            ..request.clone()
-        };
-        (result.request == *request
-            || result.request == convert_to_wire_4()
-            || is_mutant!(MatchesBySequenceNumber))
-        .then(|| result.result.clone().map(|leaf| Self { leaf, message_digest }))
+        (result.request == *request || is_mutant!(MatchesBySequenceNumber))
+            .then(|| result.result.clone().map(|leaf| Self { leaf, message_digest }))
     }
 
     pub fn get_leaf(&self) -> BoundLeaf {

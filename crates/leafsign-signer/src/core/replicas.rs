@@ -44,7 +44,6 @@ pub(super) struct SentHeartbeat {
 struct Replica {
     readiness: Readiness,
     is_lagging: bool,
-    has_version_4: bool,
     ledger_time_ms: u64,
     reported_backlog: Duration,
     link_backlog: LinkBacklog,
@@ -108,7 +107,6 @@ impl Replicas {
         let replica = Replica {
             readiness: Readiness::NotReady,
             is_lagging: false,
-            has_version_4: false,
             ledger_time_ms: 0,
             reported_backlog: Duration::ZERO,
             link_backlog: LinkBacklog::default(),
@@ -180,10 +178,6 @@ impl Replicas {
         self.get_replica(slot).is_lagging
     }
 
-    pub fn has_version_4(&self, slot: Slot) -> bool {
-        self.get_replica(slot).has_version_4
-    }
-
     /// Returns the ledger's time, if a ready replica has just reported it.
     pub fn find_ledger_time_ms(&self) -> Option<u64> {
         let slots = self.list_slots().filter(|&slot| self.is_responsive(slot));
@@ -243,7 +237,6 @@ impl Replicas {
         replica.last_frame_at = time.monotonic;
         match &frame.message {
             ReplicaMessage::Heartbeat(reply) => {
-                replica.has_version_4 = reply.has_version_4.0;
                 replica.ledger_time_ms = reply.ledger_time_ms.0.unwrap_or(frame.wall_time_ms);
                 replica.reported_backlog = Duration::from_millis(reply.backlog_ms.0.into());
                 replica.link_backlog.record_control_frame(time.wall_ms, frame.wall_time_ms);

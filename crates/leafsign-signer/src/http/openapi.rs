@@ -14,8 +14,7 @@ pub(super) fn declare_operation_header(paths: &mut Paths) {
         .required(Required::False)
         .description(Some(
             "`TIME_MS:NONCE`, with the time of `GET /v1/time` and a random nonce; attempts with \
-             the same value take effect at most once. While a signer runs release 0.3.0, that \
-             requires `Authorization: Leafsign-Operation TOKEN` in place of `Bearer`",
+             the same value take effect at most once.",
         ))
         .schema(Some(Object::with_type(Type::String)))
         .build();
@@ -34,8 +33,8 @@ pub(super) fn complete_components(components: &mut Components) {
     // The type `http` is for the schemes that IANA has registered.
     let header = ApiKey::Header(ApiKeyValue::with_description(
         "Authorization",
-        "`Leafsign-Operation TOKEN`, for a change with the header `Leafsign-Operation`. A signer of \
-         release 0.3.0 ignores that header, but answers this scheme with 401 and changes nothing",
+        "`Leafsign-Operation TOKEN`, for a change with the header `Leafsign-Operation`. A signer \
+         answers 400 and changes nothing if that header is missing",
     ));
     components.add_security_scheme("operation", SecurityScheme::ApiKey(header));
     name_variant_schemas(components);

@@ -63,8 +63,8 @@ impl Chain {
 }
 
 impl FrameWriter {
-    pub fn new(is_chained: bool) -> Self {
-        Self { chain: Chain::new(is_chained), frames: VecDeque::new(), offset: 0, queued_len: 0 }
+    pub fn new() -> Self {
+        Self { chain: Chain::new(true), frames: VecDeque::new(), offset: 0, queued_len: 0 }
     }
 
     pub fn push_frame(&mut self, frame: Bytes) {
@@ -180,7 +180,7 @@ mod tests {
     fn restores_frames_from_chunks_of_every_length() {
         let sent = [0, 1, 0, 9, 3, 0].map(|len| (0..len).collect::<Bytes>());
         for chunk_len in 1..40 {
-            let (mut writer, mut reader) = (FrameWriter::new(true), FrameReader::new(9, true));
+            let (mut writer, mut reader) = (FrameWriter::new(), FrameReader::new(9, true));
             sent.iter().for_each(|frame| writer.push_frame(frame.clone()));
             let mut received = Vec::new();
             while writer.get_queued_len() > 0 {

@@ -32,12 +32,12 @@ use self::datagram_path::{DatagramPath, Probing, Urgency};
 use self::receiver::Receiver;
 use self::route::{Health, NEAR_ROUND_TRIP, Route};
 use self::sender::Sender;
-use self::stream_path::{Duty, MAX_RECORD_SEGMENT_LEN, StreamPath};
+use self::stream_path::{MAX_RECORD_SEGMENT_LEN, StreamPath, StreamRole};
 use self::timing::{ACK_SLACK, RoundTrips};
 pub(crate) use self::timing::{ACK_TIMEOUT, IDLE_INTERVAL, KEEPALIVE_INTERVAL};
 use self::wire::{
-    Ack, Body, ChannelPosition, Format, MAX_HEADER_LEN, MIN_PACKET_LEN, PacketHeader, Positions,
-    RecordHeader, Segment, StreamAck, split_header,
+    Ack, Body, ChannelPosition, MAX_HEADER_LEN, MIN_PACKET_LEN, PacketHeader, Positions,
+    RecordHeader, Segment, StreamAck, append_header, split_header,
 };
 pub(crate) use self::wire::{CHANNEL_COUNT, create_data_error};
 
@@ -54,7 +54,6 @@ pub(crate) enum StreamKind {
 }
 
 pub(crate) struct Session {
-    format: Format,
     senders: [Sender; CHANNEL_COUNT],
     receivers: [Receiver; CHANNEL_COUNT],
     route: Route,
@@ -65,27 +64,20 @@ pub(crate) struct Session {
 
 impl Session {
     /// `max_frame_len` limits the peer's frames. Packets grow to `max_packet_len` if such pass.
-    pub fn new(
-        wire_version: u32,
-        is_client: bool,
-        max_frame_len: usize,
-        max_packet_len: usize,
-    ) -> Self {
-        let format = if wire_version < 4 { Format::Version3 } else { Format::Version4 };
+    pub fn new(is_client: bool, max_frame_len: usize, max_packet_len: usize) -> Self {
         Self {
-            format,
-            senders: PRIORITIES.map(|priority| Sender::new(priority, format)),
+            senders: PRIORITIES.map(Sender::new),
             receivers: PRIORITIES
-                .map(|priority| Receiver::new(format, max_frame_len, priority != Priority::Bulk)),
+                .map(|priority| Receiver::new(max_frame_len, priority != Priority::Bulk)),
             route: Route::new(),
             datagrams: DatagramPath::new(is_client, max_packet_len),
-            streams: vec![StreamPath::new(Duration::ZERO, format)],
+            streams: vec![StreamPath::new(Duration::ZERO)],
         }
     }
 
     /// From now on, the records of the control channel take [`StreamKind::Control`].
     pub fn add_control_stream(&mut self, now: Duration) {
-        self.streams.push(StreamPath::new(now, self.format));
+        self.streams.push(StreamPath::new(now));
     }
 
     pub fn push_frame(&mut self, frame: Bytes, priority: Priority) {
@@ -142,7 +134,7 @@ impl Session {
 
     /// Returns when [`Self::poll_record`] is due, if nothing arrives and no frame is pushed.
     pub fn get_record_time(&self, kind: StreamKind) -> Duration {
-        let signal_time = self.streams[kind as usize].get_signal_time(self.get_duty(kind));
+        let signal_time = self.streams[kind as usize].get_signal_time(self.get_stream_role(kind));
         self.get_segment_time(kind).map_or(signal_time, |time| time.min(signal_time))
     }
 
@@ -157,12 +149,12 @@ impl Session {
         for record in self.streams[kind as usize].read_records(now, bytes)? {
             let stream = &mut self.streams[kind as usize];
             match split_header(&record)? {
-                (RecordHeader::Keepalive, _) => {}
+                (RecordHeader::Reserved, _) => {}
                 (RecordHeader::Ack(ack), _) => self.handle_stream_ack(now, kind, &ack)?,
                 (RecordHeader::Ping, _) => stream.record_ping(),
                 (RecordHeader::Pong, _) => {
                     let round_trip = stream.record_pong(now);
-                    self.handle_pong(now, round_trip)?;
+                    self.handle_pong(now, round_trip);
                 }
                 (RecordHeader::Data { channel, sequence }, payload) => {
                     stream.record_received_data(
@@ -187,14 +179,14 @@ impl Session {
         packet: &Bytes,
         on_frame: &mut impl FnMut(Bytes),
     ) -> io::Result<bool> {
-        let (PacketHeader { body, ack }, payload) = PacketHeader::split(packet, self.format)?;
+        let (PacketHeader { body, ack }, payload) = split_header(packet)?;
         let is_highest = self.datagrams.record_received_packet(now, number, packet.len());
         if let Some(positions) = ack.as_ref().and_then(|ack| ack.extension.as_ref()?.positions) {
             self.check_positions(positions)?;
         }
         if let Some(ack) = ack.filter(|_| is_highest) {
             self.check_ack(&ack)?;
-            self.handle_packet_ack(now, &ack)?;
+            self.handle_packet_ack(now, &ack);
         }
         let urgency = match body {
             Body::Empty => None,
@@ -220,14 +212,14 @@ impl Session {
 
     /// Appends the next record that is due on the stream of `kind`, and returns whether there was one.
     pub fn poll_record(&mut self, now: Duration, kind: StreamKind, output: &mut Vec<u8>) -> bool {
-        let (duty, is_near) = (self.get_duty(kind), self.get_path() == Path::NearStream);
+        let (role, is_near) = (self.get_stream_role(kind), self.get_path() == Path::NearStream);
         let has_data = self.get_segment_time(kind).is_some_and(|time| time <= now);
-        if self.streams[kind as usize].is_keepalive_due(now, duty, has_data) {
+        if self.streams[kind as usize].is_keepalive_due(now, role, has_data) {
             let positions = self.list_positions();
             self.streams[kind as usize].write_keepalive(now, positions, output);
             return true;
         }
-        if self.streams[kind as usize].poll_signal(now, duty, output) {
+        if self.streams[kind as usize].poll_signal(now, role, output) {
             return true;
         }
         for priority in PRIORITIES {
@@ -262,10 +254,10 @@ impl Session {
             let needs_ack = ack_time.is_some() || self.datagrams.are_positions_due(now);
             let header =
                 PacketHeader { body, ack: needs_ack.then(|| self.create_ack(now)).flatten() };
-            header.append(output, self.format);
+            append_header(output, &header);
             if output.len() - start + payload.len() > packet_len {
                 output.truncate(start);
-                PacketHeader { ack: None, ..header }.append(output, self.format);
+                append_header(output, &PacketHeader { ack: None, ..header });
             } else if header.ack.is_some() {
                 self.datagrams.record_sent_ack(now);
             }
@@ -279,7 +271,7 @@ impl Session {
             let probe_len = self.datagrams.poll_probe(now, self.get_probing());
             let is_ack_due = ack_time.is_some_and(|time| time <= now);
             let body = probe_len.map(|_| Body::Probe).or(is_ack_due.then_some(Body::Empty))?;
-            PacketHeader { body, ack: self.create_ack(now) }.append(output, self.format);
+            append_header(output, &PacketHeader { body, ack: self.create_ack(now) });
             output.resize(output.len().max(start + probe_len.unwrap_or(0)), 0);
             self.datagrams.record_sent_ack(now);
             self.datagrams.record_sent_packet(now, probe_len.is_some());
@@ -324,15 +316,15 @@ impl Session {
         Probing::Standby { failure_time, fallback_time, trial_run }
     }
 
-    fn get_duty(&self, kind: StreamKind) -> Duty {
+    fn get_stream_role(&self, kind: StreamKind) -> StreamRole {
         match self.route.get_health() {
-            _ if kind == StreamKind::Control || !self.uses_datagrams() => Duty::InUse,
+            _ if kind == StreamKind::Control || !self.uses_datagrams() => StreamRole::InUse,
             // A path that drops long datagrams may drop long TCP segments too.
-            Health::Degraded => Duty::Standby {
+            Health::Degraded => StreamRole::Standby {
                 failure_time: Duration::ZERO,
                 padding_len: self.datagrams.get_max_packet_len() + MAX_HEADER_LEN,
             },
-            _ => Duty::Standby {
+            _ => StreamRole::Standby {
                 failure_time: self.datagrams.get_progress_time() + ACK_TIMEOUT,
                 padding_len: 0,
             },
@@ -404,8 +396,8 @@ impl Session {
             .ok_or_else(|| create_data_error("the peer acknowledges a packet that was never sent"))
     }
 
-    fn handle_packet_ack(&mut self, now: Duration, ack: &Ack) -> io::Result<()> {
-        let Some((round_trip, counts)) = self.datagrams.handle_ack(now, ack) else { return Ok(()) };
+    fn handle_packet_ack(&mut self, now: Duration, ack: &Ack) {
+        let Some((round_trip, counts)) = self.datagrams.handle_ack(now, ack) else { return };
         let sample = create_sample(now, round_trip, &self.datagrams.round_trips);
         let send_time = Duration::from_micros(ack.packet_number);
         let (mut delivered_len, mut has_loss) = (0, false);
@@ -425,7 +417,7 @@ impl Session {
             let is_full_length = ack.max_packet_len >= MIN_PACKET_LEN;
             self.route.record_datagram_answer(now, send_time, counts, is_full_length);
         }
-        self.follow_route(now)
+        self.follow_route(now);
     }
 
     fn handle_stream_ack(
@@ -453,7 +445,7 @@ impl Session {
         Ok(())
     }
 
-    fn handle_pong(&mut self, now: Duration, round_trip: Duration) -> io::Result<()> {
+    fn handle_pong(&mut self, now: Duration, round_trip: Duration) {
         if self.uses_datagrams() {
             self.update_health(now, 0);
             // TCP needs at least a second round trip to repair a loss.
@@ -461,7 +453,7 @@ impl Session {
             let is_late = round_trip > max_round_trip.max(self.get_min_pong_timeout());
             self.route.record_stream_answer(now, is_late);
         }
-        self.follow_route(now)
+        self.follow_route(now);
     }
 
     /// While datagrams are stalled, their round trip is outdated, and any steady stream is better.
@@ -498,7 +490,7 @@ impl Session {
     }
 
     /// Moves each channel, with its unacknowledged segments, to the path that the route gives it.
-    fn follow_route(&mut self, now: Duration) -> io::Result<()> {
+    fn follow_route(&mut self, now: Duration) {
         let uses_datagrams = self.uses_datagrams();
         if uses_datagrams != self.senders[LOG].uses_datagrams() {
             self.datagrams.reduce_packet_len(now);
@@ -513,9 +505,7 @@ impl Session {
             } else if !uses_datagrams && sender.uses_datagrams() {
                 sender.move_to_stream();
             }
-            sender.check_segment_len(self.datagrams.get_packet_len() - MAX_HEADER_LEN)?;
         }
-        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 
 use super::erasure::Decoder;
 use super::frames::FrameReader;
-use super::wire::{Block, Format, FrameEnd, Segment, create_data_error};
+use super::wire::{Block, FrameEnd, Segment, create_data_error};
 
 /// Ranges in an acknowledgement. Each range appears in many before it is displaced.
 const MAX_RANGE_COUNT: usize = 24;
@@ -19,7 +19,6 @@ const MAX_BUFFERED_LEN: usize = 64 << 20;
 const ENTRY_OVERHEAD_LEN: usize = 96;
 
 pub struct Receiver {
-    format: Format,
     next_sequence: u64,
     /// Segments after a gap, by sequence number.
     buffered: BTreeMap<u64, Box<[u8]>>,
@@ -31,13 +30,12 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(format: Format, max_frame_len: usize, has_redundancy: bool) -> Self {
+    pub fn new(max_frame_len: usize, has_redundancy: bool) -> Self {
         Self {
-            format,
             next_sequence: 0,
             buffered: BTreeMap::new(),
             buffered_len: 0,
-            reader: FrameReader::new(max_frame_len, format != Format::Version3),
+            reader: FrameReader::new(max_frame_len, true),
             ranges: Vec::new(),
             decoder: has_redundancy.then(Decoder::default),
         }
@@ -140,7 +138,7 @@ impl Receiver {
         mut payload: Bytes,
         on_frame: &mut impl FnMut(Bytes),
     ) -> io::Result<()> {
-        let end_sequence = sequence + self.format.get_sequence_count(&payload);
+        let end_sequence = sequence + payload.len() as u64;
         if end_sequence <= self.next_sequence {
             return Ok(());
         }
@@ -169,8 +167,7 @@ mod tests {
 
     #[test]
     fn buffered_segment_releases_its_datagram_and_counts_its_overhead() {
-        let (mut receiver, datagram) =
-            (Receiver::new(Format::Version4, 100, false), vec![0; 60_000]);
+        let (mut receiver, datagram) = (Receiver::new(100, false), vec![0; 60_000]);
         let datagram = Bytes::from(datagram);
         let mut add_segment = |sequence| {
             receiver.handle_segment(Segment { sequence, payload: datagram.slice(..1) }, &mut drop)

@@ -1,7 +1,6 @@
 //! The sending half of one channel: segments, their retransmission and their recovery shards.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::iter::repeat_n;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use super::congestion::{Controller, Feedback, Sample};
 use super::erasure::{MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_TIME, count_needed_shards, encode_block};
 use super::frames::FrameWriter;
 use super::timing::VERDICT_LIFETIME;
-use super::wire::{Block, Body, Format, Segment};
+use super::wire::{Block, Body, Segment};
 
 /// A packet is lost if one sent this much later arrives first: its recovery shards have failed.
 const REORDERING_TIME: Duration = MAX_BLOCK_TIME.saturating_mul(2);
@@ -32,7 +31,6 @@ const MIN_NEAR_WINDOW_LEN: usize = 512 << 10;
 pub struct Sender {
     pub priority: Priority,
     pub frames: FrameWriter,
-    format: Format,
     /// All unacknowledged segments are on this path.
     uses_datagrams: bool,
     next_sequence: u64,
@@ -68,11 +66,10 @@ pub struct AckOutcome {
 }
 
 impl Sender {
-    pub fn new(priority: Priority, format: Format) -> Self {
+    pub fn new(priority: Priority) -> Self {
         Self {
             priority,
-            frames: FrameWriter::new(format != Format::Version3),
-            format,
+            frames: FrameWriter::new(),
             uses_datagrams: false,
             next_sequence: 0,
             in_flight: VecDeque::new(),
@@ -189,13 +186,13 @@ impl Sender {
     }
 
     /// Queues a copy of `segment`, which the stream carries, for a trial of the datagrams. Bulk would
-    /// only test the bandwidth, and version 3 cannot split a segment.
+    /// only test the bandwidth.
     pub fn copy_segment(
         &mut self,
         Segment { sequence, payload }: &Segment,
         max_segment_len: usize,
     ) {
-        if self.priority != Priority::Bulk && self.format != Format::Version3 {
+        if self.priority != Priority::Bulk {
             let parts = (*sequence..).step_by(max_segment_len).zip(payload.chunks(max_segment_len));
             let create_copy =
                 |(sequence, part)| Segment { sequence, payload: payload.slice_ref(part) };
@@ -207,7 +204,6 @@ impl Sender {
     /// TCP limits the other priorities; only bulk must yield more than TCP does.
     pub fn get_record_time(&self, is_near: bool) -> Option<Duration> {
         let is_windowed = self.priority == Priority::Bulk
-            && self.format != Format::Version3
             && !(is_near && self.in_flight_len < MIN_NEAR_WINDOW_LEN);
         match is_windowed {
             _ if self.uses_datagrams => None,
@@ -261,12 +257,7 @@ impl Sender {
             if loss_count >= STUCK_LOSS_COUNT {
                 self.stuck.get_or_insert((sequence, sample.now));
             }
-            // A session that cannot split a segment needs more evidence, since it must then end.
-            let suspect_count = match self.format {
-                Format::Version3 => 2 * STUCK_LOSS_COUNT,
-                Format::Version4 => SUSPECT_LOSS_COUNT,
-            };
-            if loss_count >= suspect_count {
+            if loss_count >= SUSPECT_LOSS_COUNT {
                 max_suspect_len = max_suspect_len.max(payload.len());
             }
             self.lost.insert(sequence, (payload, loss_count));
@@ -309,20 +300,6 @@ impl Sender {
         self.repairs.clear();
     }
 
-    /// Fails if a segment no longer fits into a packet, and the peer cannot join its parts.
-    pub fn check_segment_len(&self, max_segment_len: usize) -> io::Result<()> {
-        let is_oversized = |(payload, _): &(Bytes, u32)| payload.len() > max_segment_len;
-        if self.format == Format::Version3
-            && self.uses_datagrams
-            && self.lost.values().any(is_oversized)
-        {
-            let message =
-                format!("the path drops segments above max_segment_len {max_segment_len}");
-            return Err(io::Error::other(message));
-        }
-        Ok(())
-    }
-
     fn get_send_time(&self) -> Option<Duration> {
         self.controller.get_send_time(self.in_flight_len).filter(|_| self.has_backlog())
     }
@@ -331,7 +308,7 @@ impl Sender {
     fn take_segment(&mut self, now: Duration, max_len: usize) -> (Segment, u32) {
         let (segment, loss_count) = match self.lost.pop_first() {
             Some((sequence, (mut payload, loss_count))) => {
-                if payload.len() > max_len && self.format != Format::Version3 {
+                if payload.len() > max_len {
                     let rest = payload.split_off(max_len);
                     self.lost.insert(sequence + max_len as u64, (rest, loss_count));
                 }
@@ -340,14 +317,11 @@ impl Sender {
             None => {
                 let payload = self.frames.take_chunk(max_len);
                 let sequence = self.next_sequence;
-                self.next_sequence += self.format.get_sequence_count(&payload);
+                self.next_sequence += payload.len() as u64;
                 (Segment { sequence, payload }, 0)
             }
         };
-        // A peer of version 3 does not acknowledge records.
-        if self.uses_datagrams || self.format != Format::Version3 {
-            self.in_flight_len += segment.payload.len();
-        }
+        self.in_flight_len += segment.payload.len();
         self.controller.record_send(now, segment.payload.len());
         (segment, loss_count)
     }
@@ -359,10 +333,10 @@ impl Sender {
                 first_transmission: self.get_next_transmission() - self.block.len() as u64,
                 segment_count: self.block.len() as u8,
             };
-            // A failed block shows bursts, which an average hides. Version 3 reports no average.
+            // A failed block shows bursts, which an average hides.
             let has_failed =
                 self.get_last_loss().is_some_and(|(time, _)| now < time + VERDICT_LIFETIME);
-            let loss = if has_failed || self.format == Format::Version3 { 1.0 } else { loss };
+            let loss = if has_failed { 1.0 } else { loss };
             let shard_count = count_needed_shards(self.block.len(), loss) as u8;
             for (index, shard) in (0..shard_count).zip(encode_block(&self.block)) {
                 let body = Body::Repair { channel: self.priority as u8, block, index };

@@ -15,8 +15,7 @@ use super::timing::{
     ACK_SLACK, ACK_TIMEOUT, IDLE_INTERVAL, KEEPALIVE_INTERVAL, MAX_ACK_DELAY, RoundTrips,
 };
 use super::wire::{
-    Format, MAX_HEADER_LEN, Positions, RecordHeader, Segment, StreamAck, append_header,
-    create_data_error,
+    MAX_HEADER_LEN, Positions, RecordHeader, Segment, StreamAck, append_header, create_data_error,
 };
 
 /// The most that a record of a lower priority delays one of a higher priority.
@@ -28,7 +27,7 @@ const MAX_UNACKNOWLEDGED_LEN: usize = 8 * MAX_WINDOWED_LEN;
 
 /// What the session needs from a stream besides data.
 #[derive(Clone, Copy)]
-pub enum Duty {
+pub enum StreamRole {
     /// Keepalives, since data may take this stream.
     InUse,
     /// Pings with `padding_len` bytes, from `failure_time` of the datagrams on.
@@ -37,7 +36,6 @@ pub enum Duty {
 
 pub struct StreamPath {
     pub round_trips: RoundTrips,
-    format: Format,
     reader: FrameReader,
     /// Of the latest bytes.
     receive_time: Duration,
@@ -68,10 +66,9 @@ struct SentRecord {
 }
 
 impl StreamPath {
-    pub fn new(now: Duration, format: Format) -> Self {
+    pub fn new(now: Duration) -> Self {
         Self {
             round_trips: RoundTrips::default(),
-            format,
             reader: FrameReader::new(MAX_HEADER_LEN + MAX_RECORD_SEGMENT_LEN, false),
             receive_time: now,
             received_count: 0,
@@ -111,9 +108,6 @@ impl StreamPath {
 
     /// With `is_windowed`, the sender waits for the acknowledgement of the record's `len` bytes.
     pub fn record_received_data(&mut self, now: Duration, len: usize, is_windowed: bool) {
-        if self.format == Format::Version3 {
-            return;
-        }
         (self.received_count, self.record_receive_time) = (self.received_count + 1, now);
         self.unacknowledged_len += len;
         let delay = match is_windowed {
@@ -192,32 +186,33 @@ impl StreamPath {
     ) {
         let header = RecordHeader::Data { channel: priority as u8, sequence: segment.sequence };
         append_record(output, &header, &segment.payload);
-        if self.format != Format::Version3 {
-            let record = SentRecord { priority, segment: Some(segment), send_time: now };
-            self.sent_records.push_back(record);
-        }
+        self.sent_records.push_back(SentRecord {
+            priority,
+            segment: Some(segment),
+            send_time: now,
+        });
     }
 
     /// Returns when [`Self::is_keepalive_due`] holds, or [`Self::poll_signal`] has a record.
-    pub fn get_signal_time(&self, duty: Duty) -> Duration {
+    pub fn get_signal_time(&self, role: StreamRole) -> Duration {
         match self.owes_pong {
             true => Duration::ZERO,
-            false => self.get_keepalive_time(duty).min(self.get_ping_time(duty)),
+            false => self.get_keepalive_time(role).min(self.get_ping_time(role)),
         }
     }
 
     /// A keepalive that travels with data costs no packet, so with `has_data` it is due early.
-    pub fn is_keepalive_due(&self, now: Duration, duty: Duty, has_data: bool) -> bool {
+    pub fn is_keepalive_due(&self, now: Duration, role: StreamRole, has_data: bool) -> bool {
         let is_half_due = |time| has_data && now >= time + KEEPALIVE_INTERVAL / 2;
-        now >= self.get_keepalive_time(duty) || self.keepalive_send_time.is_some_and(is_half_due)
+        now >= self.get_keepalive_time(role) || self.keepalive_send_time.is_some_and(is_half_due)
     }
 
     /// Appends a ping or a pong if one is due, and returns whether it did.
-    pub fn poll_signal(&mut self, now: Duration, duty: Duty, output: &mut Vec<u8>) -> bool {
+    pub fn poll_signal(&mut self, now: Duration, role: StreamRole, output: &mut Vec<u8>) -> bool {
         if std::mem::take(&mut self.owes_pong) {
             append_record(output, &RecordHeader::Pong, &[]);
-        } else if let Duty::Standby { padding_len, .. } = duty
-            && now >= self.get_ping_time(duty)
+        } else if let StreamRole::Standby { padding_len, .. } = role
+            && now >= self.get_ping_time(role)
         {
             (self.ping_time, self.awaits_pong) = (now, true);
             append_record(output, &RecordHeader::Ping, &vec![0; padding_len]);
@@ -227,15 +222,16 @@ impl StreamPath {
         true
     }
 
-    fn get_keepalive_time(&self, duty: Duty) -> Duration {
-        let interval = if let Duty::InUse = duty { KEEPALIVE_INTERVAL } else { IDLE_INTERVAL };
+    fn get_keepalive_time(&self, role: StreamRole) -> Duration {
+        let interval =
+            if let StreamRole::InUse = role { KEEPALIVE_INTERVAL } else { IDLE_INTERVAL };
         let time = self.keepalive_send_time.map_or(Duration::ZERO, |time| time + interval);
         time.min(self.ack_time.unwrap_or(Duration::MAX))
     }
 
-    fn get_ping_time(&self, duty: Duty) -> Duration {
-        match duty {
-            Duty::Standby { failure_time, .. } if !self.awaits_pong => {
+    fn get_ping_time(&self, role: StreamRole) -> Duration {
+        match role {
+            StreamRole::Standby { failure_time, .. } if !self.awaits_pong => {
                 failure_time.max(self.ping_time + 4 * ACK_SLACK)
             }
             _ => Duration::MAX,
@@ -243,15 +239,12 @@ impl StreamPath {
     }
 
     pub fn write_keepalive(&mut self, now: Duration, positions: Positions, output: &mut Vec<u8>) {
-        let header = match self.format {
-            Format::Version3 => RecordHeader::Keepalive,
-            Format::Version4 => RecordHeader::Ack(StreamAck {
-                record_count: self.received_count,
-                delay_us: (now - self.record_receive_time).as_micros() as u64,
-                idle_us: (now - self.receive_time).as_micros() as u64,
-                positions,
-            }),
-        };
+        let header = RecordHeader::Ack(StreamAck {
+            record_count: self.received_count,
+            delay_us: (now - self.record_receive_time).as_micros() as u64,
+            idle_us: (now - self.receive_time).as_micros() as u64,
+            positions,
+        });
         append_record(output, &header, &[]);
         (self.keepalive_send_time, self.ack_time, self.unacknowledged_len) = (Some(now), None, 0);
     }

@@ -17,17 +17,8 @@ pub const MAX_HEADER_LEN: usize = 40;
 /// In a datagram of 1,200 bytes, which RFC 9000 assumes that every path carries.
 pub const MIN_PACKET_LEN: usize = 1200 - crate::cipher::OVERHEAD_LEN;
 
-/// The format of a session, by its wire version.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Format {
-    /// Sequence numbers count segments, and only packets are acknowledged. Delete it once
-    /// `MIN_WIRE_VERSION` is 4.
-    Version3,
-    /// Sequence numbers count bytes, so a segment can be split for any path.
-    Version4,
-}
-
-/// A piece of a channel's byte stream. It may arrive on either path, and more than once.
+/// A piece of a channel's byte stream. It may arrive on either path, and more than once. Sequence numbers
+/// count bytes, so a segment can be split for any path.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Segment {
     pub sequence: u64,
@@ -76,8 +67,6 @@ pub struct Ack {
     pub max_packet_len: usize,
     /// For each channel, the latest transmissions that arrived or were recovered, ascending.
     pub transmissions: [Vec<Range<u64>>; CHANNEL_COUNT],
-    /// It follows the [`PacketHeader`], from version 4 on.
-    #[serde(skip)]
     pub extension: Option<AckExtension>,
 }
 
@@ -110,7 +99,8 @@ pub struct FrameEnd {
 /// In the stream, a record is a frame.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RecordHeader {
-    Keepalive,
+    /// Never sent. It keeps the indexes of the later variants.
+    Reserved,
     /// Asks for a [`Self::Pong`]. The payload is padding.
     Ping,
     Pong,
@@ -119,7 +109,7 @@ pub enum RecordHeader {
         channel: u8,
         sequence: u64,
     },
-    /// Replaces [`Self::Keepalive`] from version 4 on.
+    /// Also the keepalive.
     Ack(StreamAck),
 }
 
@@ -132,34 +122,6 @@ pub struct StreamAck {
     /// How long ago any bytes arrived on this stream.
     pub idle_us: u64,
     pub positions: Positions,
-}
-
-impl Format {
-    /// Returns how many sequence numbers a segment with `payload` takes.
-    pub fn get_sequence_count(self, payload: &[u8]) -> u64 {
-        match self {
-            Self::Version3 => 1,
-            Self::Version4 => payload.len() as u64,
-        }
-    }
-}
-
-impl PacketHeader {
-    pub fn append(&self, output: &mut Vec<u8>, format: Format) {
-        append_header(output, self);
-        if let (Some(ack), Format::Version4) = (&self.ack, format) {
-            append_header(output, &ack.extension);
-        }
-    }
-
-    /// Returns the header of `packet`, and its payload.
-    pub fn split(packet: &Bytes, format: Format) -> io::Result<(Self, Bytes)> {
-        let (mut header, mut payload) = split_header::<Self>(packet)?;
-        if let (Some(ack), Format::Version4) = (&mut header.ack, format) {
-            (ack.extension, payload) = split_header(&payload)?;
-        }
-        Ok((header, payload))
-    }
 }
 
 pub fn append_header(output: &mut Vec<u8>, header: &impl Serialize) {

@@ -165,19 +165,15 @@ fn check_ledger_moves(spec: &Spec, previous: &[String], changes: &Changes) -> an
     Ok(())
 }
 
-/// Release 0.2.0 refuses `head_stores`, and a node may return to it with an existing file that lacks
-/// the field. The field then goes to [`HEADS_FILE`].
-fn write_node_config(path: &Path, mut config: Table) -> anyhow::Result<()> {
+fn write_node_config(path: &Path, config: Table) -> anyhow::Result<()> {
     let write_table = |path: &Path, table: &Table| {
         replace_file(path, &format!("{HEADER}{}", toml::to_string(table)?), PUBLIC_MODE)
     };
-    let (heads_path, mut heads) = (path.with_file_name(HEADS_FILE), Table::new());
-    if load_toml::<Table>(path).is_ok_and(|existing| !existing.contains_key(HEADS_FIELD)) {
-        heads.extend(config.remove_entry(HEADS_FIELD));
-    }
-    // A copy of the directory would not remove the file from the node.
-    if !heads.is_empty() || heads_path.exists() {
-        write_table(&heads_path, &heads)?;
+    // An older release may have written this file, and a copy of the directory would not remove it
+    // from the node.
+    let heads_path = path.with_file_name(HEADS_FILE);
+    if heads_path.exists() {
+        write_table(&heads_path, &Table::new())?;
     }
     write_table(path, &config)
 }
@@ -188,7 +184,6 @@ fn create_node_config(spec: &Spec, node: &Node) -> anyhow::Result<Table> {
         table.insert("slot".into(), slot.0.into());
         table.insert("key_encryption_key_file".into(), KEY_ENCRYPTION_KEY_FILE.into());
         let urls: Vec<_> = spec.reservation_stores.iter().map(ToString::to_string).collect();
-        // Release 0.2.0 refuses the field, so it is left out where it says the default.
         let mut head_stores = spec.head_stores.iter().enumerate();
         if head_stores.any(|(slot, index)| slot % urls.len() != *index) {
             let indexes = Vec::from_iter(spec.head_stores.iter().map(|index| *index as i64));

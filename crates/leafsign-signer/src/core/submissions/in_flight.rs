@@ -238,13 +238,8 @@ impl Core {
                         continue;
                     };
                     *fencing_token = current_token;
-                    let mut requests =
+                    let requests =
                         Vec::from_iter(requests.iter().map(|pending| pending.request.clone()));
-                    if !replicas.has_version_4(home) {
-                        for request in &mut requests {
-                            request.expected_key = request.expected_key.convert_to_wire_4();
-                        }
-                    }
                     SignerCommand::Sign { session_id, fencing_token: current_token, requests }
                 }
                 Payload::Admin { operation_id, token_hash, request, .. } => SignerCommand::Admin {

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use leafsign_protocol::{Priority, WIRE_VERSION};
+use leafsign_protocol::Priority;
 
 use super::network::{Bottleneck, Conditions, MS, TcpFlow};
 use crate::session::{CHANNEL_COUNT, Session, StreamKind};
@@ -53,12 +53,8 @@ pub struct Load(pub [usize; CHANNEL_COUNT]);
 impl Harness {
     /// Returns sessions that have been idle for 2 s.
     pub fn start(conditions: Conditions, seed: u64) -> Self {
-        Self::start_with_version(WIRE_VERSION, conditions, seed)
-    }
-
-    pub fn start_with_version(wire_version: u32, conditions: Conditions, seed: u64) -> Self {
         let mut ends = [true, false].map(|is_client| End {
-            session: Session::new(wire_version, is_client, 1 << 20, 1416),
+            session: Session::new(is_client, 1 << 20, 1416),
             clock_lag: Duration::ZERO,
             delays: Default::default(),
             sent_counts: Default::default(),

@@ -7,7 +7,6 @@ mod paths;
 mod reverts;
 
 use leafsign_protocol::Priority::{Bulk, Control, Log};
-use leafsign_protocol::{MIN_WIRE_VERSION, WIRE_VERSION};
 
 use self::harness::{Harness, Load};
 use self::network::{Conditions, MS};
@@ -243,7 +242,7 @@ fn delivers_every_frame_in_order_under_random_conditions() {
 #[test]
 fn never_panics_on_malformed_input() {
     let mut rng = fastrand::Rng::with_seed(11);
-    let mut session = Session::new(WIRE_VERSION, true, 1000, 1416);
+    let mut session = Session::new(true, 1000, 1416);
     let mut error_count = 0;
     for number in 1..100_000 {
         // Small values make valid enum tags and channels likely.
@@ -252,7 +251,7 @@ fn never_panics_on_malformed_input() {
         let now = MS * number;
         if session.handle_packet(now, number.into(), &packet, &mut drop).is_err() {
             error_count += 1;
-            session = Session::new(WIRE_VERSION, true, 1000, 1416);
+            session = Session::new(true, 1000, 1416);
         }
         while session.poll_packet(now, &mut Vec::new()).is_some() {}
     }

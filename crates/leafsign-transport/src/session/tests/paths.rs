@@ -247,10 +247,10 @@ fn measures_the_round_trip_and_the_loss_before_recovery() {
 }
 
 #[test]
-fn changes_paths_in_the_previous_wire_version() {
+fn changes_paths_under_load() {
     let lossy = Conditions { loss: 0.05, ..Conditions::new(80) };
     let blocked = Conditions { max_packet_len: 0, ..Conditions::new(80) };
-    let mut harness = Harness::start_with_version(MIN_WIRE_VERSION, lossy.clone(), 29);
+    let mut harness = Harness::start(lossy.clone(), 29);
     for (conditions, expected) in [(blocked, Path::FallbackStream), (lossy, Path::Datagrams)] {
         harness.run_load(1000, Load([30_000, 400_000, 400_000]));
         harness.conditions = conditions;

@@ -20,7 +20,7 @@ pub async fn list_link_warnings(
             Ok(OperatorReply::Links(links)) => describe_links(slot, &links),
             _ => Vec::new(),
         };
-    let slots = slots.filter(|slot| operator.get_wire_version(*slot) >= Some(4));
+    let slots = slots.filter(|slot| operator.get_wire_version(*slot).is_some());
     join_all(slots.map(list_warnings)).await.concat()
 }
 
