@@ -1,6 +1,5 @@
 //! Routes the confirmation of incarnations, and the proxy writes to other slots' heads (H9 to H11).
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leafsign_protocol::{ReplicaId, Slot};
@@ -9,6 +8,7 @@ use super::Replica;
 use super::messages::{HeadAccess, IncarnationReport, PeerStatus};
 use super::recovery::{GroupView, HeadsAssessment, NodeReport};
 use super::seal_cause::SealCause;
+use super::single_rollback::{can_one_store_explain_commit, is_one_store_behind};
 use crate::consensus::Confirmation;
 use crate::reservations::Head;
 
@@ -91,24 +91,18 @@ impl Replica {
         }
     }
 
-    /// Compares the heads in `statuses` with the highest commit (S7). H10 tolerates the rollback of
-    /// one store, and the head of a confirmed incarnation that lacks the commit has only lagged.
+    /// Compares the heads in `statuses` with the highest commit (S7).
     pub(super) fn assess_reported_heads(
         &self,
         nodes: &NodeReport,
         statuses: &[&PeerStatus],
     ) -> HeadsAssessment {
         let heads = Vec::from_iter(statuses.iter().filter_map(|status| status.find_head()));
-        let (behind, current): (Vec<&Head>, Vec<_>) = heads
-            .iter()
-            .partition(|head| head.mark.map(|mark| mark.position) < nodes.highest_commit);
-        let suspects = behind
-            .into_iter()
-            .filter(|head| self.predict_confirmation(head.id.slot) != Confirmation::Confirmed);
-        let store_ids = BTreeSet::from_iter(suspects.map(|head| head.store_id));
+        let is_confirmed =
+            |head: &Head| self.predict_confirmation(head.id.slot) == Confirmation::Confirmed;
+        // Commits before cluster version 4 did not wait for confirmed voters.
         let is_tolerated = self.summary.header.has_version_4()
-            && store_ids.len() == 1
-            && current.iter().any(|head| !store_ids.contains(&head.store_id));
+            && is_one_store_behind(&heads, nodes.highest_commit, is_confirmed);
         let is_accepted = self.confirmations.accepted_commit_count == Some(nodes.commit_count);
         match nodes.assess_heads(&heads) {
             HeadsAssessment::Behind if is_tolerated || is_accepted => HeadsAssessment::Current,
@@ -121,15 +115,6 @@ impl Replica {
     pub(super) fn may_be_single_rollback(&self, view: &GroupView<'_>) -> bool {
         let (members, commit) = (view.log.get_members(), view.nodes.highest_commit);
         let heads = Vec::from_iter(view.statuses.iter().filter_map(|it| it.find_owned_head()));
-        let has_majority = |is_counted: &dyn Fn(&Head) -> bool| {
-            members.has_quorum(|id| heads.iter().any(|head| head.id == id && is_counted(head)))
-        };
-        let explains_heads = |store_id: u64| {
-            !has_majority(&|head| head.store_id == store_id)
-                && has_majority(&|head| {
-                    head.store_id == store_id || head.mark.map(|mark| mark.position) >= commit
-                })
-        };
         self.summary.header.has_version_4()
             && view.heads == HeadsAssessment::Behind
             && view.nodes.loss.is_none()
@@ -137,7 +122,7 @@ impl Replica {
             && heads
                 .iter()
                 .all(|head| members.is_promoted(head.id) && view.is_vote_counted(head.id))
-            && heads.iter().any(|head| explains_heads(head.store_id))
+            && can_one_store_explain_commit(members, &heads, commit)
             && view.statuses.iter().any(|status| status.disk.last < commit)
     }
 

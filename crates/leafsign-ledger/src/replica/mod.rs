@@ -45,6 +45,7 @@ mod revocation_routing;
 mod seal_cause;
 mod signer_routing;
 mod signers;
+mod single_rollback;
 mod stalls;
 mod status;
 mod store_routing;
